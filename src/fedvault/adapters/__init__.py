@@ -1,0 +1,1 @@
+"""PEFT adapter directories, the adapter spec and the canonical payload."""

@@ -1,0 +1,1 @@
+"""The bit-exact arithmetic that turns updates into a model. Pure."""

@@ -1,0 +1,1 @@
+"""Audit bundles and their offline verification."""

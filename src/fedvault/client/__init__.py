@@ -1,0 +1,1 @@
+"""Submitting updates, and verified reads of the ledger and of blobs."""

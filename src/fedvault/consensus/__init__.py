@@ -1,0 +1,1 @@
+"""Simplex consensus as a state machine: input events in, effects out. Pure."""

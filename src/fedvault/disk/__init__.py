@@ -1,0 +1,1 @@
+"""Durable files: the vote log, the ledger database, shard files and homes."""

@@ -1,0 +1,1 @@
+"""Signed statements, records, blocks and their canonical encoding. Pure."""

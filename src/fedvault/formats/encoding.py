@@ -1,0 +1,88 @@
+"""Canonical MessagePack encoding, and the domain tags of every hash, signature and derived key."""
+
+from enum import Enum
+from functools import cache
+from typing import Annotated, Any, TypeAlias, TypeVar
+
+import msgspec
+from blake3 import blake3
+
+from fedvault.errors import InvalidInputError
+
+T = TypeVar("T")
+
+Buffer: TypeAlias = bytes | bytearray | memoryview
+Digest: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+PublicKey: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Signature: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+# The upper bound keeps sums of a few values within SQLite's and MessagePack's 64-bit integers.
+Unsigned: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+Name: TypeAlias = Annotated[str, msgspec.Meta(max_length=96)]
+Text: TypeAlias = Annotated[str, msgspec.Meta(max_length=1000)]
+
+ZERO_DIGEST = bytes(32)
+
+
+class Struct(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Base of every encoded type: a MessagePack array of the fields, in order."""
+
+
+class Tag(Enum):
+    """Domain tags. Each ends with a NUL byte, so no tag is a prefix of another."""
+
+    GENESIS = b"fedvault/1/genesis\0"
+    GENESIS_APPROVAL = b"fedvault/1/genesis-approval\0"
+    SPEC = b"fedvault/1/spec\0"
+    CONFIG = b"fedvault/1/config\0"
+    STATE = b"fedvault/1/state\0"
+    VALIDATORS = b"fedvault/1/validators\0"
+    HEADER = b"fedvault/1/header\0"
+    RECORD = b"fedvault/1/record\0"
+    MERKLE_NODE = b"fedvault/1/merkle-node\0"
+    NOTARIZE = b"fedvault/1/notarize\0"
+    NULLIFY = b"fedvault/1/nullify\0"
+    FINALIZE = b"fedvault/1/finalize\0"
+    CLOSE = b"fedvault/1/close\0"
+    RESTART = b"fedvault/1/restart\0"
+    STATEMENT = b"fedvault/1/statement\0"
+    REVOCATION = b"fedvault/1/revocation\0"
+    RECEIPT = b"fedvault/1/receipt\0"
+    ATTESTATION = b"fedvault/1/attestation\0"
+    EXCLUSION = b"fedvault/1/exclusion\0"
+    PLACEMENT = b"fedvault/1/placement\0"
+    SHARD_ROOT = b"fedvault/1/shard-root\0"
+    CONTENT_KEY = b"fedvault/1/content-key\0"
+    CONTENT_KEY_WRAP = b"fedvault/1/content-key-wrap\0"
+    GROUP_KEY_WRAP = b"fedvault/1/group-key-wrap\0"
+    CHUNK = b"fedvault/1/chunk\0"
+
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+@cache
+def _get_decoder(value_type: Any) -> "msgspec.msgpack.Decoder[Any]":
+    return msgspec.msgpack.Decoder(value_type)
+
+
+def decode_union(data: Buffer, value_type: Any) -> Any:
+    """Decode `data` as any type expression that msgspec supports; raise InvalidInputError if malformed."""
+    try:
+        return _get_decoder(value_type).decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"malformed message: {error}") from error
+
+
+def decode(data: Buffer, value_type: type[T]) -> T:
+    """Decode `data` as `value_type`; raise InvalidInputError if malformed.
+
+    Hashes and signatures always cover `encode(value)`, never the received bytes, so a non-canonical
+    encoding cannot give one value two digests.
+    """
+    value: T = decode_union(data, value_type)
+    return value
+
+
+def compute_digest(tag: Tag, value: object) -> bytes:
+    """Return BLAKE3(tag || encode(value))."""
+    return blake3(tag.value + encode(value)).digest()

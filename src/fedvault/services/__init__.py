@@ -1,0 +1,1 @@
+"""The validator, storage node and aggregator processes."""

@@ -1,0 +1,1 @@
+"""Encryption, erasure coding and chunk hashes of blobs. Pure."""
