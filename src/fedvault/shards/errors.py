@@ -1,0 +1,19 @@
+"""Failures of a blob's checks, distinguished by the party at fault."""
+
+from fedvault.errors import IntegrityError
+from fedvault.formats.blobs import BlobHeader
+
+
+class ShardHashError(IntegrityError):
+    """Bytes do not match the shard root. Their holder is at fault, and another holder may have good ones."""
+
+
+class InvalidBlobError(IntegrityError):
+    """Verified shards do not form a valid blob. The sender is at fault, and every reader gets this error."""
+
+
+def describe_blob(header: BlobHeader) -> str:
+    """Return the blob's name for messages."""
+    if header.is_model:
+        return f"the model of round {header.round_number}"
+    return f"the update of {header.member} in round {header.round_number}"
