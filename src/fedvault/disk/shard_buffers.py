@@ -1,0 +1,53 @@
+"""Reusable page-aligned buffers for shards."""
+
+import contextlib
+import ctypes
+import mmap
+import threading
+import weakref
+
+HUGE_PAGE_BYTES = 2**21
+MIN_POOLED_BYTES = HUGE_PAGE_BYTES // 2
+
+
+def round_up(value: int, multiple: int) -> int:
+    return value + -value % multiple
+
+
+class BufferPool:
+    """Allocates buffers that suit O_DIRECT, and keeps up to `max_idle_bytes` of released ones. Thread-safe.
+
+    A buffer is released when its last view is destroyed. So memory that a cancelled request's thread or a
+    socket still uses is never handed out again, and there is no release call to forget.
+    """
+
+    def __init__(self, max_idle_bytes: int) -> None:
+        self._max_idle_bytes = max_idle_bytes
+        self._idle: list[mmap.mmap] = []
+        # Reentrant, because the garbage collector can run `_release` inside `allocate`.
+        self._lock = threading.RLock()
+
+    def allocate(self, size: int) -> memoryview:
+        """Return a page-aligned, writable view of `size` > 0 bytes with arbitrary contents."""
+        if size < MIN_POOLED_BYTES:
+            return memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
+        capacity = round_up(size, HUGE_PAGE_BYTES)
+        with self._lock:
+            memory = next((memory for memory in self._idle if len(memory) == capacity), None)
+            if memory is not None:
+                self._idle.remove(memory)
+        if memory is None:
+            memory = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
+            # Huge pages save page faults, and give O_DIRECT fewer and larger segments (journal/26).
+            with contextlib.suppress(OSError):
+                memory.madvise(mmap.MADV_HUGEPAGE)
+        # Every view references its exporter, so the exporter's lifetime is the buffer's use.
+        exporter = (ctypes.c_ubyte * capacity).from_buffer(memory)
+        weakref.finalize(exporter, self._release, memory).atexit = False
+        return memoryview(exporter).cast("B")[:size]
+
+    def _release(self, memory: mmap.mmap) -> None:
+        with self._lock:
+            self._idle.insert(0, memory)
+            while sum(map(len, self._idle)) > self._max_idle_bytes:
+                self._idle.pop()
