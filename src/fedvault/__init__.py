@@ -7,7 +7,14 @@ from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, Re
 if TYPE_CHECKING:
     from fedvault.client.api import Client
 
-__all__ = ["Client", "FedvaultError", "IntegrityError", "InvalidInputError", "RefusedError", "UnavailableError"]
+__all__ = [
+    "Client",
+    "FedvaultError",
+    "IntegrityError",
+    "InvalidInputError",
+    "RefusedError",
+    "UnavailableError",
+]
 
 
 def __getattr__(name: str) -> object:

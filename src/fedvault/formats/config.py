@@ -1,0 +1,212 @@
+"""The consortium's membership and parameters. Governance records replace the whole value."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Annotated, Literal, TypeAlias
+
+import msgspec
+from msgspec import Meta
+
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import Code
+from fedvault.formats.encoding import Name, PublicKey, Tag, Text, Unsigned, compute_digest
+
+Rule: TypeAlias = Literal["clipped_mean", "mean", "trimmed_mean"]
+Group: TypeAlias = Literal["updates", "models"]
+Role: TypeAlias = Literal["member", "auditor", "validator", "storage", "aggregator"]
+Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
+Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
+
+
+class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Base of the types that people also read as JSON: a map of the fields that differ from their default."""
+
+
+class Endpoint(Document, frozen=True):
+    """A server process: "host:port", and the key of its TLS certificate and of its signatures."""
+
+    address: Text
+    public_key: PublicKey
+
+
+class StorageNode(Document, frozen=True):
+    """`node_id` is never reused. Only an active node takes new shards."""
+
+    node_id: Unsigned
+    name: Name
+    endpoint: Endpoint
+    state: Literal["active", "draining", "lost"] = "active"
+
+
+class Aggregator(Document, frozen=True):
+    endpoint: Endpoint
+    decryption_key: PublicKey
+
+
+class Member(Document, frozen=True):
+    """`aggregator` takes effect while `Config.aggregators` names the member.
+
+    A suspended member validates and stores, but neither submits nor reads. A removed one only serves its
+    shards until they have moved. `submit_key` is None while disabled. `sequence` counts the changes that
+    `admin_key` has signed, so that none can be replayed.
+    """
+
+    name: Name
+    region: Name
+    weight: Positive
+    admin_key: PublicKey
+    submit_key: PublicKey | None
+    client_key: PublicKey
+    decryption_key: PublicKey
+    validator: Endpoint
+    storage_nodes: tuple[StorageNode, ...]
+    aggregator: Aggregator | None = None
+    state: Literal["active", "suspended", "removed"] = "active"
+    sequence: Unsigned = 0
+
+
+class Auditor(Document, frozen=True):
+    name: Name
+    admin_key: PublicKey
+    client_key: PublicKey
+    decryption_key: PublicKey
+    state: Literal["active", "suspended", "removed"] = "active"
+    sequence: Unsigned = 0
+
+
+class WrappedSecret(Document, frozen=True):
+    reader_key: PublicKey
+    ciphertext: Annotated[bytes, Meta(max_length=128)]
+
+
+class GroupKey(Document, frozen=True):
+    """One generation of a group's secret, wrapped to each reader's decryption key."""
+
+    group: Group
+    generation: Unsigned
+    public_key: PublicKey
+    wrapped_secrets: tuple[WrappedSecret, ...]
+
+
+class RoundParameters(Document, frozen=True):
+    deadline_seconds: Seconds
+    close_early: bool
+    grace_seconds: Seconds
+    min_updates: Positive
+
+
+class StorageParameters(Document, frozen=True):
+    """`member_cap` and `region_cap` bound the shards of one blob at one member and in one region."""
+
+    code: Code
+    member_cap: Positive
+    region_cap: Positive
+    lost_after_seconds: Seconds
+    node_capacity_bytes: Unsigned | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    """The owner of a TLS key. `organization` is the member's or auditor's name."""
+
+    role: Role
+    name: str
+    organization: str
+
+
+class Config(Document, frozen=True, dict=True):
+    """`group_keys` holds every generation that took effect; the last of a group is in force."""
+
+    members: tuple[Member, ...]
+    auditors: tuple[Auditor, ...]
+    aggregators: tuple[Name, ...]
+    aggregator_threshold: Positive
+    governance_threshold: Positive
+    rule: Rule
+    update_readers: Literal["auditors", "members"]
+    rounds: RoundParameters
+    storage: StorageParameters
+    group_keys: tuple[GroupKey, ...]
+
+    @cached_property
+    def digest(self) -> bytes:
+        return compute_digest(Tag.CONFIG, self)
+
+    @cached_property
+    def members_by_name(self) -> dict[str, Member]:
+        return {member.name: member for member in self.members}
+
+    @cached_property
+    def active_members(self) -> dict[str, Member]:
+        """The members that may submit, by name."""
+        return {member.name: member for member in self.members if member.state == "active"}
+
+    @cached_property
+    def total_weight(self) -> int:
+        return sum(member.weight for member in self.active_members.values())
+
+    @cached_property
+    def validators(self) -> tuple[Member, ...]:
+        """The members that run a validator. A validator's index is its position here."""
+        return tuple(member for member in self.members if member.state != "removed")
+
+    @cached_property
+    def validator_keys(self) -> tuple[bytes, ...]:
+        return tuple(member.validator.public_key for member in self.validators)
+
+    @cached_property
+    def active_aggregators(self) -> dict[str, Aggregator]:
+        """The aggregators in force, by member name, in the order of `aggregators`."""
+        candidates = {name: self.members_by_name[name].aggregator for name in self.aggregators}
+        return {name: aggregator for name, aggregator in candidates.items() if aggregator}
+
+    @cached_property
+    def nodes(self) -> dict[int, StorageNode]:
+        return {node.node_id: node for member in self.members for node in member.storage_nodes}
+
+    @cached_property
+    def node_owners(self) -> dict[int, Member]:
+        return {node.node_id: member for member in self.members for node in member.storage_nodes}
+
+    @cached_property
+    def identities(self) -> dict[bytes, Identity]:
+        """Every TLS key that may connect to a server."""
+        identities = {}
+        for member in self.active_members.values():
+            identities[member.client_key] = Identity("member", member.name, member.name)
+        for member in self.validators:
+            name = f"{member.name}-validator"
+            identities[member.validator.public_key] = Identity("validator", name, member.name)
+        for name, aggregator in self.active_aggregators.items():
+            identities[aggregator.endpoint.public_key] = Identity("aggregator", f"{name}-aggregator", name)
+        for node in self.nodes.values():
+            owner = self.node_owners[node.node_id]
+            if owner.state != "removed" or node.state != "lost":
+                identities[node.endpoint.public_key] = Identity("storage", node.name, owner.name)
+        for auditor in self.auditors:
+            if auditor.state == "active":
+                identities[auditor.client_key] = Identity("auditor", auditor.name, auditor.name)
+        return identities
+
+    def get_active_member(self, name: str) -> Member:
+        """Raise RefusedError unless `name` is a member that is neither suspended nor removed."""
+        if name not in self.active_members:
+            raise RefusedError(f"{name!r} is not an active member", "unauthorized")
+        return self.active_members[name]
+
+    def get_group_key(self, group: Group, generation: int | None = None) -> GroupKey:
+        """Return that generation of the group's key; by default the one in force."""
+        for key in reversed(self.group_keys):
+            if key.group == group and generation in (None, key.generation):
+                return key
+        raise RefusedError(f"the {group} key has no generation {generation}", "not_found")
+
+
+def compute_fault_limit(validator_count: int) -> int:
+    """Return f, the number of validators that may be down or lying."""
+    return (validator_count - 1) // 3
+
+
+def compute_quorum(validator_count: int) -> int:
+    """Return q = n - f. Any two quorums share at least f + 1 validators."""
+    return validator_count - compute_fault_limit(validator_count)

@@ -1,0 +1,39 @@
+"""The genesis: the root of trust from which every other fact is verified."""
+
+from functools import cached_property
+from typing import Literal
+
+from fedvault.formats.config import Config, Document, Positive
+from fedvault.formats.encoding import Digest, Name, Signature, Tag, Text, compute_digest
+from fedvault.formats.spec import AdapterSpec
+
+
+class Genesis(Document, frozen=True, dict=True):
+    """`update_length` is the byte length of a payload that matches `spec`."""
+
+    version: Literal[1]
+    name: Text
+    config: Config
+    spec: AdapterSpec
+    update_length: Positive
+    model_fingerprint: Digest
+
+    @cached_property
+    def consortium_id(self) -> bytes:
+        return compute_digest(Tag.GENESIS, self)
+
+    @cached_property
+    def spec_digest(self) -> bytes:
+        return compute_digest(Tag.SPEC, self.spec)
+
+    @property
+    def max_payload_length(self) -> int:
+        """The limit for any blob. It admits a float32 model of a 16-bit spec, with its longer header."""
+        return 2 * self.update_length + 2**16
+
+
+class GenesisFile(Document, frozen=True):
+    """genesis.json. `approvals` maps a member to its admin key's GENESIS_APPROVAL signature of None."""
+
+    genesis: Genesis
+    approvals: dict[Name, Signature]

@@ -1,0 +1,176 @@
+"""Requests to validators, storage nodes and aggregators, with their replies.
+
+`epoch` in a request is the caller's: an anchor in the reply carries the epoch proofs from there on. A
+request with `wait_ms` is a long poll, answered as soon as it can be, or with None after that time.
+"""
+
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.formats.blobs import Blob
+from fedvault.formats.blocks import Anchor, RecordProof
+from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
+from fedvault.formats.records import Record
+from fedvault.formats.state import State
+from fedvault.formats.statements import AttestedManifest, SignedStatement
+
+MAX_WAIT_MS = 60_000
+MAX_BATCH_BYTES = 4 * 2**20
+
+WaitTime: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
+
+
+class GetStatus(Struct, frozen=True, tag="get_status"):
+    """To any server, also while it recovers. Reply: Status."""
+
+
+class Status(Struct, frozen=True):
+    """`deadline_at` is a validator's Unix time for the deadline of `round_number`, while that is open."""
+
+    state: Literal["ready", "recovering"]
+    height: Unsigned
+    round_number: Unsigned
+    time: float
+    deadline_at: float | None = None
+    gauges: dict[str, float] = {}  # noqa: RUF012 (msgspec copies an empty default)
+
+
+class GetHead(Struct, frozen=True, tag="get_head"):
+    """Reply: HeadProof, once the committed head has `min_height` and `min_round`; else None."""
+
+    epoch: Unsigned
+    min_height: Unsigned = 0
+    min_round: Unsigned = 0
+    wait_ms: WaitTime = 0
+
+
+class HeadProof(Struct, frozen=True):
+    anchor: Anchor
+    state: State
+
+
+class ReadBarrier(Struct, frozen=True, tag="read_barrier"):
+    """Reply: HeadProof, once the validator has committed a block at or above the highest view for which it
+    held a notarization or finalization when the request arrived. The highest of q replies is therefore at
+    least as new as anything committed before the request.
+    """
+
+    epoch: Unsigned
+
+
+class GetConfig(Struct, frozen=True, tag="get_config"):
+    """Reply: Config, or None."""
+
+    digest: Digest
+
+
+class SubmitRecord(Struct, frozen=True, tag="submit_record"):
+    """Reply: RecordProof, once `record` or an equivalent one is committed; an error once it is invalid.
+
+    The validator first waits until it has `min_height`. `conflict` is returned only once the evidence is
+    committed. The record stays pending if the caller disconnects.
+    """
+
+    record: Record
+    epoch: Unsigned
+    min_height: Unsigned = 0
+
+
+class FindRecord(Struct, frozen=True, tag="find_record"):
+    """The member's update or, for MODEL_MEMBER, the record that ended the round. Reply: FoundRecord or None."""
+
+    round_number: Unsigned
+    member: Name
+    epoch: Unsigned
+    wait_ms: WaitTime = 0
+
+
+class FoundRecord(Struct, frozen=True):
+    """`holders` are the blob's current holders. They are a hint: the shard root verifies what they send."""
+
+    proof: RecordProof
+    holders: Annotated[tuple[Unsigned, ...], Meta(max_length=64)]
+
+
+class GetRecord(Struct, frozen=True, tag="get_record"):
+    """Reply: RecordProof, or None."""
+
+    ledger_index: Unsigned
+    epoch: Unsigned
+
+
+class GetBlocks(Struct, frozen=True, tag="get_blocks"):
+    """Reply: a BlockBatch from `first_height` with about `max_bytes`, not past `last_height`; or None."""
+
+    first_height: Annotated[int, Meta(ge=1, le=2**53)]
+    epoch: Unsigned
+    wait_ms: WaitTime = 0
+    last_height: Unsigned | None = None
+    max_bytes: Annotated[int, Meta(ge=1, le=MAX_BATCH_BYTES)] = MAX_BATCH_BYTES
+
+
+class GetOpeningState(Struct, frozen=True, tag="get_opening_state"):
+    """Reply: the State after the block that opened the round, which that block's header proves; or None."""
+
+    round_number: Unsigned
+
+
+class RoundQuery(Struct, frozen=True, tag="round"):
+    """Answer: the RoundState of an ended round, with its later revocations; or None."""
+
+    round_number: Unsigned
+
+
+class BlobQuery(Struct, frozen=True, tag="blob"):
+    """Answer: the BlobEntry, or None."""
+
+    round_number: Unsigned
+    member: Name
+
+
+class EvidenceQuery(Struct, frozen=True, tag="evidence"):
+    """Answer: the next page of EvidenceEntry values from `first_index`, in commit order."""
+
+    first_index: Unsigned
+
+
+Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery
+
+
+class RunQuery(Struct, frozen=True, tag="run_query"):
+    """A read of the history tables, once the validator has `record_count` records; later ones are ignored.
+
+    The answer has no proof, so a caller needs the same one from f + 1 validators.
+    """
+
+    query: Query
+    record_count: Unsigned
+
+
+LedgerRead: TypeAlias = GetHead | GetConfig | FindRecord | GetRecord | GetBlocks | GetOpeningState | RunQuery
+
+
+class StoreShard(Struct, frozen=True, tag="store_shard"):
+    """To a storage node, with the shard as body. Reply: Receipt of generation 0, once the shard is durable.
+
+    `authorization` names the blob, and `table` is its hash table. A repeated request succeeds.
+    """
+
+    authorization: SignedStatement | AttestedManifest
+    shard_index: Unsigned
+    table: bytes
+
+
+class ReadShard(Struct, frozen=True, tag="read_shard"):
+    """To a storage node. Reply: the hash table if `include_table`, else empty bytes; the body has the chunks.
+
+    Aggregators, auditors, storage nodes and the sender may read an update, also before it is certified;
+    other members only with update_readers = "members". A model is served only once it is certified.
+    """
+
+    blob: Blob
+    shard_index: Unsigned
+    first_stripe: Unsigned
+    stripe_count: Unsigned
+    include_table: bool

@@ -1,0 +1,83 @@
+"""The records of a round. A record's tag is its `kind` in the ledger log."""
+
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.formats.blobs import MAX_SHARD_COUNT, Receipt
+from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
+from fedvault.formats.statements import (
+    AttestedManifest,
+    Manifest,
+    MemberSignature,
+    MemberSignatures,
+    SignedStatement,
+    ValidatorSignatures,
+)
+
+# One receipt for each shard, in shard order.
+Receipts: TypeAlias = Annotated[tuple[Receipt, ...], Meta(max_length=MAX_SHARD_COUNT)]
+
+
+class UpdateRecord(Struct, frozen=True, tag="update"):
+    signed: SignedStatement
+    receipts: Receipts
+
+
+class Revocation(Struct, frozen=True):
+    round_number: Unsigned
+    member: Name
+    fingerprint: Digest
+    reason: Text
+
+
+class RevocationRecord(Struct, frozen=True, tag="revocation"):
+    """`signature` is the REVOCATION signature of the sender's submit key or admin key."""
+
+    revocation: Revocation
+    signature: Signature
+
+
+class CloseRecord(Struct, frozen=True, tag="close"):
+    """`votes` are a quorum's CLOSE signatures of (epoch, round_number)."""
+
+    round_number: Unsigned
+    epoch: Unsigned
+    votes: ValidatorSignatures
+
+
+class ExclusionRecord(Struct, frozen=True, tag="exclusion"):
+    """An input that the store cannot return. Aggregators sign (round_number, member) with tag EXCLUSION."""
+
+    round_number: Unsigned
+    member: Name
+    signatures: MemberSignatures
+
+
+class ModelRecord(Struct, frozen=True, tag="model"):
+    """Ends a round. `receipts` is empty if the manifest has no model."""
+
+    attested: AttestedManifest
+    receipts: Receipts
+
+
+class EvidenceRecord(Struct, frozen=True, tag="evidence"):
+    """Two statements of one member for one round, with different fingerprints."""
+
+    first: SignedStatement
+    second: SignedStatement
+
+
+class AttestationEvidenceRecord(Struct, frozen=True, tag="attestation_evidence"):
+    """An attestation that names the same exclusion records as the certified manifest, and differs from it."""
+
+    manifest: Manifest
+    attestation: MemberSignature
+
+
+class RestartRecord(Struct, frozen=True, tag="restart"):
+    """A no-op that proves a block newer than `nonce`. The validator signs `nonce` with tag RESTART."""
+
+    member: Name
+    nonce: Digest
+    signature: Signature

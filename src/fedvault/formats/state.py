@@ -1,0 +1,82 @@
+"""The ledger's state. Every header commits to `State`; the entry types are rows of its history tables."""
+
+from typing import Literal
+
+from fedvault.formats.blobs import Blob
+from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
+
+
+class ModelReference(Struct, frozen=True):
+    round_number: Unsigned
+    fingerprint: Digest
+
+
+class UpdateEntry(Struct, frozen=True):
+    member: Name
+    fingerprint: Digest
+    ledger_index: Unsigned
+    revoked_index: Unsigned | None = None
+
+
+class RoundState(Struct, frozen=True):
+    """`config_digest` names the config in force when the round opened, in the block at `open_height`.
+
+    `updates` is in commit order. `unreadable_members` lists the exclusion records, sorted. Round 0 starts
+    closed and has no parent.
+    """
+
+    number: Unsigned
+    config_digest: Digest
+    parent: ModelReference | None
+    open_height: Unsigned
+    phase: Literal["open", "closed", "ended"] = "open"
+    updates: tuple[UpdateEntry, ...] = ()
+    close_index: Unsigned | None = None
+    unreadable_members: tuple[Name, ...] = ()
+    end_index: Unsigned | None = None
+
+    def find_update(self, member: str) -> UpdateEntry | None:
+        return next((entry for entry in self.updates if entry.member == member), None)
+
+    def get_input_set(self) -> list[UpdateEntry]:
+        """Return the certificates with no revocation before the close, sorted by member."""
+        inputs = [
+            entry
+            for entry in self.updates
+            if entry.revoked_index is None
+            or (self.close_index is not None and entry.revoked_index > self.close_index)
+        ]
+        return sorted(inputs, key=lambda entry: entry.member)
+
+
+class State(Struct, frozen=True):
+    """`epoch` is that of the next block, and `record_count` the ledger index of the next record."""
+
+    epoch: Unsigned
+    record_count: Unsigned
+    config_digest: Digest
+    round: RoundState
+
+
+class BlobEntry(Struct, frozen=True):
+    """A certified blob. `holders` and `generations` are in shard order."""
+
+    ledger_index: Unsigned
+    fingerprint: Digest
+    blob: Blob
+    holders: tuple[Unsigned, ...]
+    generations: tuple[Unsigned, ...]
+
+
+class FingerprintEntry(Struct, frozen=True):
+    """The use that a member made of one fingerprint."""
+
+    parent: Digest
+    is_revoked: bool
+
+
+class EvidenceEntry(Struct, frozen=True):
+    kind: Literal["conflicting_updates", "conflicting_attestation"]
+    member: Name
+    round_number: Unsigned
+    ledger_index: Unsigned

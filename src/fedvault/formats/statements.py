@@ -1,0 +1,106 @@
+"""What members, aggregators and validators sign."""
+
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Rule
+from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
+
+MAX_MEMBER_COUNT = 1000
+
+ExclusionReason: TypeAlias = Literal[
+    "unreadable", "spec_mismatch", "corrupt_payload", "non_finite", "out_of_range"
+]
+
+
+class Statement(Struct, frozen=True):
+    """A member's claim to one update. `wrapped_key` opens with generation `key_generation` of `updates`."""
+
+    blob: Blob
+    fingerprint: Digest
+    parent: Digest
+    spec_digest: Digest
+    key_generation: Unsigned
+    wrapped_key: Annotated[bytes, Meta(max_length=128)]
+
+    @property
+    def round_number(self) -> int:
+        return self.blob.header.round_number
+
+    @property
+    def member(self) -> str:
+        return self.blob.header.member
+
+
+class SignedStatement(Struct, frozen=True, tag="statement"):
+    """`signature` is the submit key's STATEMENT signature of `statement`."""
+
+    statement: Statement
+    signature: Signature
+
+
+class ManifestInput(Struct, frozen=True):
+    member: Name
+    fingerprint: Digest
+    weight: Unsigned
+    clip_factor: Annotated[float, Meta(ge=0, le=1)]
+
+
+class Exclusion(Struct, frozen=True):
+    member: Name
+    reason: ExclusionReason
+
+
+class StoredModel(Struct, frozen=True):
+    """The content key derives from generation `key_generation` of the `models` secret."""
+
+    fingerprint: Digest
+    blob: Blob
+    key_generation: Unsigned
+
+
+class Manifest(Struct, frozen=True):
+    """The outcome of a round. Both lists are sorted by member; `model` is None with too few inputs."""
+
+    round_number: Unsigned
+    parent: Digest | None
+    rule: Rule
+    inputs: Annotated[tuple[ManifestInput, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+    excluded: Annotated[tuple[Exclusion, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+    model: StoredModel | None
+
+    @property
+    def unreadable_members(self) -> tuple[str, ...]:
+        """The exclusion records that this outcome assumes."""
+        return tuple(item.member for item in self.excluded if item.reason == "unreadable")
+
+
+class MemberSignature(Struct, frozen=True):
+    """A signature by a key of `member`; the context says which key."""
+
+    member: Name
+    signature: Signature
+
+
+MemberSignatures: TypeAlias = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+
+
+class AttestedManifest(Struct, frozen=True, tag="manifest"):
+    """`attestations` are aggregators' ATTESTATION signatures of `manifest`, sorted by member."""
+
+    manifest: Manifest
+    attestations: MemberSignatures
+
+
+class ValidatorSignatures(Struct, frozen=True):
+    """`signers` are strictly increasing validator indexes, one for each of `signatures`."""
+
+    signers: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+    signatures: Annotated[tuple[Signature, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+
+    @classmethod
+    def from_mapping(cls, signatures: dict[int, bytes]) -> "ValidatorSignatures":
+        signers = tuple(sorted(signatures))
+        return cls(signers, tuple(signatures[signer] for signer in signers))

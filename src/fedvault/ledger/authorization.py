@@ -1,0 +1,140 @@
+"""Checks of statements, attestations and receipts. Validators and storage nodes share them."""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import Tag
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.state import RoundState
+from fedvault.formats.statements import Manifest, MemberSignature, SignedStatement, Statement
+from fedvault.ledger.placement import is_within_caps
+
+
+def check_round_open(round_state: RoundState, round_number: int) -> None:
+    if round_number > round_state.number:
+        raise RefusedError(
+            f"round {round_number} is not open yet; the current round is {round_state.number}",
+            "round_not_open",
+        )
+    if round_number < round_state.number or round_state.phase != "open":
+        raise RefusedError(f"round {round_number} is closed", "round_closed")
+
+
+def check_sender(genesis: Genesis, config: Config, signed: SignedStatement) -> None:
+    """Check the signature against the member's current submit key, so that disabling it acts at once."""
+    statement = signed.statement
+    key = config.get_active_member(statement.member).submit_key
+    if not key or not is_signature_valid(
+        key, Tag.STATEMENT, genesis.consortium_id, statement, signed.signature
+    ):
+        raise RefusedError(f"the statement lacks the signature of {statement.member!r}", "unauthorized")
+
+
+def _check_blob(genesis: Genesis, round_config: Config, blob: Blob) -> None:
+    if blob.header.code != round_config.storage.code:
+        raise InvalidInputError(f"the code is {blob.header.code}, expected {round_config.storage.code}")
+    if blob.header.length > genesis.max_payload_length:
+        raise InvalidInputError(
+            f"the payload has {blob.header.length} bytes, expected at most {genesis.max_payload_length}"
+        )
+
+
+def check_statement(
+    genesis: Genesis, round_state: RoundState, round_config: Config, statement: Statement
+) -> None:
+    """Check that `statement` is for the open round, and matches that round's settings."""
+    check_round_open(round_state, statement.round_number)
+    round_config.get_active_member(statement.member)
+    if round_state.parent is None or statement.parent != round_state.parent.fingerprint:
+        raise RefusedError(
+            f"{statement.parent.hex()} is not the parent of round {round_state.number}", "replay"
+        )
+    if statement.spec_digest != genesis.spec_digest:
+        raise InvalidInputError("the statement names another adapter spec")
+    if statement.key_generation != round_config.get_group_key("updates").generation:
+        raise InvalidInputError(f"key_generation={statement.key_generation} is not in force in this round")
+    _check_blob(genesis, round_config, statement.blob)
+
+
+def check_aggregator_signatures(
+    genesis: Genesis, config: Config, tag: Tag, value: object, signatures: Sequence[MemberSignature]
+) -> None:
+    """Check that the threshold of distinct current aggregators signed `value`."""
+    if len(signatures) < config.aggregator_threshold or any(
+        left.member >= right.member for left, right in pairwise(signatures)
+    ):
+        raise RefusedError(
+            f"expected {tag.name} signatures of {config.aggregator_threshold} aggregators, sorted by member"
+        )
+    for item in signatures:
+        aggregator = config.active_aggregators.get(item.member)
+        if not aggregator or not is_signature_valid(
+            aggregator.endpoint.public_key, tag, genesis.consortium_id, value, item.signature
+        ):
+            raise RefusedError(f"the {tag.name} signature of {item.member!r} is not an aggregator's")
+
+
+def check_round_closed(round_state: RoundState, round_number: int) -> None:
+    if round_number < round_state.number:
+        raise RefusedError(f"round {round_number} has ended", "round_closed")
+    if round_number > round_state.number or round_state.phase != "closed":
+        raise RefusedError(f"round {round_number} is not closed yet", "round_not_open")
+
+
+def check_manifest(
+    genesis: Genesis, round_state: RoundState, round_config: Config, manifest: Manifest
+) -> None:
+    """Check that `manifest` accounts for exactly the input set of the closed round."""
+    check_round_closed(round_state, manifest.round_number)
+    parent, model = round_state.parent, manifest.model
+    if manifest.parent != (parent and parent.fingerprint) or manifest.rule != round_config.rule:
+        raise InvalidInputError("the manifest's parent or rule is not the round's")
+    if manifest.unreadable_members != round_state.unreadable_members:
+        raise InvalidInputError("the manifest does not name the round's exclusion records")
+    input_set, excluded = round_state.get_input_set(), [item.member for item in manifest.excluded]
+    excluded_set = set(excluded)
+    expected_inputs = [
+        (entry.member, entry.fingerprint, round_config.members_by_name[entry.member].weight)
+        for entry in input_set
+        if entry.member not in excluded_set
+    ]
+    if [(item.member, item.fingerprint, item.weight) for item in manifest.inputs] != expected_inputs or (
+        excluded != [entry.member for entry in input_set if entry.member in excluded_set]
+    ):
+        raise InvalidInputError("the manifest's inputs and exclusions are not the round's input set")
+    if (model is not None) != (parent is None or len(manifest.inputs) >= round_config.rounds.min_updates):
+        raise InvalidInputError(f"a model needs, and follows from, {round_config.rounds.min_updates} inputs")
+    if model is None:
+        return
+    if parent is None and model.fingerprint != genesis.model_fingerprint:
+        raise InvalidInputError("model 0 does not have the fingerprint that the genesis names")
+    if not model.blob.header.is_model or model.blob.header.round_number != manifest.round_number:
+        raise InvalidInputError("the manifest names a blob that is not its round's model")
+    if model.key_generation != round_config.get_group_key("models").generation:
+        raise InvalidInputError(f"key_generation={model.key_generation} is not in force in this round")
+    _check_blob(genesis, round_config, model.blob)
+
+
+def check_receipt(consortium_id: bytes, config: Config, claim: ReceiptClaim, receipt: Receipt) -> None:
+    """Raise UnavailableError if the node takes no shards or has another key: the sender then replaces it."""
+    node = config.nodes.get(receipt.node_id)
+    if node is None or node.state != "active":
+        raise UnavailableError(f"shard {claim.shard_index} is on node {receipt.node_id}, which is not active")
+    if not is_signature_valid(node.endpoint.public_key, Tag.RECEIPT, consortium_id, claim, receipt.signature):
+        raise UnavailableError(f"the receipt of {node.name} for shard {claim.shard_index} is invalid")
+
+
+def check_receipts(
+    consortium_id: bytes, config: Config, round_config: Config, blob: Blob, receipts: Sequence[Receipt]
+) -> None:
+    """Check that every shard of a new blob has a receipt, within the round's caps."""
+    if len(receipts) != blob.header.code.shard_count:
+        raise InvalidInputError(f"found {len(receipts)} receipts, expected {blob.header.code.shard_count}")
+    for shard_index, receipt in enumerate(receipts):
+        check_receipt(consortium_id, config, ReceiptClaim(blob, shard_index, 0), receipt)
+    if not is_within_caps(config, round_config.storage, [receipt.node_id for receipt in receipts]):
+        raise InvalidInputError("the receipts repeat a node, or exceed the member or region cap")

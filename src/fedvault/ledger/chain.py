@@ -1,0 +1,275 @@
+"""The chain of blocks: building, validating and committing them."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
+from fedvault.formats import merkle
+from fedvault.formats.blocks import (
+    MAX_BLOCK_BYTES,
+    MAX_BLOCK_RECORDS,
+    Block,
+    BlockBatch,
+    CommitProof,
+    EpochProof,
+    Header,
+)
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import ZERO_DIGEST, Struct, Tag, compute_digest, decode, encode
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.records import Record
+from fedvault.formats.state import State
+from fedvault.ledger import proofs
+from fedvault.ledger.rules import apply_record
+from fedvault.ledger.store import LedgerStore
+from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.transition import Transition, find_config
+
+
+@dataclass(slots=True, eq=False)
+class Snapshot:
+    """A valid block and the state after it. Until it commits, `writes` overlays `parent`'s tables."""
+
+    block: Block
+    digest: bytes
+    state: State
+    config: Config
+    round_config: Config
+    history_peaks: list[bytes]
+    writes: dict[bytes, bytes]
+    parent: "Snapshot | None"
+
+    @property
+    def header(self) -> Header:
+        return self.block.header
+
+
+class Checkpoint(Struct, frozen=True):
+    """`commit` proves the head or, during catch-up, one of its descendants."""
+
+    height: int
+    state: State
+    commit: CommitProof
+
+
+def build_history_key(level: int, index: int) -> bytes:
+    # Keys sort by the subtree's last leaf, so the table is append-only.
+    return build_key(Table.HISTORY, ((index + 1) << level) - 1, bytes([level]))
+
+
+def _append_history(peaks: list[bytes], header: Header, digest: bytes, writes: dict[bytes, bytes]) -> None:
+    for level, index, node in merkle.append_leaf(peaks, header.height, digest):
+        writes[build_history_key(level, index)] = node
+
+
+class Ledger:
+    """The committed chain in `store`, and uncommitted snapshots on top of `head`.
+
+    A snapshot is usable only while `head` is among its ancestors. `head_commit` proves `head` unless
+    `is_catching_up`; then it proves a descendant, and the ledger cannot create proofs.
+    """
+
+    def __init__(self, genesis: Genesis, store: LedgerStore) -> None:
+        self.genesis, self.store = genesis, store
+        self.tables = Tables(store.read_value)
+        checkpoint = decode(store.read_checkpoint() or self._store_genesis(), Checkpoint)
+        block, state = self.read_block(checkpoint.height), checkpoint.state
+        if self.read_block(0).header != proofs.create_genesis_header(genesis):
+            raise InvalidInputError("the ledger database belongs to another consortium")
+        proofs.verify_state(block.header, state)
+        config = find_config(self.tables, state.config_digest)
+        round_config = find_config(self.tables, state.round.config_digest)
+        if not config or not round_config:
+            raise IntegrityError("the ledger database lacks the current config")
+        peaks = merkle.get_peaks(self.read_history_node, 0, checkpoint.height + 1)
+        self.head = Snapshot(
+            block, block.header.compute_digest(), state, config, round_config, peaks, {}, None
+        )
+        self.head_commit = checkpoint.commit
+        self.verifier = proofs.Verifier(genesis)
+        self.verifier.advance_epochs(store.read_epoch_proofs(0))
+
+    def _store_genesis(self) -> bytes:
+        header, state = proofs.create_genesis_header(self.genesis), proofs.create_genesis_state(self.genesis)
+        tables = Tables(self.store.read_value)
+        tables.put(build_key(Table.CONFIG, state.config_digest), self.genesis.config)
+        tables.put(build_key(Table.EPOCH, 0), self.genesis.config.validator_keys)
+        tables.put(build_key(Table.OPENING, 0), state)
+        _append_history([], header, header.compute_digest(), tables.writes)
+        checkpoint = encode(Checkpoint(0, state, CommitProof(header, None)))
+        self.store.append([Block(header, ())], tables.writes, [], checkpoint)
+        return checkpoint
+
+    @property
+    def is_catching_up(self) -> bool:
+        return self.head_commit.header.height != self.head.header.height
+
+    def read_block(self, height: int) -> Block:
+        data = next(self.store.read_blocks(height), None)
+        if data is None:
+            raise IntegrityError(f"the ledger database lacks the block at height {height}")
+        return decode(data, Block)
+
+    def read_history_node(self, level: int, index: int) -> bytes:
+        node = self.store.read_value(build_history_key(level, index))
+        if node is None:
+            raise IntegrityError(f"the ledger database lacks history node {index} of level {level}")
+        return node
+
+    def _read_value(self, snapshot: Snapshot | None, key: bytes) -> bytes | None:
+        while snapshot is not None:
+            if value := snapshot.writes.get(key):
+                return value
+            snapshot = snapshot.parent
+        return self.store.read_value(key)
+
+    def _begin_transition(self, parent: Snapshot) -> Transition:
+        tables, height = Tables(partial(self._read_value, parent)), parent.header.height + 1
+        return Transition(self.genesis, height, parent.state, parent.config, parent.round_config, tables)
+
+    def check_record(self, record: Record, parent: Snapshot | None = None) -> None:
+        """Return if `record` is valid after `parent`, by default the head.
+
+        Raise DuplicateRecordError if an equivalent record is included, ConflictError for a second update,
+        and another FedvaultError if it is invalid.
+        """
+        _measure_record(record, 0)
+        apply_record(self._begin_transition(parent or self.head), record)
+
+    def build_block(self, parent: Snapshot, epoch: int, view: int, candidates: Iterable[Record]) -> Snapshot:
+        """Build a block from those `candidates` that are valid in order, or a trailer if `epoch` has ended."""
+        transition, records, byte_count = self._begin_transition(parent), [], 0
+        for record in candidates:
+            if len(records) == MAX_BLOCK_RECORDS or _is_block_complete(parent, epoch, transition):
+                break
+            try:
+                next_byte_count = _measure_record(record, byte_count)
+                apply_record(transition, record)
+            except FedvaultError:
+                continue
+            records.append(record)
+            byte_count = next_byte_count
+        return _create_snapshot(parent, epoch, view, tuple(records), transition)
+
+    def execute_block(self, parent: Snapshot, block: Block, *, verify_signatures: bool = True) -> Snapshot:
+        """Raise FedvaultError unless every record is valid after `parent` and the header is the right one."""
+        transition = self._begin_transition(parent)
+        transition.verify_signatures = verify_signatures
+        return execute_block(parent, block, transition)
+
+    def commit(self, snapshot: Snapshot, commit: CommitProof) -> list[Snapshot]:
+        """Commit `snapshot` and its uncommitted ancestors, which are returned, oldest first.
+
+        The caller has verified `commit`, which proves `snapshot`. A trailer never commits: pass the block
+        that ended the epoch, with the trailers in `commit`.
+        """
+        if commit.header != snapshot.header or snapshot.header.is_trailer:
+            raise AssertionError(f"the commit proof is not for the block at height {snapshot.header.height}")
+        epoch_proofs = []
+        if snapshot.header.next_validators is not None:
+            epoch_proofs.append(EpochProof(commit, snapshot.config.validator_keys))
+            self.verifier.advance_epochs(epoch_proofs)
+        return self._append(snapshot, commit, epoch_proofs)
+
+    def apply_batch(self, batch: BlockBatch) -> list[Snapshot]:
+        """Verify `batch`, requested with `verifier.epoch`, and commit its blocks above the head.
+
+        Return their snapshots; raise IntegrityError if the batch is not proven.
+        """
+        first_height, head_height = batch.blocks[0].header.height, self.head.header.height
+        self.verifier.verify_batch(batch, min(first_height, head_height + 1))
+        snapshot = self.head
+        for block in batch.blocks[head_height + 1 - first_height :]:
+            try:
+                child = self.execute_block(snapshot, block, verify_signatures=False)
+            except FedvaultError as error:
+                raise AssertionError(f"committed block {block.header.height} is invalid: {error}") from error
+            if snapshot is not self.head:
+                # One overlay for the whole batch keeps each table lookup independent of the batch size.
+                snapshot.writes.update(child.writes)
+                child.writes, snapshot.writes = snapshot.writes, {}
+            snapshot = child
+        return self._append(
+            snapshot, batch.anchor.commit, self.verifier.epoch_proofs[self.head.state.epoch :]
+        )
+
+    def _append(
+        self, snapshot: Snapshot, commit: CommitProof, epoch_proofs: Sequence[EpochProof]
+    ) -> list[Snapshot]:
+        chain: list[Snapshot] = []
+        ancestor = snapshot
+        while ancestor.parent is not None:
+            chain.append(ancestor)
+            ancestor = ancestor.parent
+        if not chain:
+            return chain
+        chain.reverse()
+        if chain[0].header.parent != self.head.digest:
+            raise AssertionError(f"block {snapshot.header.height} does not descend from the committed head")
+        writes = {key: value for item in chain for key, value in item.writes.items()}
+        checkpoint = encode(Checkpoint(snapshot.header.height, snapshot.state, commit))
+        self.store.append([item.block for item in chain], writes, epoch_proofs, checkpoint)
+        for item in chain:
+            item.parent, item.writes = None, {}
+        self.head, self.head_commit = snapshot, commit
+        return chain
+
+
+def _measure_record(record: Record, byte_count: int) -> int:
+    byte_count += len(encode(record))
+    if byte_count > MAX_BLOCK_BYTES:
+        raise InvalidInputError(f"the records have {byte_count} bytes, expected at most {MAX_BLOCK_BYTES}")
+    return byte_count
+
+
+def _is_block_complete(parent: Snapshot, epoch: int, transition: Transition) -> bool:
+    """A record that ends a round or an epoch is the last of its block."""
+    return transition.state.epoch != epoch or transition.state.round.number != parent.state.round.number
+
+
+def execute_block(parent: Snapshot, block: Block, transition: Transition) -> Snapshot:
+    """Apply `block` to `transition`, which starts at `parent`; raise FedvaultError if the block is invalid."""
+    header, byte_count = block.header, 0
+    if header.epoch not in (parent.state.epoch, parent.header.epoch) or (
+        parent.header.is_trailer and header.epoch != parent.header.epoch
+    ):
+        raise InvalidInputError(
+            f"a block of epoch {header.epoch} cannot follow height {parent.header.height}"
+        )
+    for record in block.records:
+        if _is_block_complete(parent, header.epoch, transition):
+            raise InvalidInputError(f"block {header.height} has a record after the end of a round or epoch")
+        byte_count = _measure_record(record, byte_count)
+        apply_record(transition, record)
+    snapshot = _create_snapshot(parent, header.epoch, header.view, block.records, transition)
+    if snapshot.header != header:
+        raise InvalidInputError(f"the header of block {header.height} does not match its parent and records")
+    return snapshot
+
+
+def _create_snapshot(
+    parent: Snapshot, epoch: int, view: int, records: tuple[Record, ...], transition: Transition
+) -> Snapshot:
+    state, config, writes = transition.state, transition.config, transition.tables.writes
+    ends_epoch = state.epoch != parent.state.epoch
+    header = Header(
+        epoch=epoch,
+        view=view,
+        height=transition.height,
+        parent=parent.digest,
+        first_index=parent.state.record_count,
+        record_count=len(records),
+        records_root=proofs.compute_records_root(records) if records else ZERO_DIGEST,
+        state_digest=compute_digest(Tag.STATE, state),
+        history_root=merkle.combine_peaks(parent.history_peaks),
+        next_validators=compute_digest(Tag.VALIDATORS, config.validator_keys) if ends_epoch else None,
+        is_trailer=parent.state.epoch != epoch,
+    )
+    digest, peaks = header.compute_digest(), list(parent.history_peaks)
+    _append_history(peaks, header, digest, writes)
+    if state.round.number != parent.state.round.number:
+        transition.tables.put(build_key(Table.OPENING, state.round.number), state)
+    return Snapshot(
+        Block(header, records), digest, state, config, transition.round_config, peaks, writes, parent
+    )

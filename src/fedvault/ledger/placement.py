@@ -1,0 +1,47 @@
+"""Which storage nodes hold a blob's shards: rendezvous hashing within the member and region caps."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from blake3 import blake3
+
+from fedvault.formats.config import Config, StorageParameters
+from fedvault.formats.encoding import Tag, compute_digest
+
+
+def rank_nodes(config: Config, consortium_id: bytes, round_number: int, member: str) -> list[int]:
+    """Return the active nodes' ids, best first, for the blob of (round_number, member)."""
+    seed = compute_digest(Tag.PLACEMENT, (consortium_id, round_number, member))
+    # A node's score is the 8 bytes at offset 8 * node_id of the seed's BLAKE3 output stream.
+    scores = blake3(seed).digest(8 * (max(config.nodes, default=0) + 1))
+    node_ids = [node.node_id for node in config.nodes.values() if node.state == "active"]
+    return sorted(node_ids, key=lambda node_id: scores[8 * node_id : 8 * node_id + 8])
+
+
+def select_nodes(
+    config: Config, storage: StorageParameters, holders: Iterable[int], ranking: Iterable[int], count: int
+) -> list[int]:
+    """Return up to `count` nodes of `ranking`, in order, that can join `holders` within the caps."""
+    used = set(holders)
+    member_counts = Counter(config.node_owners[node_id].name for node_id in used)
+    region_counts = Counter(config.node_owners[node_id].region for node_id in used)
+    selected: list[int] = []
+    for node_id in ranking:
+        if len(selected) == count:
+            break
+        owner = config.node_owners[node_id]
+        if (
+            node_id not in used
+            and member_counts[owner.name] < storage.member_cap
+            and region_counts[owner.region] < storage.region_cap
+        ):
+            used.add(node_id)
+            member_counts[owner.name] += 1
+            region_counts[owner.region] += 1
+            selected.append(node_id)
+    return selected
+
+
+def is_within_caps(config: Config, storage: StorageParameters, holders: Sequence[int]) -> bool:
+    """Return whether `holders`, all known to `config`, are distinct and within the caps."""
+    return len(select_nodes(config, storage, (), holders, len(holders))) == len(holders)

@@ -1,0 +1,157 @@
+"""Verification of ledger facts from the genesis alone. Every failed check raises IntegrityError."""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+from fedvault.errors import IntegrityError
+from fedvault.formats import merkle
+from fedvault.formats.blocks import (
+    Anchor,
+    Block,
+    BlockBatch,
+    CommitProof,
+    EpochProof,
+    Header,
+    QuorumCertificate,
+    RecordProof,
+)
+from fedvault.formats.config import compute_quorum
+from fedvault.formats.encoding import ZERO_DIGEST, Tag, compute_digest
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.records import Record, compute_record_digest
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.state import RoundState, State
+from fedvault.formats.statements import ValidatorSignatures
+
+
+def create_genesis_state(genesis: Genesis) -> State:
+    config_digest = genesis.config.digest
+    return State(0, 0, config_digest, RoundState(0, config_digest, None, 0, "closed"))
+
+
+def create_genesis_header(genesis: Genesis) -> Header:
+    state_digest = compute_digest(Tag.STATE, create_genesis_state(genesis))
+    return Header(0, 0, 0, genesis.consortium_id, 0, 0, ZERO_DIGEST, state_digest, ZERO_DIGEST)
+
+
+def compute_records_root(records: Sequence[Record]) -> bytes:
+    return merkle.compute_root([compute_record_digest(record) for record in records])
+
+
+def verify_quorum(
+    validator_keys: Sequence[bytes], tag: Tag, consortium_id: bytes, value: object, votes: ValidatorSignatures
+) -> None:
+    """Check that a quorum of distinct validators signed `value`, and that every signature is valid."""
+    signers, quorum = votes.signers, compute_quorum(len(validator_keys))
+    if len(signers) < quorum or len(signers) != len(votes.signatures):
+        raise IntegrityError(f"{tag.name} certificate has {len(signers)} signers, expected {quorum}")
+    if any(left >= right for left, right in pairwise((-1, *signers, len(validator_keys)))):
+        raise IntegrityError(f"{tag.name} signers are not increasing indexes below {len(validator_keys)}")
+    for signer, signature in zip(signers, votes.signatures, strict=True):
+        if not is_signature_valid(validator_keys[signer], tag, consortium_id, value, signature):
+            raise IntegrityError(f"the {tag.name} signature of validator {signer} is invalid")
+
+
+def verify_certificate(
+    validator_keys: Sequence[bytes], tag: Tag, consortium_id: bytes, certificate: QuorumCertificate
+) -> None:
+    """`validator_keys` must be those of `certificate.epoch`."""
+    value = (certificate.epoch, certificate.view, certificate.digest)
+    verify_quorum(validator_keys, tag, consortium_id, value, certificate.votes)
+
+
+def verify_state(header: Header, state: State) -> None:
+    if compute_digest(Tag.STATE, state) != header.state_digest:
+        raise IntegrityError(f"the state does not match the header at height {header.height}")
+
+
+def verify_records(block: Block) -> None:
+    header = block.header
+    if (
+        len(block.records) != header.record_count
+        or compute_records_root(block.records) != header.records_root
+    ):
+        raise IntegrityError(f"the records do not match the header at height {header.height}")
+
+
+def verify_ancestor(header: Header, history_path: Sequence[bytes], committed: Header) -> None:
+    """Check that `header` is `committed` itself or one of its ancestors."""
+    if header != committed or history_path:
+        digest = header.compute_digest()
+        merkle.verify_path(digest, header.height, committed.height, history_path, committed.history_root)
+
+
+class Verifier:
+    """The trusted validator set. It advances from genesis, one epoch at a time, and never returns to an
+    earlier epoch, whose validators may since have left.
+    """
+
+    def __init__(self, genesis: Genesis) -> None:
+        self.consortium_id = genesis.consortium_id
+        self.validator_keys = genesis.config.validator_keys
+        self.epoch_proofs: list[EpochProof] = []
+        self._epoch_parent = create_genesis_header(genesis)
+        self._last_verified = self._epoch_parent
+
+    @property
+    def epoch(self) -> int:
+        return len(self.epoch_proofs)
+
+    def _verify_commit(self, commit: CommitProof) -> None:
+        header, certificate = commit.header, commit.finalization
+        if header.epoch != self.epoch or header.is_trailer or certificate is None:
+            raise IntegrityError(f"the header at height {header.height} has no proof in epoch {self.epoch}")
+        last = header
+        for trailer in commit.trailers:
+            if trailer.parent != last.compute_digest() or not trailer.is_trailer:
+                raise IntegrityError(f"a trailer does not descend from height {header.height}")
+            last = trailer
+        if (certificate.epoch, certificate.view, certificate.digest) != (
+            self.epoch,
+            last.view,
+            last.compute_digest(),
+        ):
+            raise IntegrityError(f"the finalization is not for the header at height {header.height}")
+        verify_certificate(self.validator_keys, Tag.FINALIZE, self.consortium_id, certificate)
+
+    def advance_epochs(self, proofs: Sequence[EpochProof]) -> None:
+        """Verify and adopt the proofs of the current epoch and later ones; earlier ones are ignored."""
+        for proof in proofs:
+            header = proof.commit.header
+            if header.epoch < self.epoch:
+                continue
+            self._verify_commit(proof.commit)
+            if header.next_validators != compute_digest(Tag.VALIDATORS, proof.next_validator_keys):
+                raise IntegrityError(f"the validator keys after epoch {header.epoch} do not match its header")
+            self.validator_keys = proof.next_validator_keys
+            self.epoch_proofs.append(proof)
+            self._epoch_parent = self._last_verified = header
+
+    def verify_anchor(self, anchor: Anchor) -> Header:
+        """Return the anchor's header, which is then known to be committed."""
+        self.advance_epochs(anchor.epochs)
+        header = anchor.commit.header
+        if header not in (self._last_verified, self._epoch_parent):
+            self._verify_commit(anchor.commit)
+            if header.next_validators is not None:
+                raise IntegrityError(f"the anchor ends epoch {header.epoch} but lacks its epoch proof")
+            self._last_verified = header
+        return header
+
+    def verify_record(self, proof: RecordProof) -> None:
+        header = proof.header
+        verify_ancestor(header, proof.history_path, self.verify_anchor(proof.anchor))
+        digest, position = compute_record_digest(proof.record), proof.ledger_index - header.first_index
+        merkle.verify_path(digest, position, header.record_count, proof.record_path, header.records_root)
+
+    def verify_batch(self, batch: BlockBatch, first_height: int) -> None:
+        """Check that `batch.blocks` are the committed blocks from `first_height` on."""
+        headers = [block.header for block in batch.blocks]
+        if headers[0].height != first_height:
+            raise IntegrityError(f"the batch starts at height {headers[0].height}, expected {first_height}")
+        verify_ancestor(headers[-1], batch.history_path, self.verify_anchor(batch.anchor))
+        for parent, child in pairwise(headers):
+            if child.parent != parent.compute_digest():
+                raise IntegrityError(f"the block at height {child.height} does not follow its parent")
+        for block in batch.blocks:
+            verify_records(block)

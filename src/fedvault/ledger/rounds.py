@@ -1,0 +1,141 @@
+"""Rules for the records of a round: open, then closed by a close record, then ended by a model record."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.blobs import Blob, Receipt
+from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.round_records import (
+    CloseRecord,
+    ExclusionRecord,
+    ModelRecord,
+    RevocationRecord,
+    UpdateRecord,
+)
+from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, UpdateEntry
+from fedvault.ledger import authorization
+from fedvault.ledger.proofs import verify_quorum
+from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import DuplicateRecordError, Transition
+
+
+class ConflictError(RefusedError):
+    """The member has another certified update in this round, at `ledger_index`."""
+
+    def __init__(self, member: str, round_number: int, ledger_index: int) -> None:
+        super().__init__(
+            f"{member!r} already has another certified update in round {round_number}", "conflict"
+        )
+        self.ledger_index = ledger_index
+
+
+def _certify_blob(
+    transition: Transition, blob: Blob, fingerprint: bytes, receipts: Sequence[Receipt]
+) -> None:
+    if transition.verify_signatures:
+        consortium_id = transition.genesis.consortium_id
+        authorization.check_receipts(
+            consortium_id, transition.config, transition.round_config, blob, receipts
+        )
+    holders = tuple(receipt.node_id for receipt in receipts)
+    entry = BlobEntry(transition.ledger_index, fingerprint, blob, holders, (0,) * len(holders))
+    transition.tables.put(build_key(Table.BLOB, blob.header.round_number, blob.header.member), entry)
+
+
+def apply_update(transition: Transition, record: UpdateRecord) -> None:
+    statement, tables, round_state = record.signed.statement, transition.tables, transition.state.round
+    member, fingerprint = statement.member, statement.fingerprint
+    if transition.verify_signatures:
+        authorization.check_sender(transition.genesis, transition.config, record.signed)
+    if existing := tables.get(build_key(Table.BLOB, statement.round_number, member), BlobEntry):
+        if existing.fingerprint == fingerprint:
+            raise DuplicateRecordError(existing.ledger_index)
+        raise ConflictError(member, statement.round_number, existing.ledger_index)
+    authorization.check_statement(transition.genesis, round_state, transition.round_config, statement)
+    fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
+    earlier = tables.get(fingerprint_key, FingerprintEntry)
+    if earlier and (earlier.is_revoked or earlier.parent != statement.parent):
+        cause = "revoked it" if earlier.is_revoked else "submitted it for another parent model"
+        raise RefusedError(f"update {fingerprint.hex()} is a replay: {member!r} {cause}", "replay")
+    _certify_blob(transition, statement.blob, fingerprint, record.receipts)
+    tables.put(fingerprint_key, FingerprintEntry(statement.parent, is_revoked=False))
+    entry = UpdateEntry(member, fingerprint, transition.ledger_index)
+    transition.put_round(replace(round_state, updates=(*round_state.updates, entry)))
+
+
+def revoke_update(transition: Transition, round_number: int, member: str, fingerprint: bytes) -> None:
+    """Mark a certified update as revoked. The caller has checked the authority."""
+    round_state = transition.find_round(round_number)
+    if round_state is None and not transition.has_history:
+        return
+    entry = round_state and round_state.find_update(member)
+    if not round_state or not entry or entry.fingerprint != fingerprint:
+        raise RefusedError(f"{member!r} has no such certified update in round {round_number}", "not_found")
+    if entry.revoked_index is not None:
+        raise DuplicateRecordError(entry.revoked_index)
+    revoked = replace(entry, revoked_index=transition.ledger_index)
+    updates = tuple(revoked if other is entry else other for other in round_state.updates)
+    transition.put_round(replace(round_state, updates=updates))
+    key = build_key(Table.FINGERPRINT, fingerprint, member)
+    if usage := transition.tables.get(key, FingerprintEntry):
+        transition.tables.put(key, replace(usage, is_revoked=True))
+
+
+def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
+    revocation = record.revocation
+    member = transition.config.get_active_member(revocation.member)
+    transition.check_signature(
+        [member.submit_key, member.admin_key], Tag.REVOCATION, revocation, record.signature
+    )
+    revoke_update(transition, revocation.round_number, revocation.member, revocation.fingerprint)
+
+
+def apply_close(transition: Transition, record: CloseRecord) -> None:
+    state = transition.state
+    authorization.check_round_open(state.round, record.round_number)
+    if record.epoch != state.epoch:
+        raise InvalidInputError(f"the close votes are from epoch {record.epoch}, expected {state.epoch}")
+    if transition.verify_signatures:
+        keys, value = transition.config.validator_keys, (record.epoch, record.round_number)
+        verify_quorum(keys, Tag.CLOSE, transition.genesis.consortium_id, value, record.votes)
+    transition.put_round(replace(state.round, phase="closed", close_index=transition.ledger_index))
+
+
+def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
+    round_state = transition.state.round
+    transition.claim_unique(record.round_number, f"exclusion/{record.member}")
+    authorization.check_round_closed(round_state, record.round_number)
+    if record.member not in (entry.member for entry in round_state.get_input_set()):
+        raise RefusedError(f"{record.member!r} has no input in round {record.round_number}", "not_found")
+    if transition.verify_signatures:
+        authorization.check_aggregator_signatures(
+            transition.genesis,
+            transition.config,
+            Tag.EXCLUSION,
+            (record.round_number, record.member),
+            record.signatures,
+        )
+    members = tuple(sorted((*round_state.unreadable_members, record.member)))
+    transition.put_round(replace(round_state, unreadable_members=members))
+
+
+def apply_model(transition: Transition, record: ModelRecord) -> None:
+    manifest, round_state = record.attested.manifest, transition.state.round
+    transition.claim_unique(manifest.round_number, "model")
+    authorization.check_manifest(transition.genesis, round_state, transition.round_config, manifest)
+    if transition.verify_signatures:
+        authorization.check_aggregator_signatures(
+            transition.genesis, transition.config, Tag.ATTESTATION, manifest, record.attested.attestations
+        )
+    if manifest.model:
+        _certify_blob(transition, manifest.model.blob, manifest.model.fingerprint, record.receipts)
+        next_parent = ModelReference(manifest.round_number, manifest.model.fingerprint)
+    elif record.receipts or round_state.parent is None:
+        raise InvalidInputError("a record without a model must have a parent and no receipts")
+    else:
+        next_parent = round_state.parent
+    summary = (compute_digest(Tag.ATTESTATION, manifest), manifest.unreadable_members)
+    transition.tables.put(build_key(Table.MANIFEST, manifest.round_number), summary)
+    transition.end_round(next_parent)

@@ -1,0 +1,50 @@
+"""The history tables: a key-value map that is the same on every validator."""
+
+from collections.abc import Callable
+from enum import Enum
+from typing import TypeVar
+
+from fedvault.formats.encoding import decode, encode
+
+T = TypeVar("T")
+
+
+class Table(Enum):
+    """Key prefixes. The comments give each table's key parts and value."""
+
+    BLOB = b"b"  # round, member: BlobEntry
+    CONFIG = b"c"  # digest: Config
+    EVIDENCE = b"e"  # ledger index: EvidenceEntry
+    FINGERPRINT = b"f"  # fingerprint, member: FingerprintEntry
+    HISTORY = b"h"  # last leaf index, level: digest
+    MANIFEST = b"m"  # round: (ATTESTATION digest of the manifest, its unreadable members)
+    OPENING = b"o"  # round: State
+    ROUND = b"r"  # round: RoundState, once ended
+    UNIQUE = b"u"  # round, record kind and subject: ledger index
+    EPOCH = b"v"  # epoch: validator keys
+
+
+def build_key(table: Table, *parts: int | str | bytes) -> bytes:
+    """Integers are big-endian, so keys sort by them. Only the last part may have a variable length."""
+    key = table.value
+    for part in parts:
+        key += part.to_bytes(8) if isinstance(part, int) else part.encode() if isinstance(part, str) else part
+    return key
+
+
+class Tables:
+    """Typed access to `read_value`, with the changes collected in `writes`."""
+
+    def __init__(self, read_value: Callable[[bytes], bytes | None]) -> None:
+        self._read_value = read_value
+        self.writes: dict[bytes, bytes] = {}
+
+    def read_value(self, key: bytes) -> bytes | None:
+        return self.writes.get(key) or self._read_value(key)
+
+    def get(self, key: bytes, value_type: type[T]) -> T | None:
+        data = self.read_value(key)
+        return None if data is None else decode(data, value_type)
+
+    def put(self, key: bytes, value: object) -> None:
+        self.writes[key] = encode(value)

@@ -1,0 +1,99 @@
+"""The context in which one record is applied."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import Tag, decode
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.state import ModelReference, RoundState, State
+from fedvault.ledger.tables import Table, Tables, build_key
+
+
+class DuplicateRecordError(FedvaultError):
+    """The record at `ledger_index` already has the same effect, so the submission has succeeded."""
+
+    def __init__(self, ledger_index: int) -> None:
+        super().__init__(f"an equivalent record is at ledger index {ledger_index}")
+        self.ledger_index = ledger_index
+
+
+@lru_cache(maxsize=8)
+def _decode_config(data: bytes) -> Config:
+    return decode(data, Config)
+
+
+def find_config(tables: Tables, digest: bytes) -> Config | None:
+    data = tables.read_value(build_key(Table.CONFIG, digest))
+    return None if data is None else _decode_config(data)
+
+
+@dataclass(slots=True)
+class Transition:
+    """A rule changes this in place. If it raises FedvaultError, the caller discards the whole Transition.
+
+    `round_config` is the config of `state.round`. `verify_signatures` is False only for blocks that are
+    already proven committed. Without `has_history`, `tables` starts empty, as in an audit bundle: a rule
+    then makes its change to `state` and skips the checks that need earlier rounds.
+    """
+
+    genesis: Genesis
+    height: int
+    state: State
+    config: Config
+    round_config: Config
+    tables: Tables
+    verify_signatures: bool = True
+    has_history: bool = True
+
+    @property
+    def ledger_index(self) -> int:
+        """The index of the record being applied."""
+        return self.state.record_count
+
+    def check_signature(self, keys: list[bytes | None], tag: Tag, value: object, signature: bytes) -> None:
+        """Raise RefusedError unless one of `keys` signed `value`."""
+        consortium_id = self.genesis.consortium_id
+        if self.verify_signatures and not any(
+            key and is_signature_valid(key, tag, consortium_id, value, signature) for key in keys
+        ):
+            raise RefusedError(f"the {tag.name} signature is invalid", "unauthorized")
+
+    def claim_unique(self, round_number: int, subject: str) -> None:
+        """Record that this record is the one for (round_number, subject); raise if there is an earlier one."""
+        key = build_key(Table.UNIQUE, round_number, subject)
+        if (ledger_index := self.tables.get(key, int)) is not None:
+            raise DuplicateRecordError(ledger_index)
+        self.tables.put(key, self.ledger_index)
+
+    def find_round(self, round_number: int) -> RoundState | None:
+        if round_number == self.state.round.number:
+            return self.state.round
+        return self.tables.get(build_key(Table.ROUND, round_number), RoundState)
+
+    def put_round(self, round_state: RoundState) -> None:
+        if round_state.number == self.state.round.number:
+            self.state = replace(self.state, round=round_state)
+        else:
+            self.tables.put(build_key(Table.ROUND, round_state.number), round_state)
+
+    def put_config(self, config: Config) -> None:
+        """Replace the config. Other validator keys end the epoch, and the block, with this record."""
+        epoch = self.state.epoch
+        if config.validator_keys != self.config.validator_keys:
+            epoch += 1
+            self.tables.put(build_key(Table.EPOCH, epoch), config.validator_keys)
+        self.config = config
+        self.state = replace(self.state, epoch=epoch, config_digest=config.digest)
+        self.tables.put(build_key(Table.CONFIG, config.digest), config)
+
+    def end_round(self, next_parent: ModelReference) -> None:
+        """End the round, and the block, with this record, and open the next round on `next_parent`."""
+        ended = replace(self.state.round, phase="ended", end_index=self.ledger_index)
+        opened = RoundState(ended.number + 1, self.config.digest, next_parent, self.height)
+        self.state, self.round_config = replace(self.state, round=opened), self.config
+        self.put_round(ended)

@@ -1,0 +1,118 @@
+"""Answers to clients' reads of the committed ledger."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedvault.errors import UnavailableError
+from fedvault.formats import requests
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.encoding import decode
+from fedvault.formats.state import BlobEntry, EvidenceEntry, RoundState, State
+from fedvault.ledger import prover
+from fedvault.ledger.chain import Ledger
+from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import find_config
+
+EVIDENCE_PAGE_SIZE = 10_000
+QUERY_WAIT_MS = 10_000
+
+
+class LedgerQueries:
+    """The validator calls `notify_commit` after each commit, and `answer` only while it is not recovering."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self.ledger = ledger
+        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
+
+    def notify_commit(self) -> None:
+        for future, predicate in self._waiters.items():
+            if not future.done() and predicate():
+                future.set_result(None)
+
+    async def wait_until(self, predicate: Callable[[], bool], wait_ms: int) -> bool:
+        """Return whether `predicate`, a function of the committed ledger, holds within `wait_ms`."""
+        if predicate():
+            return True
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._waiters[future] = predicate
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(wait_ms / 1000):
+                    await future
+        finally:
+            del self._waiters[future]
+        return predicate()
+
+    async def answer(self, request: requests.LedgerRead) -> object:
+        ledger = self.ledger
+        match request:
+            case requests.GetHead(epoch, min_height, min_round, wait_ms):
+                is_reached = await self.wait_until(
+                    lambda: (
+                        ledger.head.header.height >= min_height
+                        and ledger.head.state.round.number >= min_round
+                    ),
+                    wait_ms,
+                )
+                return prover.create_head_proof(ledger, epoch) if is_reached else None
+            case requests.GetConfig(digest):
+                return find_config(ledger.tables, digest)
+            case requests.FindRecord():
+                return await self._find_record(request)
+            case requests.GetRecord(ledger_index, epoch):
+                is_committed = ledger_index < ledger.head.state.record_count
+                return prover.create_record_proof(ledger, ledger_index, epoch) if is_committed else None
+            case requests.GetBlocks(first_height, epoch, wait_ms, last_height, max_bytes):
+                await self.wait_until(lambda: ledger.head.header.height >= first_height, wait_ms)
+                return prover.create_batch(ledger, first_height, epoch, max_bytes, last_height)
+            case requests.GetOpeningState(round_number):
+                return ledger.tables.get(build_key(Table.OPENING, round_number), State)
+            case requests.RunQuery(query, record_count):
+                if not await self.wait_until(
+                    lambda: ledger.head.state.record_count >= record_count, QUERY_WAIT_MS
+                ):
+                    raise UnavailableError(f"the validator has fewer than {record_count} records")
+                return self._run_query(query, record_count)
+
+    async def _find_record(self, request: requests.FindRecord) -> requests.FoundRecord | None:
+        ledger, round_number = self.ledger, request.round_number
+
+        def is_decided() -> bool:
+            current = ledger.head.state.round
+            return current.number > round_number or (
+                current.number == round_number and current.find_update(request.member) is not None
+            )
+
+        await self.wait_until(is_decided, request.wait_ms)
+        entry = ledger.tables.get(build_key(Table.BLOB, round_number, request.member), BlobEntry)
+        ledger_index = entry.ledger_index if entry else None
+        if entry is None and request.member == MODEL_MEMBER:
+            ended = ledger.tables.get(build_key(Table.ROUND, round_number), RoundState)
+            ledger_index = ended.end_index if ended else None
+        if ledger_index is None:
+            return None
+        proof = prover.create_record_proof(ledger, ledger_index, request.epoch)
+        return requests.FoundRecord(proof, entry.holders if entry else ())
+
+    def _run_query(self, query: requests.Query, record_count: int) -> object:
+        tables = self.ledger.tables
+        match query:
+            case requests.RoundQuery(round_number):
+                ended = tables.get(build_key(Table.ROUND, round_number), RoundState)
+                if ended is None or (ended.end_index or 0) >= record_count:
+                    return None
+                updates = tuple(
+                    entry if (entry.revoked_index or 0) < record_count else replace(entry, revoked_index=None)
+                    for entry in ended.updates
+                )
+                return replace(ended, updates=updates)
+            case requests.BlobQuery(round_number, member):
+                entry = tables.get(build_key(Table.BLOB, round_number, member), BlobEntry)
+                return entry if entry and entry.ledger_index < record_count else None
+            case requests.EvidenceQuery(first_index):
+                start, end = build_key(Table.EVIDENCE, first_index), build_key(Table.EVIDENCE, record_count)
+                rows = self.ledger.store.scan_values(start, end, EVIDENCE_PAGE_SIZE)
+                return [decode(value, EvidenceEntry) for _, value in rows]
