@@ -17,8 +17,8 @@ from numpy.typing import NDArray
 from fedvault.aggregation.rules import compute_trim_count
 from fedvault.formats.encoding import Struct
 
-# Part of the definition of the norm. One segment's operands (five float64 arrays) fit in a 1 MiB L2 cache.
-SEGMENT_ELEMENTS = 16384
+# Both are part of the definition of the norm. A segment is small enough for its operands to stay in cache.
+SEGMENT_ELEMENTS = 32768
 LANE_COUNT = 32
 DELTA_LIMIT = 128.0
 

@@ -13,7 +13,7 @@ CLIP_BOUND_RATIO = 2.0
 
 
 def compute_multiplier(weight: int, total_weight: int) -> float:
-    """Return the fixed-point multiplier of a member. `total_weight` covers all members, not only the inputs."""
+    """Return the fixed-point multiplier of a member. `total_weight` includes absent members."""
     return weight / total_weight * FIXED_POINT_SCALE
 
 

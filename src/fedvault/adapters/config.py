@@ -1,0 +1,104 @@
+"""Comparison of a member's adapter_config.json with the spec's."""
+
+import json
+import logging
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.spec import AdapterSpec
+
+MAX_CONFIG_BYTES = 1 << 20
+
+# Fields that change the scaling, the method or the trained parameters, with PEFT's defaults.
+_COMPARED_FIELDS: dict[str, Any] = {
+    "peft_type": "LORA",
+    "r": 8,
+    "lora_alpha": 8,
+    "use_rslora": None,
+    "rank_pattern": None,
+    "alpha_pattern": None,
+    "use_dora": None,
+    "bias": "none",
+    "lora_bias": None,
+    "layer_replication": None,
+    "trainable_token_indices": None,
+    "target_parameters": None,
+    "alora_invocation_tokens": None,
+    "use_qalora": None,
+    "use_bdlora": None,
+    "arrow_config": None,
+    "kasa_config": None,
+    "monteclora_config": None,
+    "megatron_config": None,
+    "ensure_weight_tying": None,
+    "init_lora_weights": True,
+}
+# Other initializers modify the base weights or freeze a factor.
+_NEUTRAL_INITIALIZERS = (True, None, "gaussian", "eva", "orthogonal", "nora")
+_IGNORED_FIELDS = frozenset(
+    {
+        # One selection of modules has many spellings, so the tensor names are compared instead.
+        *("target_modules", "exclude_modules", "layers_to_transform", "layers_pattern", "modules_to_save"),
+        # These do not change what the tensors mean.
+        *("peft_version", "inference_mode", "lora_dropout", "task_type", "auto_mapping", "fan_in_fan_out"),
+        *("megatron_core", "qalora_group_size", "velora_config", "runtime_config"),
+        *("eva_config", "loftq_config", "corda_config", "lora_ga_config", "astra_config"),
+        # A local path or a hub id does not identify the base weights.
+        *("base_model_name_or_path", "revision"),
+    }
+)
+
+_logger = logging.getLogger(__name__)
+
+
+def read_config(path: Path) -> dict[str, Any]:
+    """Return the JSON object in `path`; raise InvalidInputError if there is none."""
+    if not path.is_file():
+        raise InvalidInputError("the file is missing; expected the file that PEFT's save_pretrained writes")
+    if path.stat().st_size > MAX_CONFIG_BYTES:
+        raise InvalidInputError(f"the file is larger than the limit of {MAX_CONFIG_BYTES} bytes")
+    try:
+        config = json.loads(path.read_bytes())
+    except (ValueError, RecursionError) as error:
+        raise InvalidInputError(f"invalid JSON: {error}") from error
+    if not isinstance(config, dict):
+        raise InvalidInputError(f"expected a JSON object, found {type(config).__name__}")
+    return config
+
+
+def _normalize_unset(value: Any) -> Any:
+    """Return None for null, false, [] and {}, which PEFT's versions use interchangeably. 0 is a value."""
+    return None if value is False or value in ([], {}) else value
+
+
+def _get_compared_value(config: Mapping[str, Any], field: str, default: Any) -> Any:
+    value = _normalize_unset(config.get(field, default))
+    if field == "init_lora_weights" and value in _NEUTRAL_INITIALIZERS:
+        return True
+    if field == "target_parameters" and isinstance(value, list):
+        return sorted(value, key=str)
+    return value
+
+
+def check_config(config: Mapping[str, Any], spec: AdapterSpec) -> None:
+    """Raise InvalidInputError if `config` gives the tensors another meaning than the spec's config does."""
+    expected = json.loads(spec.adapter_config)
+    fields = dict(_COMPARED_FIELDS)
+    if expected.get("use_qalora"):
+        fields["qalora_group_size"] = 16
+    differences = [
+        f"field {field!r} is {json.dumps(config.get(field, default))}, "
+        f"expected {json.dumps(expected.get(field, default))}"
+        for field, default in fields.items()
+        if _get_compared_value(config, field, default) != _get_compared_value(expected, field, default)
+    ]
+    if differences:
+        raise InvalidInputError(
+            f"{'; '.join(differences)}. Train from the global model: load it with "
+            "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
+        )
+    for field in sorted(config.keys() - fields.keys() - _IGNORED_FIELDS):
+        if _normalize_unset(config[field]) not in (None, expected.get(field)):
+            _logger.warning("adapter_config.json: ignoring unknown field %r = %.200r", field, config[field])

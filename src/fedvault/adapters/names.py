@@ -1,0 +1,44 @@
+"""Normalization of tensor names: the name that PEFT's save_pretrained gives an unwrapped model's tensor."""
+
+import re
+from collections.abc import Iterable
+from functools import lru_cache
+
+from fedvault.errors import InvalidInputError
+
+_WRAPPER_SEGMENTS = frozenset({"_orig_mod", "_fsdp_wrapped_module", "_checkpoint_wrapped_module"})
+# An adapter name is a key of a torch ModuleDict, so it contains no dot.
+_ADAPTER_NAME_RULES = (
+    (re.compile(r"(?<![^.])(lora_[AB])\.[^.]+(\.weight|\.bias)$"), r"\1\2"),
+    (re.compile(r"(?<![^.])(lora_embedding_[AB]|trainable_tokens_delta)\.[^.]+$"), r"\1"),
+    (re.compile(r"(?<![^.])(lora_magnitude_vector)\.[^.]+(\.weight)?$"), r"\1"),
+    (re.compile(r"(?<![^.])modules_to_save\.[^.]+\."), ""),
+)
+
+
+@lru_cache(maxsize=8192)
+def normalize_name(key: str) -> str:
+    """Return `key` without the segments of model wrappers and without the adapter name."""
+    name = ".".join(segment for segment in key.split(".") if segment not in _WRAPPER_SEGMENTS)
+    name = re.sub(r"^(module\.)+", "", name)
+    for pattern, replacement in _ADAPTER_NAME_RULES:
+        name = pattern.sub(replacement, name)
+    return name
+
+
+def normalize_names(keys: Iterable[str]) -> dict[str, str]:
+    """Return the key of each normalized name, sorted by name; raise InvalidInputError if two keys collide."""
+    keys_by_name: dict[str, str] = {}
+    for key in keys:
+        if not isinstance(key, str) or not key.isprintable():
+            raise InvalidInputError(f"tensor name {key!r} is not printable text")
+        name = normalize_name(key)
+        if name == "__metadata__":
+            raise InvalidInputError(f"tensor name {key!r} is reserved by the safetensors format")
+        if name in keys_by_name:
+            raise InvalidInputError(
+                f"tensors {keys_by_name[name]} and {key} collide: both normalize to {name}; "
+                "expected the tensors of one adapter, each once"
+            )
+        keys_by_name[name] = key
+    return dict(sorted(keys_by_name.items()))

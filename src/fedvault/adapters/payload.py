@@ -1,0 +1,76 @@
+"""The canonical payload: a safetensors file with sorted names, one dtype and no metadata."""
+
+import math
+from typing import Any, TypeAlias
+
+import ml_dtypes
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedvault.formats.encoding import Buffer
+from fedvault.formats.spec import AdapterSpec
+
+Array: TypeAlias = NDArray[Any]
+
+DATA_ALIGNMENT = 64
+HEADER_LENGTH_BYTES = 8
+# A spec has one of the first three. float64 is only read from members' files and converted.
+DTYPES: dict[str, np.dtype[Any]] = {
+    "float32": np.dtype("<f4"),
+    "float16": np.dtype("<f2"),
+    "bfloat16": np.dtype(ml_dtypes.bfloat16),
+    "float64": np.dtype("<f8"),
+}
+SAFETENSORS_DTYPES = {"float32": "F32", "float16": "F16", "bfloat16": "BF16", "float64": "F64"}
+
+
+def allocate_buffer(length: int) -> memoryview:
+    """Return an uninitialized writable buffer that starts at a multiple of DATA_ALIGNMENT."""
+    buffer = np.empty(length + DATA_ALIGNMENT, np.uint8)
+    start = -buffer.ctypes.data % DATA_ALIGNMENT
+    return buffer[start : start + length].data
+
+
+class PayloadLayout:
+    """The header and tensor offsets that every payload of `spec` has. Models use `dtype="float32"`."""
+
+    def __init__(self, spec: AdapterSpec, dtype: str | None = None) -> None:
+        dtype = dtype or spec.dtype
+        self.dtype = DTYPES[dtype]
+        self._tensors: list[tuple[str, tuple[int, ...], int, int]] = []
+        entries = {}
+        start = 0
+        for tensor in spec.tensors:
+            end = start + math.prod(tensor.shape)
+            self._tensors.append((tensor.name, tensor.shape, start, end))
+            entries[tensor.name] = {
+                "dtype": SAFETENSORS_DTYPES[dtype],
+                "shape": tensor.shape,
+                "data_offsets": (start * self.dtype.itemsize, end * self.dtype.itemsize),
+            }
+            start = end
+        text = msgspec.json.encode(entries)
+        text += b" " * (-(HEADER_LENGTH_BYTES + len(text)) % DATA_ALIGNMENT)
+        self.header = len(text).to_bytes(HEADER_LENGTH_BYTES, "little") + text
+        self.element_count = start
+        self.length = len(self.header) + start * self.dtype.itemsize
+
+    def matches(self, buffer: Buffer) -> bool:
+        """Return whether `buffer` has exactly this layout's length and header."""
+        return len(buffer) == self.length and bytes(buffer[: len(self.header)]) == self.header
+
+    def create_buffer(self, output: memoryview | None = None) -> memoryview:
+        """Return a payload with this header and uninitialized elements: `output`, if its length is exact."""
+        buffer = output if output is not None and len(output) == self.length else allocate_buffer(self.length)
+        buffer[: len(self.header)] = self.header
+        return buffer
+
+    def get_elements(self, buffer: Buffer) -> Array:
+        """Return all elements of the payload in `buffer` as one flat view."""
+        return np.frombuffer(buffer, self.dtype, self.element_count, len(self.header))
+
+    def get_tensors(self, buffer: Buffer) -> dict[str, Array]:
+        """Return a view of each tensor of the payload in `buffer`."""
+        elements = self.get_elements(buffer)
+        return {name: elements[start:end].reshape(shape) for name, shape, start, end in self._tensors}
