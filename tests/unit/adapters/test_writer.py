@@ -1,0 +1,62 @@
+import errno
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fedvault.adapters import writer
+from fedvault.adapters.reader import create_spec
+from fedvault.adapters.writer import save_adapter
+from fedvault.errors import InvalidInputError
+
+FAMILY = Path(__file__).parents[2] / "data" / "adapters" / "llama_f32"
+SPEC, PAYLOAD = create_spec(FAMILY / "trained")
+
+
+def read_tree(directory):
+    return {
+        path.relative_to(directory): path.is_file() and path.read_bytes() for path in directory.rglob("*")
+    }
+
+
+def test_saved_adapter_is_the_payload(tmp_path):
+    directory = tmp_path / "new" / "model"
+    for spec, payload in (create_spec(FAMILY / "reference"), (SPEC, PAYLOAD)):
+        save_adapter(directory, payload, spec)
+        assert (directory / "adapter_model.safetensors").read_bytes() == payload
+        assert create_spec(directory) == (spec, payload)
+        assert len(read_tree(tmp_path)) == 4
+
+
+def test_other_files_are_kept(tmp_path, monkeypatch):
+    shutil.copytree(FAMILY / "r8", tmp_path, dirs_exist_ok=True)
+    before = read_tree(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    save_adapter(".", PAYLOAD, SPEC)
+    after = read_tree(tmp_path)
+    assert create_spec(tmp_path) == (SPEC, PAYLOAD)
+    assert after.keys() == before.keys()
+    assert after[Path("README.md")] == before[Path("README.md")]
+
+
+def test_existing_file_is_not_replaced(tmp_path):
+    (tmp_path / "notes").write_text("notes")
+    with pytest.raises(InvalidInputError, match="not a directory"):
+        save_adapter(tmp_path / "notes", PAYLOAD, SPEC)
+    assert (tmp_path / "notes").read_text() == "notes"
+
+
+@pytest.mark.parametrize("has_earlier_adapter", [False, True])
+def test_full_disk_changes_nothing(tmp_path, monkeypatch, has_earlier_adapter):
+    def write_small_file(path, data):
+        if len(data) > 5000:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        path.write_bytes(data)
+
+    if has_earlier_adapter:
+        shutil.copytree(FAMILY / "r8", tmp_path / "model")
+    before = read_tree(tmp_path)
+    monkeypatch.setattr(writer, "write_file", write_small_file)
+    with pytest.raises(InvalidInputError, match="No space left"):
+        save_adapter(tmp_path / "model", PAYLOAD, SPEC)
+    assert read_tree(tmp_path) == before
