@@ -78,7 +78,7 @@ class SubmitRecord(Struct, frozen=True, tag="submit_record"):
 
 
 class FindRecord(Struct, frozen=True, tag="find_record"):
-    """The member's update or, for MODEL_MEMBER, the record that ended the round. Reply: FoundRecord or None."""
+    """Reply: FoundRecord of the update or, for MODEL_MEMBER, of the record that ended the round; or None."""
 
     round_number: Unsigned
     member: Name

@@ -39,10 +39,14 @@ class RevocationRecord(Struct, frozen=True, tag="revocation"):
 
 
 class CloseRecord(Struct, frozen=True, tag="close"):
-    """`votes` are a quorum's CLOSE signatures of (epoch, round_number)."""
+    """`votes` are a quorum's CLOSE signatures of (epoch, round_number, is_complete).
+
+    With `is_complete`, the record is valid only once every member has a certificate.
+    """
 
     round_number: Unsigned
     epoch: Unsigned
+    is_complete: bool
     votes: ValidatorSignatures
 
 

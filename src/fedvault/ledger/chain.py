@@ -138,8 +138,9 @@ class Ledger:
         apply_record(self._begin_transition(parent or self.head), record)
 
     def build_block(self, parent: Snapshot, epoch: int, view: int, candidates: Iterable[Record]) -> Snapshot:
-        """Build a block from those `candidates` that are valid in order, or a trailer if `epoch` has ended."""
-        transition, records, byte_count = self._begin_transition(parent), [], 0
+        """Build a block from the `candidates` that are valid in order; a trailer if `epoch` has ended."""
+        transition, byte_count = self._begin_transition(parent), 0
+        records: list[Record] = []
         for record in candidates:
             if len(records) == MAX_BLOCK_RECORDS or _is_block_complete(parent, epoch, transition):
                 break
@@ -153,7 +154,7 @@ class Ledger:
         return _create_snapshot(parent, epoch, view, tuple(records), transition)
 
     def execute_block(self, parent: Snapshot, block: Block, *, verify_signatures: bool = True) -> Snapshot:
-        """Raise FedvaultError unless every record is valid after `parent` and the header is the right one."""
+        """Raise FedvaultError unless every record is valid after `parent` and the header matches."""
         transition = self._begin_transition(parent)
         transition.verify_signatures = verify_signatures
         return execute_block(parent, block, transition)

@@ -54,7 +54,7 @@ def apply_attestation_evidence(transition: Transition, record: AttestationEviden
     ):
         raise InvalidInputError("the attestation does not contradict the certified manifest")
     versions = _get_member_versions(transition, manifest.round_number, name)
-    keys = [member.aggregator and member.aggregator.endpoint.public_key for member in versions]
+    keys = [member.aggregator.endpoint.public_key for member in versions if member.aggregator]
     transition.check_signature(keys, Tag.ATTESTATION, manifest, record.attestation.signature)
     entry = EvidenceEntry("conflicting_attestation", name, manifest.round_number, transition.ledger_index)
     _put_evidence(transition, entry)

@@ -55,7 +55,7 @@ def create_batch(
     max_bytes: int = MAX_BATCH_BYTES,
     last_height: int | None = None,
 ) -> BlockBatch | None:
-    """Return blocks from `first_height` until `max_bytes` or `last_height` is reached; None if there is none."""
+    """Return the blocks from `first_height` up to `max_bytes` or `last_height`; None if there is none."""
     anchor, blocks, byte_count = create_anchor(ledger, epoch), [], 0
     for data in ledger.store.read_blocks(first_height):
         blocks.append(decode(data, Block))

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import Blob, Receipt
+from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_records import (
     CloseRecord,
@@ -14,7 +15,7 @@ from fedvault.formats.round_records import (
     RevocationRecord,
     UpdateRecord,
 )
-from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, UpdateEntry
+from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, RoundState, UpdateEntry
 from fedvault.ledger import authorization
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.tables import Table, build_key
@@ -92,13 +93,24 @@ def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
     revoke_update(transition, revocation.round_number, revocation.member, revocation.fingerprint)
 
 
+def is_round_complete(round_state: RoundState, round_config: Config, config: Config) -> bool:
+    """Return whether every member that can still submit in this round has a certificate."""
+    expected = round_config.active_members.keys() & config.active_members.keys()
+    return expected <= {entry.member for entry in round_state.updates}
+
+
 def apply_close(transition: Transition, record: CloseRecord) -> None:
     state = transition.state
     authorization.check_round_open(state.round, record.round_number)
     if record.epoch != state.epoch:
         raise InvalidInputError(f"the close votes are from epoch {record.epoch}, expected {state.epoch}")
+    if record.is_complete and not is_round_complete(state.round, transition.round_config, transition.config):
+        raise InvalidInputError(f"not every member has a certificate in round {record.round_number}")
     if transition.verify_signatures:
-        keys, value = transition.config.validator_keys, (record.epoch, record.round_number)
+        keys, value = (
+            transition.config.validator_keys,
+            (record.epoch, record.round_number, record.is_complete),
+        )
         verify_quorum(keys, Tag.CLOSE, transition.genesis.consortium_id, value, record.votes)
     transition.put_round(replace(state.round, phase="closed", close_index=transition.ledger_index))
 

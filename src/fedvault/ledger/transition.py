@@ -1,5 +1,6 @@
 """The context in which one record is applied."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -55,7 +56,9 @@ class Transition:
         """The index of the record being applied."""
         return self.state.record_count
 
-    def check_signature(self, keys: list[bytes | None], tag: Tag, value: object, signature: bytes) -> None:
+    def check_signature(
+        self, keys: Sequence[bytes | None], tag: Tag, value: object, signature: bytes
+    ) -> None:
         """Raise RefusedError unless one of `keys` signed `value`."""
         consortium_id = self.genesis.consortium_id
         if self.verify_signatures and not any(
@@ -64,7 +67,7 @@ class Transition:
             raise RefusedError(f"the {tag.name} signature is invalid", "unauthorized")
 
     def claim_unique(self, round_number: int, subject: str) -> None:
-        """Record that this record is the one for (round_number, subject); raise if there is an earlier one."""
+        """Make this record the only one for (round_number, subject); raise if there is an earlier one."""
         key = build_key(Table.UNIQUE, round_number, subject)
         if (ledger_index := self.tables.get(key, int)) is not None:
             raise DuplicateRecordError(ledger_index)

@@ -1,0 +1,209 @@
+"""A consortium with deterministic keys, and builders of valid records, for tests without processes."""
+
+from functools import cache
+
+from blake3 import blake3
+
+from fedvault.formats import config as formats
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, Receipt, ReceiptClaim
+from fedvault.formats.blocks import CommitProof, QuorumCertificate
+from fedvault.formats.encoding import Tag
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_records import (
+    CloseRecord,
+    ModelRecord,
+    Revocation,
+    RevocationRecord,
+    UpdateRecord,
+)
+from fedvault.formats.signatures import SigningKey
+from fedvault.formats.spec import AdapterSpec, TensorSpec
+from fedvault.formats.statements import (
+    AttestedManifest,
+    Exclusion,
+    Manifest,
+    ManifestInput,
+    MemberSignature,
+    SignedStatement,
+    Statement,
+    StoredModel,
+    ValidatorSignatures,
+)
+from fedvault.ledger.chain import Ledger
+from fedvault.ledger.placement import rank_nodes, select_nodes
+from fedvault.ledger.store import MemoryStore
+
+_keys_by_public_key = {}
+
+
+def create_digest(*parts):
+    return blake3(repr(parts).encode()).digest()
+
+
+@cache
+def get_key(name, key_name):
+    key = SigningKey(create_digest(name, key_name))
+    _keys_by_public_key[key.public_key] = key
+    return key
+
+
+def create_member(index, node_count=2):
+    name = f"member-{index:02}"
+
+    def create_endpoint(key_name, port_offset):
+        return formats.Endpoint(
+            f"127.0.0.1:{10000 + 10 * index + port_offset}", get_key(name, key_name).public_key
+        )
+
+    nodes = tuple(
+        formats.StorageNode(
+            index * node_count + n, f"{name}-storage-{n}", create_endpoint(f"storage-{n}", 2 + n)
+        )
+        for n in range(node_count)
+    )
+    keys = [get_key(name, key_name).public_key for key_name in ("admin", "submit", "client", "decryption")]
+    aggregator = formats.Aggregator(create_endpoint("aggregator", 1), create_digest(name, "aggregator"))
+    return formats.Member(
+        name, f"region-{index % 6}", index + 1, *keys, create_endpoint("validator", 0), nodes, aggregator
+    )
+
+
+def create_genesis(member_count, name="test", deadline_seconds=600.0, min_updates=None):
+    members = tuple(create_member(index) for index in range(member_count))
+    min_updates = min_updates or 2 * formats.compute_fault_limit(member_count) + 1
+    auditor_keys = [
+        get_key("auditor-0", key_name).public_key for key_name in ("admin", "client", "decryption")
+    ]
+    config = formats.Config(
+        members=members,
+        auditors=(formats.Auditor("auditor-0", *auditor_keys),),
+        aggregators=tuple(member.name for member in members[:3]),
+        aggregator_threshold=2,
+        governance_threshold=formats.compute_quorum(member_count),
+        rule="clipped_mean",
+        update_readers="auditors",
+        rounds=formats.RoundParameters(deadline_seconds, True, deadline_seconds / 20, min_updates),
+        storage=formats.StorageParameters(Code(2, 1), 1, 1, 1800.0),
+        group_keys=tuple(
+            formats.GroupKey(group, 0, create_digest(group), ()) for group in ("updates", "models")
+        ),
+    )
+    spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4)),), "{}")
+    return Genesis(1, name, config, spec, 192, create_digest("model", 0))
+
+
+class Consortium:
+    """Holds every key. `snapshot` arguments are ledger snapshots, such as `ledger.head`."""
+
+    def __init__(self, member_count=4, **options):
+        self.genesis = create_genesis(member_count, **options)
+        self.consortium_id = self.genesis.consortium_id
+
+    def sign(self, public_key, tag, value):
+        return _keys_by_public_key[public_key].sign(tag, self.consortium_id, value)
+
+    def sign_quorum(self, validator_keys, tag, value, signers=None):
+        signers = range(formats.compute_quorum(len(validator_keys))) if signers is None else signers
+        return ValidatorSignatures.from_mapping(
+            {i: self.sign(validator_keys[i], tag, value) for i in signers}
+        )
+
+    def sign_as_aggregators(self, snapshot, tag, value, members=None):
+        config = snapshot.config
+        members = sorted(config.aggregators[: config.aggregator_threshold]) if members is None else members
+        keys = {name: config.members_by_name[name].aggregator.endpoint.public_key for name in members}
+        return tuple(MemberSignature(name, self.sign(keys[name], tag, value)) for name in members)
+
+    def create_blob(self, snapshot, member, fingerprint):
+        code = snapshot.round_config.storage.code
+        return Blob(
+            BlobHeader(snapshot.state.round.number, member, 192, code), create_digest("root", fingerprint)
+        )
+
+    def create_receipts(self, snapshot, blob, holders=None):
+        config, header = snapshot.config, blob.header
+        if holders is None:
+            ranking = rank_nodes(config, self.consortium_id, header.round_number, header.member)
+            holders = select_nodes(
+                config, snapshot.round_config.storage, (), ranking, header.code.shard_count
+            )
+        keys = [config.nodes[node_id].endpoint.public_key for node_id in holders]
+        return tuple(
+            Receipt(node_id, self.sign(keys[index], Tag.RECEIPT, ReceiptClaim(blob, index, 0)))
+            for index, node_id in enumerate(holders)
+        )
+
+    def sign_statement(self, snapshot, statement):
+        key = snapshot.config.members_by_name[statement.member].submit_key
+        return SignedStatement(statement, self.sign(key, Tag.STATEMENT, statement))
+
+    def create_update(self, snapshot, member, variant=0, fingerprint=None):
+        round_state = snapshot.state.round
+        fingerprint = fingerprint or create_digest(round_state.number, member, variant)
+        blob = self.create_blob(snapshot, member, fingerprint)
+        generation = snapshot.round_config.get_group_key("updates").generation
+        parent = round_state.parent.fingerprint
+        statement = Statement(blob, fingerprint, parent, self.genesis.spec_digest, generation, bytes(80))
+        return UpdateRecord(self.sign_statement(snapshot, statement), self.create_receipts(snapshot, blob))
+
+    def create_revocation(self, snapshot, update):
+        statement = update.signed.statement
+        revocation = Revocation(statement.round_number, statement.member, statement.fingerprint, "test")
+        key = snapshot.config.members_by_name[statement.member].submit_key
+        return RevocationRecord(revocation, self.sign(key, Tag.REVOCATION, revocation))
+
+    def create_close(self, snapshot, is_complete=False):
+        epoch, round_number = snapshot.state.epoch, snapshot.state.round.number
+        votes = self.sign_quorum(
+            snapshot.config.validator_keys, Tag.CLOSE, (epoch, round_number, is_complete)
+        )
+        return CloseRecord(round_number, epoch, is_complete, votes)
+
+    def create_manifest(self, snapshot):
+        round_state, config = snapshot.state.round, snapshot.round_config
+        inputs = tuple(
+            ManifestInput(entry.member, entry.fingerprint, config.members_by_name[entry.member].weight, 1.0)
+            for entry in round_state.get_input_set()
+            if entry.member not in round_state.unreadable_members
+        )
+        excluded = tuple(Exclusion(member, "unreadable") for member in round_state.unreadable_members)
+        model, parent = None, round_state.parent and round_state.parent.fingerprint
+        if parent is None or len(inputs) >= config.rounds.min_updates:
+            fingerprint = create_digest("model", round_state.number)
+            blob = self.create_blob(snapshot, MODEL_MEMBER, fingerprint)
+            model = StoredModel(fingerprint, blob, config.get_group_key("models").generation)
+        return Manifest(round_state.number, parent, config.rule, inputs, excluded, model)
+
+    def create_model(self, snapshot, manifest=None):
+        manifest = manifest or self.create_manifest(snapshot)
+        attested = AttestedManifest(manifest, self.sign_as_aggregators(snapshot, Tag.ATTESTATION, manifest))
+        return ModelRecord(
+            attested, self.create_receipts(snapshot, manifest.model.blob) if manifest.model else ()
+        )
+
+    def commit(self, ledger, *records):
+        """Commit one block with exactly `records`, and return its snapshot."""
+        head = ledger.head
+        epoch = head.state.epoch
+        view = head.header.view + 1 if head.header.epoch == epoch else 1
+        snapshot = ledger.build_block(head, epoch, view, records)
+        if snapshot.block.records != records:
+            ledger.check_record(records[len(snapshot.block.records)], snapshot)
+            raise AssertionError("a valid record was left out of the block")
+        votes = self.sign_quorum(head.config.validator_keys, Tag.FINALIZE, (epoch, view, snapshot.digest))
+        ledger.commit(
+            snapshot, CommitProof(snapshot.header, QuorumCertificate(epoch, view, snapshot.digest, votes))
+        )
+        return snapshot
+
+    def create_ledger(self, store=None):
+        """Return a ledger with model 0 certified and round 1 open."""
+        ledger = Ledger(self.genesis, store or MemoryStore())
+        self.commit(ledger, self.create_model(ledger.head))
+        return ledger
+
+    def run_round(self, ledger):
+        for member in ledger.head.round_config.active_members:
+            self.commit(ledger, self.create_update(ledger.head, member))
+        self.commit(ledger, self.create_close(ledger.head))
+        self.commit(ledger, self.create_model(ledger.head))
