@@ -1,0 +1,67 @@
+"""TCP sockets with the transport's options."""
+
+import asyncio
+import socket
+from typing import Any
+
+from fedvault.errors import InvalidInputError
+from fedvault.network.limits import Limits
+
+# Unsent bytes in the kernel, which a small message cannot overtake.
+MAX_UNSENT_BYTES = 512 << 10
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split "host:port" or "[IPv6 address]:port"; raise InvalidInputError if it is neither."""
+    host, _, port = address.rpartition(":")
+    if not (host and port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 65536):
+        raise InvalidInputError(f"address={address!r} is not of the form host:port")
+    return host.removeprefix("[").removesuffix("]"), int(port)
+
+
+async def _resolve_address(address: str) -> list[Any]:
+    host, port = parse_address(address)
+    # A host given as bytes skips the IDNA codec, which takes longer to import than a handshake takes.
+    name = host.encode()
+    try:
+        return socket.getaddrinfo(name, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        return await asyncio.get_running_loop().getaddrinfo(name, port, type=socket.SOCK_STREAM)
+
+
+def configure_socket(stream: socket.socket, limits: Limits) -> None:
+    stream.setblocking(False)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, max(1, int(limits.dead_peer_timeout / 2)))
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(limits.dead_peer_timeout * 1000))
+
+
+async def create_listener(address: str, limits: Limits) -> socket.socket:
+    """Return a listening socket; raise OSError if `address` cannot be bound."""
+    family, _, _, _, socket_address = (await _resolve_address(address))[0]
+    listener = socket.create_server(socket_address, family=family, backlog=limits.max_connections)
+    listener.setblocking(False)
+    return listener
+
+
+async def connect_socket(address: str, limits: Limits) -> socket.socket:
+    """Connect to the first address of the host that answers; raise OSError if none does."""
+    failure = OSError("the host has no address")
+    for family, _, _, _, socket_address in await _resolve_address(address):
+        stream = socket.socket(family, socket.SOCK_STREAM)
+        try:
+            configure_socket(stream, limits)
+            # Lets a restarting server bind its port although the kernel chose it as this socket's source.
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            async with asyncio.timeout(limits.connect_timeout):
+                await asyncio.get_running_loop().sock_connect(stream, socket_address)
+            return stream
+        except BaseException as error:
+            stream.close()
+            if not isinstance(error, OSError):
+                raise
+            failure = error
+    raise failure
