@@ -90,29 +90,29 @@ class Verifier:
         self.consortium_id = genesis.consortium_id
         self.validator_keys = genesis.config.validator_keys
         self.epoch_proofs: list[EpochProof] = []
-        self._epoch_parent = create_genesis_header(genesis)
-        self._last_verified = self._epoch_parent
+        self._epoch_parent = self._last_verified = CommitProof(create_genesis_header(genesis), None)
+        self._previous_keys = self.validator_keys
 
     @property
     def epoch(self) -> int:
         return len(self.epoch_proofs)
 
-    def _verify_commit(self, commit: CommitProof) -> None:
+    def _verify_commit(self, commit: CommitProof, epoch: int, validator_keys: Sequence[bytes]) -> None:
         header, certificate = commit.header, commit.finalization
-        if header.epoch != self.epoch or header.is_trailer or certificate is None:
-            raise IntegrityError(f"the header at height {header.height} has no proof in epoch {self.epoch}")
+        if header.epoch != epoch or header.is_trailer or certificate is None:
+            raise IntegrityError(f"the header at height {header.height} has no proof in epoch {epoch}")
         last = header
         for trailer in commit.trailers:
             if trailer.parent != last.compute_digest() or not trailer.is_trailer:
                 raise IntegrityError(f"a trailer does not descend from height {header.height}")
             last = trailer
         if (certificate.epoch, certificate.view, certificate.digest) != (
-            self.epoch,
+            epoch,
             last.view,
             last.compute_digest(),
         ):
             raise IntegrityError(f"the finalization is not for the header at height {header.height}")
-        verify_certificate(self.validator_keys, Tag.FINALIZE, self.consortium_id, certificate)
+        verify_certificate(validator_keys, Tag.FINALIZE, self.consortium_id, certificate)
 
     def advance_epochs(self, proofs: Sequence[EpochProof]) -> None:
         """Verify and adopt the proofs of the current epoch and later ones; earlier ones are ignored."""
@@ -120,22 +120,29 @@ class Verifier:
             header = proof.commit.header
             if header.epoch < self.epoch:
                 continue
-            self._verify_commit(proof.commit)
+            self._verify_commit(proof.commit, self.epoch, self.validator_keys)
             if header.next_validators != compute_digest(Tag.VALIDATORS, proof.next_validator_keys):
                 raise IntegrityError(f"the validator keys after epoch {header.epoch} do not match its header")
-            self.validator_keys = proof.next_validator_keys
+            self._previous_keys, self.validator_keys = self.validator_keys, proof.next_validator_keys
             self.epoch_proofs.append(proof)
-            self._epoch_parent = self._last_verified = header
+            self._epoch_parent = self._last_verified = proof.commit
 
     def verify_anchor(self, anchor: Anchor) -> Header:
-        """Return the anchor's header, which is then known to be committed."""
+        """Return the anchor's header, which is then known to be committed.
+
+        The finalization is checked even for a known header, because callers store it and pass it on.
+        """
         self.advance_epochs(anchor.epochs)
-        header = anchor.commit.header
-        if header not in (self._last_verified, self._epoch_parent):
-            self._verify_commit(anchor.commit)
+        commit, header = anchor.commit, anchor.commit.header
+        if commit in (self._last_verified, self._epoch_parent):
+            return header
+        if header == self._epoch_parent.header:
+            self._verify_commit(commit, header.epoch, self._previous_keys)
+        else:
+            self._verify_commit(commit, self.epoch, self.validator_keys)
             if header.next_validators is not None:
                 raise IntegrityError(f"the anchor ends epoch {header.epoch} but lacks its epoch proof")
-            self._last_verified = header
+        self._last_verified = commit
         return header
 
     def verify_record(self, proof: RecordProof) -> None:
