@@ -66,9 +66,21 @@ def apply_update(transition: Transition, record: UpdateRecord) -> None:
     transition.put_round(replace(round_state, updates=(*round_state.updates, entry)))
 
 
+def _mark_revoked(transition: Transition, round_state: RoundState, member: str, fingerprint: bytes) -> None:
+    updates = tuple(
+        replace(entry, revoked_index=transition.ledger_index)
+        if (entry.member, entry.fingerprint, entry.revoked_index) == (member, fingerprint, None)
+        else entry
+        for entry in round_state.updates
+    )
+    transition.put_round(replace(round_state, updates=updates))
+
+
 def revoke_update(transition: Transition, round_number: int, member: str, fingerprint: bytes) -> None:
     """Mark a certified update as revoked. The caller has checked the authority."""
     round_state = transition.find_round(round_number)
+    # After a round without a model, the same update may have been certified again in the current round.
+    _mark_revoked(transition, transition.state.round, member, fingerprint)
     if round_state is None and not transition.has_history:
         return
     entry = round_state and round_state.find_update(member)
@@ -76,9 +88,7 @@ def revoke_update(transition: Transition, round_number: int, member: str, finger
         raise RefusedError(f"{member!r} has no such certified update in round {round_number}", "not_found")
     if entry.revoked_index is not None:
         raise DuplicateRecordError(entry.revoked_index)
-    revoked = replace(entry, revoked_index=transition.ledger_index)
-    updates = tuple(revoked if other is entry else other for other in round_state.updates)
-    transition.put_round(replace(round_state, updates=updates))
+    _mark_revoked(transition, round_state, member, fingerprint)
     key = build_key(Table.FINGERPRINT, fingerprint, member)
     if usage := transition.tables.get(key, FingerprintEntry):
         transition.tables.put(key, replace(usage, is_revoked=True))
