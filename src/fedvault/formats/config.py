@@ -80,12 +80,16 @@ class WrappedSecret(Document, frozen=True):
 
 
 class GroupKey(Document, frozen=True):
-    """One generation of a group's secret, wrapped to each reader's decryption key."""
+    """One generation of a group's secret, wrapped to each reader's decryption key.
+
+    `needs_rotation` is set when a reader leaves, or by a proposal. Only then can another generation follow.
+    """
 
     group: Group
     generation: Unsigned
     public_key: PublicKey
     wrapped_secrets: tuple[WrappedSecret, ...]
+    needs_rotation: bool = False
 
 
 class RoundParameters(Document, frozen=True):

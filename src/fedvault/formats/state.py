@@ -3,6 +3,7 @@
 from typing import Literal
 
 from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Group
 from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
 
 
@@ -49,6 +50,24 @@ class RoundState(Struct, frozen=True):
         return sorted(inputs, key=lambda entry: entry.member)
 
 
+class OpenProposal(Struct, frozen=True):
+    """The proposal of the record at `ledger_index`. `approvers` is in commit order, the proposer first."""
+
+    digest: Digest
+    ledger_index: Unsigned
+    expiry_round: Unsigned
+    approvers: tuple[Name, ...]
+
+
+class PendingGroupKey(Struct, frozen=True):
+    """The generation in the record at `ledger_index`. `confirmers` are identity names, its author first."""
+
+    group: Group
+    digest: Digest
+    ledger_index: Unsigned
+    confirmers: tuple[Name, ...]
+
+
 class State(Struct, frozen=True):
     """`epoch` is that of the next block, and `record_count` the ledger index of the next record."""
 
@@ -56,6 +75,8 @@ class State(Struct, frozen=True):
     record_count: Unsigned
     config_digest: Digest
     round: RoundState
+    proposals: tuple[OpenProposal, ...] = ()
+    pending_keys: tuple[PendingGroupKey, ...] = ()
 
 
 class BlobEntry(Struct, frozen=True):

@@ -18,6 +18,7 @@ class Table(Enum):
     FINGERPRINT = b"f"  # fingerprint, member: FingerprintEntry
     HISTORY = b"h"  # last leaf index, level: digest
     MANIFEST = b"m"  # round: (ATTESTATION digest of the manifest, its unreadable members)
+    RECORD_COUNT = b"n"  # round, signer: the number of its governance changes
     OPENING = b"o"  # round: State
     ROUND = b"r"  # round: RoundState, once ended
     UNIQUE = b"u"  # round, record kind and subject: ledger index

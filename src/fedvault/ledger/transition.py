@@ -66,12 +66,19 @@ class Transition:
         ):
             raise RefusedError(f"the {tag.name} signature is invalid", "unauthorized")
 
+    def check_unique(self, round_number: int, subject: str) -> None:
+        """Raise DuplicateRecordError if an earlier record holds (round_number, subject)."""
+        ledger_index = self.tables.get(build_key(Table.UNIQUE, round_number, subject), int)
+        if ledger_index is not None:
+            raise DuplicateRecordError(ledger_index)
+
+    def put_unique(self, round_number: int, subject: str) -> None:
+        self.tables.put(build_key(Table.UNIQUE, round_number, subject), self.ledger_index)
+
     def claim_unique(self, round_number: int, subject: str) -> None:
         """Make this record the only one for (round_number, subject); raise if there is an earlier one."""
-        key = build_key(Table.UNIQUE, round_number, subject)
-        if (ledger_index := self.tables.get(key, int)) is not None:
-            raise DuplicateRecordError(ledger_index)
-        self.tables.put(key, self.ledger_index)
+        self.check_unique(round_number, subject)
+        self.put_unique(round_number, subject)
 
     def find_round(self, round_number: int) -> RoundState | None:
         if round_number == self.state.round.number:
