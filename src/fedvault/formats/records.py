@@ -3,6 +3,7 @@
 from typing import TypeAlias
 
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
     CloseRecord,
@@ -23,6 +24,9 @@ Record: TypeAlias = (
     | EvidenceRecord
     | AttestationEvidenceRecord
     | RestartRecord
+    | NodeStateRecord
+    | NodeLossRecord
+    | RelocationRecord
 )
 
 

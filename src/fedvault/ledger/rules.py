@@ -9,7 +9,8 @@ from fedvault.errors import RefusedError
 from fedvault.formats import round_records
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
-from fedvault.ledger import evidence, rounds
+from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
+from fedvault.ledger import evidence, repair, rounds
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.transition import Transition
 
@@ -31,6 +32,9 @@ RULES: dict[type, Callable[[Transition, Any], None]] = {
     round_records.EvidenceRecord: evidence.apply_evidence,
     round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
     round_records.RestartRecord: _apply_restart,
+    NodeStateRecord: repair.apply_node_state,
+    NodeLossRecord: repair.apply_node_loss,
+    RelocationRecord: repair.apply_relocation,
 }
 
 

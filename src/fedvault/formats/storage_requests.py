@@ -1,0 +1,127 @@
+"""Requests for repair, scrubbing and storage health, with their replies."""
+
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.formats.blobs import Blob, ReceiptClaim
+from fedvault.formats.encoding import Name, Signature, Struct, Unsigned
+from fedvault.formats.repair import LossClaim
+from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
+
+MAX_LISTED_SHARDS = 20_000
+
+
+class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
+    """From one storage node to another, with the shard as body. Reply: Receipt of `claim`, once durable."""
+
+    claim: ReceiptClaim
+    table: bytes
+
+
+class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
+    """To a storage node: a ReadShard of one stripe, with the table, that is served from disk.
+
+    Validators and storage nodes may send it.
+    """
+
+    blob: Blob
+    shard_index: Unsigned
+    stripe: Unsigned
+
+
+class BlobName(Struct, frozen=True):
+    round_number: Unsigned
+    member: Name
+
+
+class GetNodeReport(Struct, frozen=True, tag="get_node_report"):
+    """To a storage node. Reply: NodeReport, once the node has `min_height` and has checked its inventory."""
+
+    min_height: Unsigned
+
+
+class NodeReport(Struct, frozen=True):
+    """`damaged` lists blobs whose shard on this node is missing or corrupt; it may be fewer than
+    `damaged_count`. `repair_rate` is in shard bytes restored per second. `suspected_nodes` failed this
+    node's latest challenge.
+    """
+
+    shard_count: Unsigned
+    used_bytes: Unsigned
+    free_bytes: Unsigned
+    is_full: bool
+    damaged_count: Unsigned
+    damaged: Annotated[tuple[BlobName, ...], Meta(max_length=MAX_LISTED_SHARDS)]
+    invalid: Annotated[tuple[BlobName, ...], Meta(max_length=MAX_LISTED_SHARDS)]
+    repair_rate: Annotated[float, Meta(ge=0, le=1e15)]
+    suspected_nodes: tuple[Unsigned, ...]
+
+
+class RunScrub(Struct, frozen=True, tag="run_scrub"):
+    """To a storage node. Without `scrub_id` it starts a full pass. Reply: ScrubReport, once the pass and its
+    repairs have ended or after `wait_ms`.
+    """
+
+    scrub_id: Unsigned | None
+    wait_ms: WaitTime
+
+
+class ScrubReport(Struct, frozen=True):
+    scrub_id: Unsigned
+    is_complete: bool = False
+    shard_count: Unsigned = 0
+    checked_count: Unsigned = 0
+    damaged_count: Unsigned = 0
+    repaired_count: Unsigned = 0
+
+
+StorageRequest: TypeAlias = (
+    GetStatus | StoreShard | ReadShard | StoreRepairedShard | ChallengeShard | GetNodeReport | RunScrub
+)
+
+
+class ReportNode(Struct, frozen=True, tag="report_node"):
+    """To a validator: the node is silent or, with `blob`, failed a challenge for its shard of that blob.
+
+    The validator probes the node itself. Reply: LossVote once its own probes have failed for
+    `lost_after_seconds`; until then None.
+    """
+
+    node_id: Unsigned
+    blob: BlobName | None
+
+
+class LossVote(Struct, frozen=True):
+    claim: LossClaim
+    signature: Signature
+
+
+class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):
+    """To a validator. Reply: the HealthPage of the next blobs from `first`, once it has `min_height`.
+
+    A shard counts as missing if its holder is lost or in `unavailable_nodes`, or `damaged` pairs that holder
+    with the blob.
+    """
+
+    first: BlobName
+    min_height: Unsigned
+    unavailable_nodes: tuple[Unsigned, ...]
+    damaged: Annotated[tuple[tuple[Unsigned, BlobName], ...], Meta(max_length=MAX_LISTED_SHARDS)]
+
+
+class HealthPage(Struct, frozen=True):
+    """`degraded_count` includes `unreadable_count`. Pending shards are those that repair restores or moves:
+    the damaged ones, and those on lost or draining nodes. `next` is None on the last page.
+    """
+
+    blob_count: Unsigned
+    degraded_count: Unsigned
+    unreadable_count: Unsigned
+    missing_shard_count: Unsigned
+    pending_shard_count: Unsigned
+    pending_bytes: Unsigned
+    next: BlobName | None
+
+
+StorageLedgerRequest: TypeAlias = ReportNode | ScanBlobs

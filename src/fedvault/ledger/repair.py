@@ -1,0 +1,138 @@
+"""Rules for node states and relocations. Validators and repairing storage nodes share them."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.blobs import ReceiptClaim
+from fedvault.formats.config import Config, Member
+from fedvault.formats.encoding import Tag
+from fedvault.formats.repair import (
+    MAX_RECORD_MOVES,
+    LossClaim,
+    Move,
+    NodeLossRecord,
+    NodeState,
+    NodeStateRecord,
+    Relocation,
+    RelocationRecord,
+)
+from fedvault.formats.state import BlobEntry
+from fedvault.ledger.authorization import check_receipt
+from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.proofs import verify_quorum
+from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import Transition
+
+
+def get_node_owner(config: Config, node_id: int) -> Member:
+    if node_id not in config.node_owners:
+        raise RefusedError(f"no storage node has node_id={node_id}", "not_found")
+    return config.node_owners[node_id]
+
+
+def _replace_node_state(config: Config, node_id: int, state: NodeState, sequence: int) -> Config:
+    owner = config.node_owners[node_id]
+    nodes = tuple(
+        replace(node, state=state) if node.node_id == node_id else node for node in owner.storage_nodes
+    )
+    changed = replace(owner, storage_nodes=nodes, sequence=sequence)
+    return replace(config, members=tuple(changed if item is owner else item for item in config.members))
+
+
+def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
+    change, config = record.change, transition.config
+    owner = get_node_owner(config, change.node_id)
+    transition.check_signature([owner.admin_key], Tag.NODE_STATE, change, record.signature)
+    transition.claim_unique(0, f"node_state/{change.node_id}/{change.sequence}/{change.state}")
+    if change.sequence != owner.sequence:
+        raise RefusedError(f"the change has sequence={change.sequence}, expected {owner.sequence}", "replay")
+    if owner.state == "removed" and change.state != "lost":
+        raise RefusedError(f"{owner.name!r} is removed, so it can only declare its nodes lost")
+    transition.put_config(_replace_node_state(config, change.node_id, change.state, owner.sequence + 1))
+
+
+def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:
+    """Return what validators sign to declare the node lost; raise RefusedError if they must not.
+
+    After an outage of much of the store, automatic declarations would otherwise leave too few active nodes
+    for a new blob, also once the outage has ended.
+    """
+    owner, node = get_node_owner(config, node_id), config.nodes[node_id]
+    if node.state == "lost":
+        raise RefusedError(f"{node.name} is already lost", "replay")
+    others = [item.node_id for item in config.nodes.values() if item.state == "active" and item is not node]
+    shard_count = config.storage.code.shard_count
+    if len(select_nodes(config, config.storage, (), others, shard_count)) < shard_count:
+        raise RefusedError(
+            f"without {node.name}, the active nodes cannot hold {shard_count} shards of a blob"
+        )
+    return LossClaim(node_id, epoch, owner.sequence)
+
+
+def apply_node_loss(transition: Transition, record: NodeLossRecord) -> None:
+    claim, config = record.claim, transition.config
+    transition.claim_unique(0, f"node_loss/{claim.node_id}/{claim.sequence}")
+    if claim != create_loss_claim(config, transition.state.epoch, claim.node_id):
+        raise RefusedError(f"the votes against node {claim.node_id} are outdated", "replay")
+    if transition.verify_signatures:
+        consortium_id = transition.genesis.consortium_id
+        verify_quorum(config.validator_keys, Tag.NODE_LOSS, consortium_id, claim, record.votes)
+    transition.put_config(_replace_node_state(config, claim.node_id, "lost", claim.sequence))
+
+
+def find_movable_shards(config: Config, entry: BlobEntry) -> list[int]:
+    """Return the indexes of the shards on lost or draining nodes."""
+    return [index for index, node_id in enumerate(entry.holders) if config.nodes[node_id].state != "active"]
+
+
+def select_new_holder(
+    config: Config, holders: Sequence[int], shard_index: int, candidates: Sequence[int]
+) -> int | None:
+    """Return the first of `candidates` that can replace the holder of `shard_index` within the caps."""
+    others = [node_id for index, node_id in enumerate(holders) if index != shard_index]
+    return next(iter(select_nodes(config, config.storage, others, candidates, 1)), None)
+
+
+def create_move_claim(entry: BlobEntry, shard_index: int) -> ReceiptClaim:
+    return ReceiptClaim(entry.blob, shard_index, entry.generations[shard_index] + 1)
+
+
+def apply_moves(entry: BlobEntry, moves: Sequence[Move]) -> BlobEntry:
+    holders, generations = list(entry.holders), list(entry.generations)
+    for move in moves:
+        holders[move.shard_index] = move.receipt.node_id
+        generations[move.shard_index] += 1
+    return replace(entry, holders=tuple(holders), generations=tuple(generations))
+
+
+def check_relocation(consortium_id: bytes, config: Config, relocation: Relocation) -> None:
+    """Check the moves in order. `relocation.entry` must be known to be the blob's committed entry."""
+    entry = relocation.entry
+    for move in relocation.moves:
+        if move.shard_index not in find_movable_shards(config, entry):
+            raise RefusedError(f"shard {move.shard_index} is not on a lost or draining node", "replay")
+        check_receipt(consortium_id, config, create_move_claim(entry, move.shard_index), move.receipt)
+        if select_new_holder(config, entry.holders, move.shard_index, [move.receipt.node_id]) is None:
+            raise InvalidInputError(f"moving shard {move.shard_index} repeats a node or exceeds a cap")
+        entry = apply_moves(entry, [move])
+
+
+def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
+    config = transition.config
+    get_node_owner(config, record.repairer_id)
+    repairer_key = config.nodes[record.repairer_id].endpoint.public_key
+    transition.check_signature([repairer_key], Tag.RELOCATION, record.relocations, record.signature)
+    if sum(len(relocation.moves) for relocation in record.relocations) > MAX_RECORD_MOVES:
+        raise InvalidInputError(f"a relocation record may have at most {MAX_RECORD_MOVES} moves")
+    for relocation in record.relocations:
+        entry, header = relocation.entry, relocation.entry.blob.header
+        key = build_key(Table.BLOB, header.round_number, header.member)
+        if transition.has_history:
+            if transition.tables.get(key, BlobEntry) != entry:
+                subject = f"round_number={header.round_number}, member={header.member!r}"
+                raise RefusedError(f"the relocation for {subject} is outdated", "replay")
+            if transition.verify_signatures:
+                check_relocation(transition.genesis.consortium_id, config, relocation)
+        transition.tables.put(key, apply_moves(entry, relocation.moves))

@@ -1,0 +1,1 @@
+"""The storage node: uploads, reads, repair, scrubbing and garbage collection."""

@@ -1,0 +1,136 @@
+"""The part of the ledger that one storage node keeps: the current state and its own assignments."""
+
+import sqlite3
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+from fedvault.disk.assignments import NEVER, Assignment, AssignmentDatabase, Position, get_position
+from fedvault.disk.shard_files import ShardKey, compute_file_size
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
+from fedvault.formats.blocks import Block, Header
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import decode
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.state import BlobEntry, State
+from fedvault.ledger import proofs
+from fedvault.ledger.rules import apply_record
+from fedvault.ledger.tables import Table, Tables
+from fedvault.ledger.transition import Transition
+
+
+def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> int | None:
+    """Return the further losses that the blob survives, or None if none of its shards needs repair."""
+    states = [config.nodes[node_id].state for node_id in entry.holders]
+    if not is_damaged and states.count("active") == len(states):
+        return None
+    return entry.blob.header.code.parity_shards - states.count("lost") - is_damaged
+
+
+class LedgerReplica:
+    """Applies committed blocks with the ledger's own rules, and records their effect on this node.
+
+    `public_keys` are all the keys that the node has had. `node_id` is None until the ledger names one.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis,
+        public_keys: Sequence[bytes],
+        database: AssignmentDatabase,
+        get_file_size: Callable[[ShardKey], int | None],
+    ) -> None:
+        self.genesis, self.database = genesis, database
+        self._public_keys, self._get_file_size = public_keys, get_file_size
+        self.header, self.state = proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis)
+        self.config = self.round_config = genesis.config
+        if (checkpoint := database.get_property("checkpoint")) is not None:
+            self._restore_checkpoint(checkpoint)
+        self.node_id = self._find_node_id(self.config)
+
+    def _restore_checkpoint(self, checkpoint: bytes) -> None:
+        try:
+            owner, self.header, self.state = decode(checkpoint, tuple[tuple[bytes, bytes], Header, State])
+            if (configs := self.database.get_property("configs")) is not None:
+                self.config, self.round_config = decode(configs, tuple[Config, Config])
+            proofs.verify_state(self.header, self.state)
+        except FedvaultError as error:
+            raise sqlite3.DatabaseError(f"the checkpoint is corrupt: {error}") from error
+        # Another node's shards would look unassigned, and be collected.
+        if owner[0] != self.genesis.consortium_id or owner[1] not in self._public_keys:
+            raise InvalidInputError("the data directory belongs to another storage node or consortium")
+        digests = self.state.config_digest, self.state.round.config_digest
+        if (self.config.digest, self.round_config.digest) != digests:
+            raise sqlite3.DatabaseError("the stored configs do not match the checkpoint")
+
+    def _find_node_id(self, config: Config) -> int | None:
+        nodes = config.nodes.values()
+        return next((node.node_id for node in nodes if node.endpoint.public_key in self._public_keys), None)
+
+    def apply_blocks(self, blocks: Sequence[Block]) -> None:
+        """Apply, atomically, verified blocks that start just above `header`."""
+        if blocks[0].header.parent != self.header.compute_digest():
+            raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
+        tables, node_id = Tables(lambda key: None), self.node_id
+        transition = Transition(
+            self.genesis, 0, self.state, self.config, self.round_config, tables, False, has_history=False
+        )
+        with self.database.open_transaction():
+            for block in blocks:
+                transition.height = block.header.height
+                for record in block.records:
+                    apply_record(transition, record)
+                    if node_id is None:
+                        node_id = self._find_node_id(transition.config)
+                    for key, value in tables.writes.items():
+                        if key.startswith(Table.BLOB.value):
+                            self._record_entry(transition.config, node_id, decode(value, BlobEntry))
+                    tables.writes.clear()
+            header, state = blocks[-1].header, transition.state
+            try:
+                proofs.verify_state(header, state)
+            except IntegrityError as error:
+                raise AssertionError(f"the rules need history to reach height {header.height}") from error
+            owner = (self.genesis.consortium_id, self._public_keys[-1])
+            self.database.put_property("checkpoint", (owner, header, state))
+            if transition.config is not self.config or transition.round_config is not self.round_config:
+                self.database.put_property("configs", (transition.config, transition.round_config))
+        self.header, self.state, self.node_id = header, state, node_id
+        self.config, self.round_config = transition.config, transition.round_config
+
+    def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:
+        database, header = self.database, entry.blob.header
+        previous = database.find_assignment(get_position(header)) if any(entry.generations) else None
+        current = None
+        if node_id in entry.holders:
+            current = Assignment(entry, entry.holders.index(node_id), False, None)
+        if previous and not (current and current.key == previous.key):
+            database.delete_assignment(previous.position)
+            database.add_unassigned(previous.key, compute_file_size(header), None, 0)
+            previous = None
+        if current:
+            database.delete_unassigned(current.key)
+            is_damaged = previous.is_damaged if previous else not self.is_file_present(current)
+            redundancy = compute_redundancy(config, entry, is_damaged)
+            database.put_assignment(replace(current, is_damaged=is_damaged, redundancy=redundancy))
+        database.put_unassigned_entry(entry)
+
+    def is_file_present(self, assignment: Assignment) -> bool:
+        return self._get_file_size(assignment.key) == compute_file_size(assignment.entry.blob.header)
+
+    def is_assigned(self, position: Position, key: ShardKey) -> bool:
+        assignment = self.database.find_assignment(position)
+        return assignment is not None and assignment.key == key
+
+    def set_damaged(self, position: Position, key: ShardKey, is_damaged: bool) -> bool:
+        """Return whether that changed the assignment of `key`."""
+        assignment = self.database.find_assignment(position)
+        if assignment is None or assignment.key != key or assignment.is_damaged == is_damaged:
+            return False
+        self.refresh_assignment(replace(assignment, is_damaged=is_damaged))
+        return True
+
+    def refresh_assignment(self, assignment: Assignment) -> None:
+        """Store `assignment` with its redundancy under the current node states, and end its backoff."""
+        redundancy = compute_redundancy(self.config, assignment.entry, assignment.is_damaged)
+        if assignment.retry_at != NEVER and (redundancy is not None or assignment.redundancy is not None):
+            self.database.put_assignment(replace(assignment, redundancy=redundancy, retry_at=0.0))
