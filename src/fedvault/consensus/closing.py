@@ -1,0 +1,138 @@
+"""A validator's close votes for the open round, and the close record that a quorum of them forms."""
+
+from fedvault.consensus.context import Context
+from fedvault.consensus.messages import CloseVote
+from fedvault.consensus.pool import RecordPool
+from fedvault.formats.encoding import Tag
+from fedvault.formats.records import Record, get_record_subject
+from fedvault.formats.round_records import CloseRecord, RevocationRecord, UpdateRecord
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.statements import ValidatorSignatures
+from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.rounds import is_round_complete
+
+
+class RoundCloser:
+    """A round has two independent cutoffs and votes: one for the deadline, and one with `is_complete`.
+
+    The ledger accepts the second kind only once every member has a certificate. A validator may therefore
+    sign it as soon as a valid proposal gets there, and the close record can be in the very next block.
+    """
+
+    def __init__(self, context: Context, pool: RecordPool) -> None:
+        self._context, self._pool = context, pool
+        self._round_number = self._epoch = -1
+        self._opened_ms = context.now_ms
+        self._cutoffs_ms: dict[bool, int] = {}
+        self._own_votes: dict[bool, CloseVote] = {}
+        # By (round number, is_complete).
+        self._signatures: dict[tuple[int, bool], dict[int, bytes]] = {}
+        self._records: dict[tuple[int, bool], CloseRecord] = {}
+        self.apply_commit()
+
+    @property
+    def deadline_ms(self) -> int | None:
+        head = self._context.ledger.head
+        if head.state.round.phase != "open":
+            return None
+        return self._opened_ms + round(1000 * head.round_config.rounds.deadline_seconds)
+
+    def apply_commit(self) -> None:
+        context, head = self._context, self._context.ledger.head
+        round_state, parameters = head.state.round, head.round_config.rounds
+        if head.state.epoch != self._epoch:
+            self._epoch = head.state.epoch
+            self._own_votes, self._signatures, self._records = {}, {}, {}
+        if round_state.number != self._round_number:
+            self._round_number, self._opened_ms = round_state.number, context.now_ms
+            self._cutoffs_ms, self._own_votes = {}, {}
+        self._signatures = {
+            key: item for key, item in self._signatures.items() if self._is_round_tracked(key[0])
+        }
+        self._records = {key: item for key, item in self._records.items() if self._is_round_tracked(key[0])}
+        deadline_ms = self.deadline_ms
+        if deadline_ms is not None and len(round_state.updates) >= parameters.min_updates:
+            grace_end_ms = context.now_ms + round(1000 * parameters.grace_seconds)
+            self._cutoffs_ms.setdefault(False, max(deadline_ms, grace_end_ms))
+        self._observe_snapshot(head)
+        for record in self._records.values():
+            self._add_pending_record(record)
+
+    def _is_round_tracked(self, round_number: int) -> bool:
+        """Votes for the next round are kept, because other validators may see it open earlier."""
+        is_open = self._context.ledger.head.state.round.phase == "open"
+        return round_number == self._round_number + 1 or (is_open and round_number == self._round_number)
+
+    def _observe_snapshot(self, snapshot: Snapshot) -> None:
+        round_state = snapshot.state.round
+        if (
+            True not in self._cutoffs_ms
+            and round_state.number == self._round_number
+            and snapshot.round_config.rounds.close_early
+            and is_round_complete(round_state, snapshot.round_config, snapshot.config)
+        ):
+            self._cutoffs_ms[True] = self._context.now_ms
+
+    def cast_due_votes(self, proposed: Snapshot | None) -> None:
+        context = self._context
+        own_index = context.validators.own_index
+        if context.ledger.head.state.round.phase != "open" or own_index is None:
+            return
+        if proposed:
+            self._observe_snapshot(proposed)
+        for is_complete, cutoff_ms in self._cutoffs_ms.items():
+            if is_complete in self._own_votes or not context.is_due(cutoff_ms):
+                continue
+            if self._has_pending_record(cutoff_ms, is_complete):
+                continue
+            value = (self._epoch, self._round_number, is_complete)
+            vote = CloseVote(*value, context.signing_key.sign(Tag.CLOSE, context.consortium_id, value))
+            self._own_votes[is_complete] = vote
+            # It need not be durable, but this way it shares a frame with the notarize vote.
+            context.send_after_log(context.validators.peers, vote)
+            self.receive_vote(own_index, vote)
+
+    def _has_pending_record(self, cutoff_ms: int, is_complete: bool) -> bool:
+        """Return whether a record accepted by `cutoff_ms` could be left out of the round by a close vote."""
+        record_types = (RevocationRecord,) if is_complete else (RevocationRecord, UpdateRecord)
+        return any(
+            isinstance(entry.record, record_types)
+            and entry.received_ms <= cutoff_ms
+            and not entry.is_deferred
+            and get_record_subject(entry.record)[0] == self._round_number
+            for entry in self._pool.entries.values()
+        )
+
+    def resend_votes(self) -> None:
+        if self._is_round_tracked(self._round_number):
+            for vote in self._own_votes.values():
+                self._context.send_after_log(self._context.validators.peers, vote)
+
+    def receive_vote(self, signer: int, vote: CloseVote) -> None:
+        context, key = self._context, (vote.round_number, vote.is_complete)
+        if vote.epoch != self._epoch or not self._is_round_tracked(vote.round_number) or key in self._records:
+            return
+        signatures = self._signatures.setdefault(key, {})
+        if signer in signatures or not is_signature_valid(
+            context.validators.keys[signer],
+            Tag.CLOSE,
+            context.consortium_id,
+            (vote.epoch, *key),
+            vote.signature,
+        ):
+            return
+        signatures[signer] = vote.signature
+        if len(signatures) == context.validators.quorum:
+            votes = ValidatorSignatures.from_mapping(signatures)
+            record = self._records[key] = CloseRecord(vote.round_number, vote.epoch, vote.is_complete, votes)
+            self._add_pending_record(record)
+
+    def _add_pending_record(self, record: CloseRecord) -> None:
+        if entry := self._pool.add_own_record(record):
+            # Each leader forms its own record from the votes, so this one is forwarded only if it waits.
+            entry.recipients.update(self._context.validators.keys)
+
+    def order_candidates(self, pending_records: list[Record]) -> list[Record]:
+        """Put close records last. Ours may be valid after an uncommitted parent before it is pending."""
+        candidates = sorted(pending_records, key=lambda record: isinstance(record, CloseRecord))
+        return [*candidates, *self._records.values()]

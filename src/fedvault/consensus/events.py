@@ -1,0 +1,40 @@
+"""The inputs of `Replica.handle_events`. An expired timer is a call without events."""
+
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from fedvault.consensus.messages import Message
+from fedvault.formats.records import Record
+
+
+@dataclass(frozen=True, slots=True)
+class MessageReceived:
+    """`sender` is the authenticated public key of another validator."""
+
+    sender: bytes
+    message: Message
+
+
+@dataclass(frozen=True, slots=True)
+class PeerDisconnected:
+    """The connection to `peer` broke or was refused. It is only a hint that saves a timeout."""
+
+    peer: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class RecordSubmitted:
+    """A client's record. RecordCommitted or RecordRefused follows. `sender` is the key whose quota it uses."""
+
+    sender: bytes
+    record: Record
+
+
+@dataclass(frozen=True, slots=True)
+class BarrierRequested:
+    """A client's read barrier. BarrierReached follows. `barrier_id` must increase with each request."""
+
+    barrier_id: int
+
+
+Event: TypeAlias = MessageReceived | PeerDisconnected | RecordSubmitted | BarrierRequested

@@ -1,0 +1,82 @@
+"""Which validators are considered down, and how long a view may take."""
+
+from fedvault.consensus.settings import Settings
+
+
+class FailureDetector:
+    """A peer is down from a lost connection, a missed proposal or a long silence until its next message.
+
+    A peer that reports that it does not vote is down until it reports otherwise or sends a vote.
+    """
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._last_message_ms: dict[bytes, int] = {}
+        self._suspected: set[bytes] = set()
+        self._non_voting: set[bytes] = set()
+        self._silence_ms = 0
+        self.heartbeat_interval_ms = settings.min_heartbeat_interval_ms
+
+    def set_peers(self, keys: tuple[bytes, ...], now_ms: int) -> None:
+        settings = self._settings
+        self._last_message_ms = {key: self._last_message_ms.get(key, now_ms) for key in keys}
+        self._suspected.intersection_update(keys)
+        self._non_voting.intersection_update(keys)
+        self.heartbeat_interval_ms = max(
+            settings.min_heartbeat_interval_ms, settings.heartbeat_interval_per_validator_ms * len(keys)
+        )
+        self._silence_ms = settings.silent_heartbeat_count * self.heartbeat_interval_ms
+
+    def record_message(self, key: bytes, now_ms: int) -> None:
+        if key in self._last_message_ms:
+            self._last_message_ms[key] = now_ms
+            self._suspected.discard(key)
+
+    def record_voting(self, key: bytes, is_voting: bool) -> None:
+        if is_voting:
+            self._non_voting.discard(key)
+        else:
+            self._non_voting.add(key)
+
+    def suspect_peer(self, key: bytes) -> None:
+        if key in self._last_message_ms:
+            self._suspected.add(key)
+
+    def is_down(self, key: bytes, now_ms: int) -> bool:
+        return key in self._non_voting or self.is_unreachable(key, now_ms)
+
+    def is_unreachable(self, key: bytes, now_ms: int) -> bool:
+        return key in self._suspected or now_ms - self._last_message_ms.get(key, now_ms) > self._silence_ms
+
+
+class ViewTimeout:
+    """Doubles on evidence that it was too short, and decays while views finish well within it.
+
+    A leader that never proposes is no such evidence, so f paused leaders in a row cost f minimum timeouts.
+    """
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self.duration_ms = settings.min_view_timeout_ms
+        self._expired_view: int | None = None
+        self._consecutive_expiry_count = 0
+
+    def record_expiry(self, view: int, has_proposal: bool, fault_count: int) -> None:
+        self._expired_view = view
+        self._consecutive_expiry_count += 1
+        if has_proposal or self._consecutive_expiry_count > fault_count:
+            self._double_duration()
+
+    def record_proposal(self, view: int) -> None:
+        if view == self._expired_view:
+            self._double_duration()
+
+    def record_notarization(self, elapsed_ms: int) -> None:
+        self._consecutive_expiry_count = 0
+        target_ms = max(self._settings.min_view_timeout_ms, self.duration_ms // 2, 4 * elapsed_ms)
+        self.duration_ms = min(self.duration_ms, target_ms)
+
+    def _double_duration(self) -> None:
+        self._expired_view = None
+        self._consecutive_expiry_count = 0
+        self.duration_ms = min(self._settings.max_view_timeout_ms, 2 * self.duration_ms)

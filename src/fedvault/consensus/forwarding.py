@@ -1,0 +1,74 @@
+"""Gets pending records to a leader without sending each one to every validator."""
+
+from collections.abc import Iterable
+
+from fedvault.consensus.context import Context
+from fedvault.consensus.messages import PendingRecords
+from fedvault.consensus.pool import PendingRecord, RecordPool
+from fedvault.consensus.simplex import Simplex
+from fedvault.formats.blocks import MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS
+from fedvault.formats.records import Record
+
+
+class RecordForwarder:
+    def __init__(self, context: Context, pool: RecordPool) -> None:
+        self._context, self._pool = context, pool
+        self._gossip_count = 0
+
+    def forward_new_records(self, simplex: Simplex) -> None:
+        """Send each local record to the next two leaders, and to all if no block has it after a short wait.
+
+        Only then do the other validators start their view timers, so the wait adds to a silent leader's cost.
+        """
+        context = self._context
+        entries = [
+            entry for entry in self._pool.entries.values() if entry.is_local and not entry.is_broadcast
+        ]
+        if not entries:
+            return
+        proposed_digests, delay_ms = simplex.collect_proposed_records(), context.timeout.duration_ms * 2 // 5
+        entries = [entry for entry in entries if entry.digest not in proposed_digests]
+        overdue_entries = [entry for entry in entries if context.is_due(entry.received_ms + delay_ms)]
+        self._send_records(context.validators.peers, overdue_entries)
+        for entry in overdue_entries:
+            entry.is_broadcast = True
+        for leader in simplex.get_next_leaders() if entries else ():
+            unsent = [entry for entry in entries if not entry.is_broadcast and leader not in entry.recipients]
+            for entry in unsent:
+                entry.recipients.add(leader)
+            if leader != context.own_key:
+                self._send_records((leader,), unsent)
+
+    def resend_waiting_records(self, simplex: Simplex) -> None:
+        """At each heartbeat: local records go to all again, and the others to the leader and one more peer.
+
+        The second part covers a sender that has crashed or reached only a few validators, at linear cost.
+        """
+        context, peers = self._context, self._context.validators.peers
+        cutoff_ms = context.now_ms - context.detector.heartbeat_interval_ms
+        entries = [
+            entry
+            for entry in self._pool.entries.values()
+            if entry.received_ms <= cutoff_ms and not entry.is_deferred
+        ]
+        if not entries or not peers:
+            return
+        self._send_records(peers, [entry for entry in entries if entry.is_local])
+        self._gossip_count += 1
+        neighbor = peers[((context.validators.own_index or 0) + self._gossip_count) % len(peers)]
+        keys = dict.fromkeys([*simplex.get_next_leaders()[:1], neighbor])
+        recipients = tuple(key for key in keys if key != context.own_key)
+        self._send_records(recipients, [entry for entry in entries if not entry.is_local])
+
+    def _send_records(self, recipients: tuple[bytes, ...], entries: Iterable[PendingRecord]) -> None:
+        batches: list[list[Record]] = []
+        byte_count = 0
+        for entry in entries:
+            byte_count += entry.byte_count
+            if not batches or byte_count > MAX_BLOCK_BYTES or len(batches[-1]) == MAX_BLOCK_RECORDS:
+                batches.append([])
+                byte_count = entry.byte_count
+            batches[-1].append(entry.record)
+        for records in batches:
+            height = self._context.ledger.head.header.height
+            self._context.send(recipients, PendingRecords(height, tuple(records)))

@@ -1,0 +1,131 @@
+"""One-way messages between validators. The transport authenticates the sender and may drop or reorder them."""
+
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.consensus.settings import (
+    MAX_BLOCKS_PER_MESSAGE,
+    MAX_CERTIFICATES_PER_MESSAGE,
+    MAX_MESSAGES_PER_ENVELOPE,
+)
+from fedvault.formats.blocks import MAX_BLOCK_RECORDS, Block, BlockBatch, QuorumCertificate
+from fedvault.formats.encoding import Digest, Signature, Struct, Tag, Unsigned
+from fedvault.formats.records import Record
+
+
+class VoteKind(IntEnum):
+    NOTARIZE = 0
+    NULLIFY = 1
+    FINALIZE = 2
+
+
+VOTE_TAGS = {VoteKind.NOTARIZE: Tag.NOTARIZE, VoteKind.NULLIFY: Tag.NULLIFY, VoteKind.FINALIZE: Tag.FINALIZE}
+
+
+class Vote(Struct, frozen=True, tag=1):
+    """The sender's signature of (epoch, view, digest). `digest` is ZERO_DIGEST for NULLIFY."""
+
+    kind: VoteKind
+    epoch: Unsigned
+    view: Unsigned
+    digest: Digest
+    signature: Signature
+
+
+class Certificate(Struct, frozen=True, tag=2):
+    """A notarization, nullification or finalization."""
+
+    kind: VoteKind
+    quorum: QuorumCertificate
+
+
+Certificates: TypeAlias = Annotated[tuple[Certificate, ...], Meta(max_length=MAX_CERTIFICATES_PER_MESSAGE)]
+
+
+class Proposal(Struct, frozen=True, tag=3):
+    """From the leader of the block's view, with the certificates of the parent and the views in between."""
+
+    block: Block
+    certificates: Certificates
+
+
+class Heartbeat(Struct, frozen=True, tag=4):
+    """`height` is committed; `notarized_view` is the highest view with a notarization or finalization."""
+
+    epoch: Unsigned
+    view: Unsigned
+    notarized_view: Unsigned
+    finalized_view: Unsigned
+    height: Unsigned
+    is_voting: bool
+
+
+class SyncRequest(Struct, frozen=True, tag=5):
+    """Asks for the committed blocks above `height`, the blocks `digests`, and recent certificates.
+
+    `proof_epoch` is the epoch of the sender's verifier. `missing_view` also asks for the certificates from
+    that view downward.
+    """
+
+    height: Unsigned
+    proof_epoch: Unsigned
+    missing_view: Unsigned
+    digests: Annotated[tuple[Digest, ...], Meta(max_length=MAX_BLOCKS_PER_MESSAGE)]
+
+
+class SyncResponse(Struct, frozen=True, tag=6):
+    batch: BlockBatch | None
+    certificates: Certificates
+    blocks: Annotated[tuple[Block, ...], Meta(max_length=MAX_BLOCKS_PER_MESSAGE)]
+
+
+class PendingRecords(Struct, frozen=True, tag=7):
+    """Records that are valid after the sender's committed `height`."""
+
+    height: Unsigned
+    records: Annotated[tuple[Record, ...], Meta(max_length=MAX_BLOCK_RECORDS)]
+
+
+class CloseVote(Struct, frozen=True, tag=8):
+    """The sender's CLOSE signature of (epoch, round_number, is_complete); see CloseRecord."""
+
+    epoch: Unsigned
+    round_number: Unsigned
+    is_complete: bool
+    signature: Signature
+
+
+class RestartProbe(Struct, frozen=True, tag=9):
+    nonce: Digest
+
+
+class RestartReply(Struct, frozen=True, tag=10):
+    """The sender's highest certificates in `epoch`, and the latest vote that it has from the recipient."""
+
+    nonce: Digest
+    epoch: Unsigned
+    has_log: bool
+    certificates: Certificates
+    last_vote: Vote | None
+
+
+Message: TypeAlias = (
+    Vote
+    | Certificate
+    | Proposal
+    | Heartbeat
+    | SyncRequest
+    | SyncResponse
+    | PendingRecords
+    | CloseVote
+    | RestartProbe
+    | RestartReply
+)
+
+
+class Envelope(Struct, frozen=True, tag="consensus"):
+    """The network notification that carries messages."""
+
+    messages: Annotated[tuple[Message, ...], Meta(max_length=MAX_MESSAGES_PER_ENVELOPE)]

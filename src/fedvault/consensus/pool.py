@@ -1,0 +1,186 @@
+"""Pending records: each is valid after the committed head, and stays until a commit includes or invalidates it."""
+
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from fedvault.consensus.context import Context
+from fedvault.consensus.effects import RecordCommitted, RecordRefused
+from fedvault.consensus.settings import MAX_PENDING_BYTES_PER_SENDER, MAX_PENDING_RECORDS_PER_SENDER
+from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.formats.encoding import encode
+from fedvault.formats.records import Record, compute_record_digest
+from fedvault.formats.round_records import EvidenceRecord, UpdateRecord
+from fedvault.formats.statements import SignedStatement
+from fedvault.ledger.authorization import check_sender
+from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.prover import read_record_block
+from fedvault.ledger.rounds import ConflictError
+from fedvault.ledger.transition import DuplicateRecordError
+
+MAX_DEFERRAL_MS = 10_000
+
+
+@dataclass(slots=True)
+class PendingRecord:
+    """A local record came from a client or from this validator, which is then responsible for forwarding it.
+
+    A record is deferred while it is invalid here and its sender has committed `sender_height` above our head.
+    """
+
+    record: Record
+    digest: bytes
+    sender: bytes
+    byte_count: int
+    received_ms: int
+    sender_height: int
+    is_deferred: bool = False
+    is_local: bool = False
+    is_submitted: bool = False
+    is_broadcast: bool = False
+    recipients: set[bytes] = field(default_factory=set)
+
+
+class RecordPool:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.entries: dict[bytes, PendingRecord] = {}
+        self._record_counts: Counter[bytes] = Counter()
+        self._byte_counts: Counter[bytes] = Counter()
+        # By (round, member): the first statement seen, and the digest of the evidence against it.
+        self._statements: dict[tuple[int, str], SignedStatement] = {}
+        self._evidence_digests: dict[tuple[int, str], bytes] = {}
+
+    @property
+    def has_pending_records(self) -> bool:
+        return any(not entry.is_deferred for entry in self.entries.values())
+
+    def add_submitted_record(self, sender: bytes, record: Record) -> None:
+        self._add_record(sender, record, is_local=True, is_submitted=True)
+
+    def add_own_record(self, record: Record) -> PendingRecord | None:
+        return self._add_record(self._context.own_key, record, is_local=True)
+
+    def add_forwarded_record(self, sender: bytes, record: Record, sender_height: int) -> None:
+        self._add_record(sender, record, sender_height=sender_height)
+
+    def _add_record(
+        self,
+        sender: bytes,
+        record: Record,
+        *,
+        sender_height: int = 0,
+        is_local: bool = False,
+        is_submitted: bool = False,
+    ) -> PendingRecord | None:
+        context, digest = self._context, compute_record_digest(record)
+        entry = self.entries.get(digest)
+        if entry and not (entry.is_deferred and (is_local or sender != entry.sender)):
+            entry.is_local |= is_local
+            entry.is_submitted |= is_submitted
+            return entry
+        if entry:
+            self._remove_entry(entry)
+        byte_count = len(encode(record))
+        # The validator's own records are bounded by the member count, and evidence must never be dropped.
+        if sender != context.own_key and (
+            self._record_counts[sender] >= MAX_PENDING_RECORDS_PER_SENDER
+            or self._byte_counts[sender] + byte_count > MAX_PENDING_BYTES_PER_SENDER
+        ):
+            if is_submitted:
+                message = (
+                    f"the sender has reached its limit of {MAX_PENDING_RECORDS_PER_SENDER} pending records "
+                    f"or {MAX_PENDING_BYTES_PER_SENDER} pending bytes"
+                )
+                context.effects.append(RecordRefused(digest, UnavailableError(message)))
+            return None
+        entry = self.entries[digest] = PendingRecord(
+            record, digest, sender, byte_count, context.now_ms, sender_height, False, is_local, is_submitted
+        )
+        self._record_counts[sender] += 1
+        self._byte_counts[sender] += byte_count
+        self._check_entry(entry)
+        self.detect_conflict(record)
+        return self.entries.get(digest)
+
+    def _remove_entry(self, entry: PendingRecord) -> None:
+        del self.entries[entry.digest]
+        self._record_counts[entry.sender] -= 1
+        self._byte_counts[entry.sender] -= entry.byte_count
+        if not self._record_counts[entry.sender]:
+            del self._record_counts[entry.sender], self._byte_counts[entry.sender]
+
+    def _resolve_entry(self, entry: PendingRecord, effect: RecordCommitted | RecordRefused) -> None:
+        self._remove_entry(entry)
+        if entry.is_submitted:
+            self._context.effects.append(effect)
+
+    def _check_entry(self, entry: PendingRecord) -> None:
+        context = self._context
+        entry.is_deferred = False
+        try:
+            context.ledger.check_record(entry.record)
+        except DuplicateRecordError as duplicate:
+            self._resolve_entry(entry, RecordCommitted(entry.digest, duplicate.ledger_index))
+        except ConflictError as conflict:
+            # The refusal waits until the evidence is committed.
+            block = read_record_block(context.ledger, conflict.ledger_index)
+            certified = block.records[conflict.ledger_index - block.header.first_index]
+            if not isinstance(certified, UpdateRecord) or not isinstance(entry.record, UpdateRecord):
+                raise AssertionError(
+                    f"the conflict at {conflict.ledger_index} is not of two updates"
+                ) from None
+            if not self._add_evidence(certified.signed, entry.record.signed):
+                self._resolve_entry(entry, RecordRefused(entry.digest, conflict))
+        except FedvaultError as error:
+            entry.is_deferred = (
+                not entry.is_local
+                and entry.sender_height > context.ledger.head.header.height
+                and context.now_ms < entry.received_ms + MAX_DEFERRAL_MS
+            )
+            if not entry.is_deferred:
+                self._resolve_entry(entry, RecordRefused(entry.digest, error))
+
+    def _add_evidence(self, first: SignedStatement, second: SignedStatement) -> bool:
+        """Return whether evidence for that round and member is now pending."""
+        slot = (first.statement.round_number, first.statement.member)
+        if entry := self.entries.get(self._evidence_digests.get(slot, b"")):
+            self._check_entry(entry)
+            if entry.digest in self.entries:
+                return True
+        # Sorting gives every validator the same record.
+        first, second = sorted((first, second), key=lambda signed: signed.statement.fingerprint)
+        if entry := self.add_own_record(EvidenceRecord(first, second)):
+            self._evidence_digests[slot] = entry.digest
+        return entry is not None
+
+    def detect_conflict(self, record: Record) -> None:
+        """Create evidence if `record` contradicts a statement seen earlier, even if neither is certified."""
+        if not isinstance(record, UpdateRecord):
+            return
+        ledger, statement = self._context.ledger, record.signed.statement
+        if not 0 <= ledger.head.state.round.number - statement.round_number <= 1:
+            return
+        with suppress(FedvaultError):
+            check_sender(ledger.genesis, ledger.head.config, record.signed)
+            first = self._statements.setdefault((statement.round_number, statement.member), record.signed)
+            if first.statement.fingerprint != statement.fingerprint:
+                self._add_evidence(first, record.signed)
+
+    def apply_commit(self, snapshots: Sequence[Snapshot]) -> None:
+        for snapshot in snapshots if self.entries else ():
+            for ledger_index, record in enumerate(snapshot.block.records, snapshot.header.first_index):
+                if entry := self.entries.get(compute_record_digest(record)):
+                    self._resolve_entry(entry, RecordCommitted(entry.digest, ledger_index))
+        for entry in list(self.entries.values()):
+            if self.entries.get(entry.digest) is entry:
+                self._check_entry(entry)
+        first_round = self._context.ledger.head.state.round.number - 1
+        self._statements = {slot: item for slot, item in self._statements.items() if slot[0] >= first_round}
+        self._evidence_digests = {
+            slot: digest for slot, digest in self._evidence_digests.items() if digest in self.entries
+        }
+
+    def get_candidates(self, excluded_digests: set[bytes]) -> list[Record]:
+        return [entry.record for digest, entry in self.entries.items() if digest not in excluded_digests]

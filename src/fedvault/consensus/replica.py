@@ -1,0 +1,275 @@
+"""A validator as a deterministic state machine: events and the time go in, effects come out."""
+
+from collections import deque
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+
+from fedvault.consensus.closing import RoundCloser
+from fedvault.consensus.context import Context, ValidatorSet
+from fedvault.consensus.effects import BarrierReached, BlocksCommitted, Effect
+from fedvault.consensus.events import (
+    BarrierRequested,
+    Event,
+    MessageReceived,
+    PeerDisconnected,
+    RecordSubmitted,
+)
+from fedvault.consensus.forwarding import RecordForwarder
+from fedvault.consensus.log_entries import LogEntry, Position
+from fedvault.consensus.messages import (
+    Certificate,
+    CloseVote,
+    Heartbeat,
+    Message,
+    PendingRecords,
+    Proposal,
+    RestartProbe,
+    RestartReply,
+    SyncRequest,
+    SyncResponse,
+    Vote,
+)
+from fedvault.consensus.pool import RecordPool
+from fedvault.consensus.restart import RestartProtocol
+from fedvault.consensus.settings import MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, Settings
+from fedvault.consensus.simplex import Simplex
+from fedvault.consensus.sync import Synchronizer, create_sync_response
+from fedvault.consensus.voter import Voter
+from fedvault.errors import IntegrityError
+from fedvault.formats.records import Record
+from fedvault.formats.signatures import SigningKey
+from fedvault.ledger.chain import Ledger, Snapshot
+
+
+class Replica:
+    """One start of a validator. Call `handle_events` once right after construction.
+
+    `log_entries` is the content of the vote log: empty for a new one, None if it is missing or corrupt.
+    `nonce` is 32 random bytes that no earlier start has used. `now_ms` is monotonic, with any origin.
+
+    `recovery_absentees` orders the operators' recovery after more than f lost logs: without a log, the
+    replica creates one as soon as every validator except those members has told it what it knows.
+    """
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        signing_key: SigningKey,
+        log_entries: Sequence[LogEntry] | None,
+        nonce: bytes,
+        now_ms: int,
+        settings: Settings | None = None,
+        recovery_absentees: frozenset[str] | None = None,
+    ) -> None:
+        self.ledger = ledger
+        context = self._context = Context(ledger, signing_key, settings or Settings(), now_ms)
+        self._voter = Voter(context, log_entries)
+        self._simplex = Simplex(context, self._voter)
+        self._pool = RecordPool(context)
+        self._forwarder = RecordForwarder(context, self._pool)
+        self._closer = RoundCloser(context, self._pool)
+        self._synchronizer = Synchronizer(context)
+        self._restart = RestartProtocol(context, self._voter, self._pool, nonce, recovery_absentees)
+        self._last_votes: dict[bytes, Vote] = {}
+        self._next_epoch_messages: dict[bytes, deque[Message]] = {}
+        # The highest barrier id that waits for each position.
+        self._barriers: dict[Position, int] = {}
+        self._next_heartbeat_ms = now_ms
+
+    @property
+    def is_voting(self) -> bool:
+        return self._voter.is_voting
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the validator has caught up and votes. Only then may it answer clients."""
+        return self.is_voting and not self.ledger.is_catching_up
+
+    @property
+    def validators(self) -> ValidatorSet:
+        return self._context.validators
+
+    @property
+    def view(self) -> int:
+        return self._simplex.tree.view
+
+    @property
+    def deadline_ms(self) -> int | None:
+        """The open round's deadline, on the clock of `now_ms`."""
+        return self._closer.deadline_ms
+
+    def get_gauges(self) -> dict[str, float]:
+        return {
+            "epoch": self.validators.epoch,
+            "view": self.view,
+            "view_timeout_seconds": self._context.timeout.duration_ms / 1000,
+            "pending_records": len(self._pool.entries),
+            "down_validators": sum(map(self._context.is_down, self.validators.peers)),
+            "has_vote_log": self._voter.has_log,
+        }
+
+    def handle_events(self, events: Iterable[Event], now_ms: int) -> list[Effect]:
+        """Apply `events` and whatever is due at `now_ms`. Invalid messages are ignored."""
+        context = self._context
+        context.now_ms = now_ms
+        self._simplex.count_own_votes()
+        for event in events:
+            match event:
+                case MessageReceived(sender, message):
+                    self._receive_message(sender, message)
+                case PeerDisconnected(peer):
+                    context.detector.suspect_peer(peer)
+                case RecordSubmitted(sender, record):
+                    self._pool.add_submitted_record(sender, record)
+                case BarrierRequested(barrier_id):
+                    self._begin_barrier(barrier_id)
+        self._apply_rules()
+        return context.take_effects(self._voter.take_log_effects())
+
+    def _apply_rules(self) -> None:
+        context, voter = self._context, self._voter
+        while True:
+            tree = self._simplex.tree
+            tree.missing_digests, tree.missing_view = {}, 0
+            if not (snapshots := tree.commit_finalized()):
+                break
+            self._apply_commit(snapshots)
+        simplex, was_voting = self._simplex, voter.is_voting
+        self._restart.apply_rules(simplex)
+        simplex.apply_voting_rules()
+        if voter.is_voting:
+            self._closer.cast_due_votes(None)
+            simplex.apply_leader_rule(self._get_candidates)
+            self._closer.cast_due_votes(simplex.get_proposed_snapshot())
+        has_timed_out = simplex.apply_timeout_rule(self._pool.has_pending_records)
+        self._forwarder.forward_new_records(simplex)
+        heartbeat = self._create_heartbeat()
+        self._synchronizer.request_missing(tree, heartbeat, has_timed_out)
+        self._finish_barriers()
+        if context.is_due(self._next_heartbeat_ms) or voter.is_voting != was_voting:
+            self._send_heartbeat(heartbeat)
+
+    def _get_candidates(self, excluded_digests: set[bytes]) -> list[Record]:
+        return self._closer.order_candidates(self._pool.get_candidates(excluded_digests))
+
+    def _apply_commit(self, snapshots: list[Snapshot]) -> None:
+        context = self._context
+        context.effects.append(BlocksCommitted(tuple(snapshots)))
+        buffered_messages: dict[bytes, deque[Message]] = {}
+        if self.ledger.head.state.epoch == context.validators.epoch:
+            self._simplex.prune_committed()
+        else:
+            context.load_validators()
+            self._simplex = Simplex(context, self._voter)
+            self._restart.begin_epoch()
+            self._last_votes = {
+                key: vote for key, vote in self._last_votes.items() if key in context.validators.indexes
+            }
+            buffered_messages, self._next_epoch_messages = self._next_epoch_messages, {}
+            self._next_heartbeat_ms = context.now_ms
+        self._pool.apply_commit(snapshots)
+        self._closer.apply_commit()
+        for sender, messages in buffered_messages.items():
+            for message in messages:
+                self._receive_message(sender, message)
+
+    def _create_heartbeat(self) -> Heartbeat:
+        tree, height = self._simplex.tree, self.ledger.head.header.height
+        return Heartbeat(
+            tree.epoch, tree.view, tree.notarized_view, tree.finalized_view, height, self.is_voting
+        )
+
+    def _send_heartbeat(self, heartbeat: Heartbeat) -> None:
+        context = self._context
+        self._next_heartbeat_ms = context.now_ms + context.detector.heartbeat_interval_ms
+        context.set_timer(self._next_heartbeat_ms)
+        self._forwarder.resend_waiting_records(self._simplex)
+        context.send_after_log(context.validators.peers, heartbeat)
+        if self.is_voting:
+            self._simplex.resend_votes()
+            self._closer.resend_votes()
+
+    def _begin_barrier(self, barrier_id: int) -> None:
+        tree = self._simplex.tree
+        position = (tree.epoch, tree.notarized_view)
+        if tree.notarized_view > tree.finalized_view and position not in self._barriers:
+            # Validators that lack this notarization would not start the block that commits it.
+            self._context.send(self.validators.peers, tree.notarizations[tree.notarized_view])
+        self._barriers[position] = barrier_id
+
+    def _finish_barriers(self) -> None:
+        tree = self._simplex.tree
+        for position in [key for key in self._barriers if key <= (tree.epoch, tree.committed_view)]:
+            self._context.effects.append(BarrierReached(self._barriers.pop(position)))
+
+    def _receive_message(self, sender: bytes, message: Message) -> None:
+        context = self._context
+        context.detector.record_message(sender, context.now_ms)
+        signer = context.validators.indexes.get(sender)
+        # A failed check of a peer's certificate, block or batch has changed nothing that it had not proven.
+        with suppress(IntegrityError):
+            if isinstance(message, SyncRequest):
+                context.send((sender,), create_sync_response(context, self._simplex.tree, message))
+            elif signer is not None and sender != context.own_key:
+                self._receive_validator_message(sender, signer, message)
+            elif isinstance(message, Heartbeat) and message.height < self.ledger.head.header.height:
+                context.send((sender,), self._create_heartbeat())
+
+    def _receive_validator_message(self, sender: bytes, signer: int, message: Message) -> None:
+        context, simplex = self._context, self._simplex
+        match message:
+            case Vote():
+                context.detector.record_voting(sender, True)
+                last_vote = self._last_votes.get(sender)
+                if last_vote is None or (message.epoch, message.view) >= (last_vote.epoch, last_vote.view):
+                    self._last_votes[sender] = message
+                if self._is_current_epoch(sender, message, message.epoch):
+                    simplex.receive_vote(signer, message)
+            case Proposal(block):
+                if self._is_current_epoch(sender, message, block.header.epoch):
+                    simplex.receive_proposal(sender, message)
+                    for record in block.records:
+                        self._pool.detect_conflict(record)
+            case Certificate():
+                if self._is_current_epoch(sender, message, message.quorum.epoch):
+                    simplex.receive_certificates([message])
+            case CloseVote():
+                if self._is_current_epoch(sender, message, message.epoch):
+                    self._closer.receive_vote(signer, message)
+            case PendingRecords(height, records):
+                for record in records:
+                    self._pool.add_forwarded_record(sender, record, height)
+            case Heartbeat():
+                context.detector.record_voting(sender, message.is_voting)
+                self._synchronizer.receive_heartbeat(sender, message, self._create_heartbeat())
+            case SyncResponse() if self._synchronizer.accept_response(sender):
+                self._receive_sync_response(message)
+            case RestartProbe(nonce):
+                certificates = tuple(simplex.tree.get_highest_certificates())
+                last_vote = self._last_votes.get(sender)
+                reply = RestartReply(nonce, simplex.tree.epoch, self._voter.has_log, certificates, last_vote)
+                context.send_after_log((sender,), self._create_heartbeat())
+                context.send_after_log((sender,), reply)
+            case RestartReply():
+                self._restart.receive_reply(sender, message, simplex)
+
+    def _is_current_epoch(self, sender: bytes, message: Message, epoch: int) -> bool:
+        """A message of the next epoch is kept until that begins: its sender may be a moment ahead."""
+        if epoch == self.validators.epoch + 1:
+            buffer = deque[Message](maxlen=MAX_NEXT_EPOCH_MESSAGES_PER_SENDER)
+            self._next_epoch_messages.setdefault(sender, buffer).append(message)
+        return epoch == self.validators.epoch
+
+    def _receive_sync_response(self, response: SyncResponse) -> None:
+        if response.batch and (snapshots := self.ledger.apply_batch(response.batch)):
+            self._apply_commit(snapshots)
+            self._synchronizer.record_progress()
+        self._simplex.receive_certificates(response.certificates)
+        tree = self._simplex.tree
+        for block in response.blocks:
+            header = block.header
+            if header.compute_digest() in tree.missing_digests and (
+                header.epoch == tree.epoch and header.view > tree.committed_view
+            ):
+                tree.add_block(block)
+                self._synchronizer.record_progress()

@@ -1,0 +1,125 @@
+"""Decides when a validator that has just started may vote. docs/consensus.md gives the reasons."""
+
+from collections.abc import Iterator
+
+from fedvault.consensus.context import Context
+from fedvault.consensus.messages import RestartProbe, RestartReply, Vote
+from fedvault.consensus.pool import RecordPool
+from fedvault.consensus.simplex import Simplex
+from fedvault.consensus.voter import Voter
+from fedvault.errors import FedvaultError
+from fedvault.formats.encoding import Tag
+from fedvault.formats.round_records import RestartRecord
+from fedvault.ledger.transition import DuplicateRecordError
+
+PROBE_INTERVAL_MS = 500
+
+
+class RestartProtocol:
+    """`recovery_absentees` is None except in the operators' recovery; see Replica."""
+
+    def __init__(
+        self,
+        context: Context,
+        voter: Voter,
+        pool: RecordPool,
+        nonce: bytes,
+        recovery_absentees: frozenset[str] | None,
+    ) -> None:
+        self._context, self._voter, self._pool, self._nonce = context, voter, pool, nonce
+        self._recovery_absentees = recovery_absentees
+        self._signature = context.signing_key.sign(Tag.RESTART, context.consortium_id, nonce)
+        self._is_nonce_committed = False
+        self._checked_height: int | None = None
+        self.begin_epoch()
+
+    def begin_epoch(self) -> None:
+        """Replies count only within one validator set."""
+        self._repliers: set[bytes] = set()
+        self._target_view: int | None = None
+        self._next_probe_ms = self._context.now_ms
+
+    @property
+    def _is_forced(self) -> bool:
+        return self._recovery_absentees is not None and not self._voter.has_log
+
+    @property
+    def _is_probing(self) -> bool:
+        return not self._voter.is_enabled and (self._voter.has_log or self._is_forced)
+
+    def receive_reply(self, sender: bytes, reply: RestartReply, simplex: Simplex) -> None:
+        if reply.nonce != self._nonce or not self._is_probing:
+            return
+        if self._voter.has_log and any(map(self._voter.is_vote_forgotten, self._extract_own_votes(reply))):
+            self._voter.discard_log()
+            self.begin_epoch()
+            return
+        # A reply from a later epoch cannot be verified yet. The probe is repeated after catching up.
+        if reply.epoch <= self._context.validators.epoch and (reply.has_log or self._is_forced):
+            simplex.receive_certificates(reply.certificates)
+            self._repliers.add(sender)
+
+    def _extract_own_votes(self, reply: RestartReply) -> Iterator[Vote]:
+        if reply.last_vote:
+            yield reply.last_vote
+        for certificate in reply.certificates:
+            quorum = certificate.quorum
+            for signer, signature in zip(quorum.votes.signers, quorum.votes.signatures, strict=False):
+                if signer == self._context.validators.own_index:
+                    yield Vote(certificate.kind, quorum.epoch, quorum.view, quorum.digest, signature)
+                    break
+
+    def _has_enough_replies(self) -> bool:
+        context, validators = self._context, self._context.validators
+        if self._is_forced and not all(
+            member.validator.public_key in self._repliers
+            or member.validator.public_key == context.own_key
+            or member.name in (self._recovery_absentees or ())
+            for member in context.ledger.head.config.validators
+        ):
+            return False
+        return len(self._repliers) + (validators.own_index is not None) >= validators.quorum
+
+    def apply_rules(self, simplex: Simplex) -> None:
+        context, voter, tree = self._context, self._voter, simplex.tree
+        if self._is_probing and self._target_view is None:
+            if self._has_enough_replies():
+                self._target_view = tree.finalized_view
+            elif context.is_due(self._next_probe_ms):
+                peers = tuple(key for key in context.validators.peers if key not in self._repliers)
+                context.send(peers, RestartProbe(self._nonce))
+                self._next_probe_ms = context.now_ms + PROBE_INTERVAL_MS
+                context.set_timer(self._next_probe_ms)
+        if not self._is_nonce_committed and (voter.is_enabled or not voter.has_log):
+            self._submit_nonce()
+        # While the ledger is catching up, its head has no finalization of its own, so a later view may have
+        # begun before the crash.
+        if (
+            voter.is_enabled
+            or context.ledger.is_catching_up
+            or (tree.epoch, tree.committed_view) < voter.floor
+        ):
+            return
+        if self._is_nonce_committed or (
+            self._target_view is not None and tree.committed_view >= self._target_view
+        ):
+            if not voter.has_log:
+                voter.create_log()
+            voter.is_enabled = True
+            context.set_timer(context.now_ms)
+
+    def _submit_nonce(self) -> None:
+        context, head = self._context, self._context.ledger.head
+        own_index = context.validators.own_index
+        if own_index is None or self._checked_height == head.header.height:
+            return
+        self._checked_height = head.header.height
+        record = RestartRecord(head.config.validators[own_index].name, self._nonce, self._signature)
+        try:
+            context.ledger.check_record(record)
+        except DuplicateRecordError:
+            self._is_nonce_committed = True
+        except FedvaultError as error:
+            raise AssertionError(f"the validator's own restart record is invalid: {error}") from error
+        else:
+            self._pool.add_own_record(record)

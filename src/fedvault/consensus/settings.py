@@ -1,0 +1,26 @@
+"""Timing and buffer limits of a replica. None of them affects safety."""
+
+from dataclasses import dataclass
+
+# Votes and proposals are buffered for this many views on each side of the current view.
+VIEW_WINDOW = 32
+MAX_CERTIFICATES_PER_MESSAGE = 128
+MAX_BLOCKS_PER_MESSAGE = 2
+MAX_MESSAGES_PER_ENVELOPE = 16
+MAX_SYNC_BATCH_BYTES = 2**20
+MAX_NEXT_EPOCH_MESSAGES_PER_SENDER = 4
+MAX_PENDING_RECORDS_PER_SENDER = 256
+MAX_PENDING_BYTES_PER_SENDER = 4 * 2**20
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    # Votes go to the view's leader, which broadcasts the certificate, instead of to all validators.
+    votes_through_leader: bool = False
+    min_view_timeout_ms: int = 500
+    max_view_timeout_ms: int = 8000
+    # Heartbeats are all-to-all, so their interval grows with the validator count.
+    min_heartbeat_interval_ms: int = 500
+    heartbeat_interval_per_validator_ms: int = 50
+    # A validator that is silent for this many heartbeat intervals is considered down.
+    silent_heartbeat_count: int = 3

@@ -1,0 +1,245 @@
+"""The Simplex rules for one epoch. docs/consensus.md numbers them and lists the deviations from the paper."""
+
+from collections.abc import Callable, Iterable
+from typing import TypeAlias
+
+from fedvault.consensus.block_tree import BlockTree, Node
+from fedvault.consensus.context import Context
+from fedvault.consensus.log_entries import BlockEntry, CertificateEntry, VoteEntry
+from fedvault.consensus.messages import VOTE_TAGS, Certificate, Proposal, Vote, VoteKind
+from fedvault.consensus.settings import VIEW_WINDOW
+from fedvault.consensus.tally import VoteTally
+from fedvault.consensus.voter import Voter
+from fedvault.errors import FedvaultError
+from fedvault.formats.encoding import ZERO_DIGEST
+from fedvault.formats.records import Record
+from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.proofs import verify_certificate
+
+# Returns the records for a block, given the digests of those in its uncommitted ancestors.
+CandidateSource: TypeAlias = Callable[[set[bytes]], list[Record]]
+
+
+class Simplex:
+    """The `receive_*` methods only store what is valid; the `apply_*` methods then act on the whole batch."""
+
+    def __init__(self, context: Context, voter: Voter) -> None:
+        self._context, self._voter, self._validators = context, voter, context.validators
+        self.tree = BlockTree(context)
+        self._tally = VoteTally(context)
+        self.proposals: dict[int, Node] = {}
+        self._uncounted_votes: list[Vote] = []
+        self._relayed_votes: list[tuple[int, Vote]] = []
+        self._view = 0
+        self._timer_start_ms: int | None = None
+        self._last_notarization_ms = context.now_ms
+        self._rejected_view = 0
+        self._empty_candidates: tuple[bytes, list[Record]] | None = None
+        self.prune_committed()
+        for entry in voter.get_loaded_entries(self.tree.epoch):
+            match entry:
+                case VoteEntry(vote):
+                    self._uncounted_votes.append(vote)
+                case BlockEntry(block) if block.header.view > self.tree.committed_view:
+                    self.tree.add_block(block)
+                case CertificateEntry(item) if self.tree.is_needed(item.kind, item.quorum.view):
+                    self.tree.add_certificate(item)
+
+    def prune_committed(self) -> None:
+        """Adopt the ledger's head, which may come from a batch, with the finalization that proves it."""
+        tree, finalization = self.tree, self._context.ledger.head_commit.finalization
+        if finalization and finalization.epoch == tree.epoch and finalization.view > tree.finalized_view:
+            self._add_certificate(Certificate(VoteKind.FINALIZE, finalization))
+        tree.prune_committed()
+        self.proposals = {view: node for view, node in self.proposals.items() if view > tree.committed_view}
+        self._voter.raise_floor((tree.epoch, tree.committed_view))
+
+    def receive_vote(self, signer: int, vote: Vote) -> None:
+        # Votes beyond a quorum are dropped here, before their signatures are verified.
+        if abs(vote.view - self.tree.view) > VIEW_WINDOW or not self.tree.is_needed(vote.kind, vote.view):
+            return
+        if certificate := self._tally.add_vote(signer, vote):
+            self._add_certificate(certificate)
+            context = self._context
+            if self._is_relayed(vote) and self._validators.get_leader(vote.view) == context.own_key:
+                context.send(self._validators.peers, certificate)
+
+    def receive_certificates(self, certificates: Iterable[Certificate]) -> None:
+        """Raise IntegrityError at the first needed certificate that is invalid."""
+        for certificate in certificates:
+            kind, quorum = certificate.kind, certificate.quorum
+            if quorum.epoch == self.tree.epoch and self.tree.is_needed(kind, quorum.view):
+                verify_certificate(
+                    self._validators.keys, VOTE_TAGS[kind], self._context.consortium_id, quorum
+                )
+                self._add_certificate(certificate)
+
+    def receive_proposal(self, sender: bytes, proposal: Proposal) -> None:
+        view = proposal.block.header.view
+        if sender != self._validators.get_leader(view) or view in self.proposals:
+            return
+        self.receive_certificates(proposal.certificates)
+        if view > self.tree.committed_view and abs(view - self.tree.view) <= VIEW_WINDOW:
+            self.proposals[view] = self.tree.add_block(proposal.block)
+            self._context.timeout.record_proposal(view)
+
+    def count_own_votes(self) -> None:
+        """Count the votes of the previous call. They are durable now, so a certificate may contain them."""
+        votes, self._uncounted_votes = self._uncounted_votes, []
+        if self._validators.own_index is not None:
+            for vote in votes:
+                self.receive_vote(self._validators.own_index, vote)
+
+    def _add_certificate(self, certificate: Certificate) -> None:
+        context, view = self._context, certificate.quorum.view
+        if certificate.kind is not VoteKind.NULLIFY and view > self.tree.notarized_view:
+            self._last_notarization_ms = context.now_ms
+            if view == self._view and self._timer_start_ms is not None:
+                context.timeout.record_notarization(context.now_ms - self._timer_start_ms)
+        self.tree.add_certificate(certificate)
+        self._voter.add_entry(CertificateEntry(certificate))
+
+    def apply_voting_rules(self) -> None:
+        """Rules 2 and 3."""
+        tree = self.tree
+        if tree.view != self._view:
+            self._view, self._timer_start_ms = tree.view, None
+            self._tally.drop_views_below(max(tree.finalized_view + 1, tree.view - VIEW_WINDOW))
+        view = tree.notarized_view
+        if (
+            view > tree.finalized_view
+            and view not in tree.nullifications
+            and self._voter.can_vote(view, VoteKind.FINALIZE)
+        ):
+            self._cast_vote(view, VoteKind.FINALIZE, tree.notarizations[view].quorum.digest)
+        node = self.proposals.get(tree.view)
+        if node and self._rejected_view != tree.view and self._voter.can_vote(tree.view, VoteKind.NOTARIZE):
+            self._vote_on_proposal(node)
+
+    def _vote_on_proposal(self, node: Node) -> None:
+        parent = self.tree.find_parent(node.block.header.parent)
+        if parent is None:
+            return
+        try:
+            node.snapshot = self._context.ledger.execute_block(parent, node.block)
+        except FedvaultError:
+            self._rejected_view = self.tree.view
+            return
+        self._cast_notarize_vote(node)
+
+    def _cast_notarize_vote(self, node: Node) -> None:
+        self._voter.add_entry(BlockEntry(node.block))
+        self._cast_vote(self.tree.view, VoteKind.NOTARIZE, node.digest)
+        self._timer_start_ms = self._context.now_ms
+
+    def apply_leader_rule(self, get_candidates: CandidateSource) -> None:
+        """Rule 1, and the leader's part of rule 7."""
+        context, tree = self._context, self.tree
+        if self._validators.get_leader(tree.view) != context.own_key:
+            return
+        if not self._voter.can_vote(tree.view, VoteKind.NOTARIZE) or not (parent := tree.find_parent()):
+            return
+        # The parent's finalization usually arrives a moment later. An empty block proposed before that would
+        # only delay the next record by a view.
+        needs_block = tree.notarized_view > tree.finalized_view and (
+            tree.notarized_view in tree.nullifications
+            or context.is_due(self._last_notarization_ms + context.timeout.duration_ms // 4)
+        )
+        candidates = get_candidates(tree.collect_record_digests(parent.digest))
+        if not needs_block and (not candidates or (parent.digest, candidates) == self._empty_candidates):
+            return
+        snapshot = context.ledger.build_block(parent, tree.epoch, tree.view, candidates)
+        if not needs_block and not snapshot.block.records:
+            self._empty_candidates = (parent.digest, candidates)
+            return
+        # A proposal is not a vote, and a second one after a crash is harmless, so it need not await the log.
+        certificates = tree.get_certificates(max(tree.notarized_view, tree.committed_view) + 1, tree.view - 1)
+        context.send(self._validators.peers, Proposal(snapshot.block, certificates))
+        node = self.proposals[tree.view] = tree.add_block(snapshot.block, snapshot)
+        self._cast_notarize_vote(node)
+
+    def apply_timeout_rule(self, has_pending_records: bool) -> bool:
+        """Rules 4 and 7. Return whether the view timer has just expired."""
+        context, tree, view = self._context, self.tree, self.tree.view
+        self._broadcast_overdue_votes()
+        if not self._voter.can_vote(view, VoteKind.NULLIFY):
+            return False
+        leader, has_proposal = self._validators.get_leader(view), view in self.proposals
+        if (
+            self._tally.count_nullify_votes(view) > self._validators.fault_limit
+            or self._rejected_view == view
+            or (not has_proposal and context.is_down(leader))
+        ):
+            self._cast_vote(view, VoteKind.NULLIFY, ZERO_DIGEST)
+            return False
+        if not (has_pending_records or has_proposal or tree.notarized_view > tree.finalized_view):
+            self._timer_start_ms = None
+            return False
+        if self._timer_start_ms is None:
+            self._timer_start_ms = context.now_ms
+        if not context.is_due(self._timer_start_ms + context.timeout.duration_ms):
+            return False
+        context.timeout.record_expiry(view, has_proposal, self._validators.fault_limit)
+        if not has_proposal:
+            context.detector.suspect_peer(leader)
+        self._cast_vote(view, VoteKind.NULLIFY, ZERO_DIGEST)
+        return True
+
+    def _is_relayed(self, vote: Vote) -> bool:
+        return self._context.settings.votes_through_leader and vote.kind is not VoteKind.NULLIFY
+
+    def _cast_vote(self, view: int, kind: VoteKind, digest: bytes) -> None:
+        context, leader = self._context, self._validators.get_leader(view)
+        vote = self._voter.sign_vote(view, kind, digest)
+        self._uncounted_votes.append(vote)
+        context.set_timer(context.now_ms)
+        if self._is_relayed(vote) and not context.is_down(leader):
+            self._relayed_votes.append((context.now_ms + context.timeout.duration_ms // 4, vote))
+            context.send_after_log(() if leader == context.own_key else (leader,), vote)
+        else:
+            context.send_after_log(self._validators.peers, vote)
+
+    def _broadcast_overdue_votes(self) -> None:
+        """A vote that went to the leader goes to all if the leader's certificate is late."""
+        relayed_votes, self._relayed_votes = self._relayed_votes, []
+        for deadline_ms, vote in relayed_votes:
+            if not self.tree.is_needed(vote.kind, vote.view):
+                continue
+            if self._context.is_due(deadline_ms):
+                self._context.send_after_log(self._validators.peers, vote)
+            else:
+                self._relayed_votes.append((deadline_ms, vote))
+
+    def resend_votes(self) -> None:
+        """Rule 6: repeat the votes that may still complete a certificate."""
+        tree = self.tree
+        for view, kind in (
+            (tree.notarized_view, VoteKind.FINALIZE),
+            (tree.view, VoteKind.NOTARIZE),
+            (tree.view, VoteKind.NULLIFY),
+        ):
+            if tree.is_needed(kind, view) and (vote := self._voter.get_vote(view, kind)):
+                self._context.send_after_log(self._validators.peers, vote)
+
+    def get_proposed_snapshot(self) -> Snapshot | None:
+        node = self.proposals.get(self.tree.view)
+        return node.snapshot if node else None
+
+    def collect_proposed_records(self) -> set[bytes]:
+        """Return the digests of the records in the current proposal and the highest notarized chain."""
+        tree = self.tree
+        notarization, node = tree.notarizations.get(tree.notarized_view), self.proposals.get(tree.view)
+        digests = tree.collect_record_digests(notarization.quorum.digest) if notarization else set()
+        return digests.union(node.record_digests) if node else digests
+
+    def get_next_leaders(self) -> list[bytes]:
+        """Return the next two leaders that are up and have yet to propose."""
+        context, leaders = self._context, []
+        for view in range(self.tree.view, self.tree.view + len(self._validators.keys)):
+            leader = self._validators.get_leader(view)
+            is_up = self._voter.is_voting if leader == context.own_key else not context.is_down(leader)
+            if is_up and view not in self.proposals:
+                leaders.append(leader)
+                if len(leaders) == 2:
+                    break
+        return leaders
