@@ -1,1 +1,4 @@
-"""Audit bundles and their offline verification."""
+"""Offline verification of rounds, of the whole ledger and of single records, and the exports that feed it.
+
+Only `export` and `queries` use the network. No other module here imports them.
+"""

@@ -1,0 +1,52 @@
+"""The canonical form of an anchor in an export: every epoch proof once, and no surplus signature."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fedvault.audit.checks import Check, CheckError, run_check
+from fedvault.formats.blocks import Anchor, CommitProof, EpochProof, Header
+from fedvault.formats.config import compute_quorum
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.statements import ValidatorSignatures
+from fedvault.ledger.proofs import Verifier, create_genesis_header
+
+
+def _trim_votes(commit: CommitProof, validator_keys: Sequence[bytes]) -> CommitProof:
+    if commit.finalization is None:
+        return commit
+    votes, quorum = commit.finalization.votes, compute_quorum(len(validator_keys))
+    trimmed = ValidatorSignatures(votes.signers[:quorum], votes.signatures[:quorum])
+    return replace(commit, finalization=replace(commit.finalization, votes=trimmed))
+
+
+def create_canonical_anchor(
+    genesis: Genesis, epoch_proofs: Sequence[EpochProof], commit: CommitProof
+) -> Anchor:
+    """Return the anchor of `commit`. `epoch_proofs` are verified, start at genesis and may go further."""
+    header = commit.header
+    epoch_count = header.epoch + (header.next_validators is not None)
+    keys, epochs = genesis.config.validator_keys, []
+    epoch_parent = CommitProof(create_genesis_header(genesis), None)
+    for proof in epoch_proofs[:epoch_count]:
+        epoch_parent = _trim_votes(proof.commit, keys)
+        keys = proof.next_validator_keys
+        epochs.append(EpochProof(epoch_parent, keys))
+    # A Verifier ignores the commit proof of a header that it already trusts, so that proof is fixed here.
+    return Anchor(tuple(epochs), epoch_parent if header == epoch_parent.header else _trim_votes(commit, keys))
+
+
+def verify_trust_root(genesis: Genesis, consortium_id: bytes, anchor: Anchor) -> Header:
+    """Run the consortium and finalization checks, and return the anchor's committed header."""
+    if consortium_id != genesis.consortium_id:
+        raise CheckError(
+            Check.CONSORTIUM,
+            f"the export is from consortium {consortium_id.hex()}, "
+            f"but the genesis file is that of {genesis.consortium_id.hex()}",
+        )
+    verifier = Verifier(genesis)
+    with run_check(Check.FINALIZATION):
+        header = verifier.verify_anchor(anchor)
+    if anchor != create_canonical_anchor(genesis, verifier.epoch_proofs, anchor.commit):
+        raise CheckError(Check.FINALIZATION, "the anchor has a redundant epoch proof or signature")
+    return header

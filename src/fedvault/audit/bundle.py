@@ -1,0 +1,155 @@
+"""The files of an export. docs/formats.md specifies them.
+
+A reader accepts only the canonical encoding, so no byte of an export can change without a failed check.
+"""
+
+import os
+import stat
+from collections.abc import Collection, Iterator
+from pathlib import Path
+from typing import BinaryIO, Literal, TypeVar
+
+from fedvault.audit.checks import Check, CheckError, run_check
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blocks import MAX_BLOCK_BYTES, Anchor, Block, Header, MerklePath, RecordProof
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import Digest, Struct, decode, encode
+from fedvault.formats.state import State
+
+T = TypeVar("T")
+
+PROOF_FILE_NAME = "proof.bin"
+BLOCKS_FILE_NAME = "blocks.bin"
+PAYLOAD_DIRECTORY_NAME = "payloads"
+README_FILE_NAME = "README.md"
+README_FILE_NAMES = (README_FILE_NAME, "README.txt", "README")
+
+BUNDLE_MAGIC = b"fedvault bundle 1\n"
+RECORD_MAGIC = b"fedvault record 1\n"
+
+MAX_PROOF_BYTES = 64 * 2**20
+# The records, plus the header and the array markers.
+MAX_FRAME_BYTES = MAX_BLOCK_BYTES + 1024
+FRAME_LENGTH_BYTES = 4
+
+
+class Opening(Struct, frozen=True):
+    """The state after the block with `header`, which opened a round.
+
+    `configs` are those that `state` names, sorted by digest. `history_peaks` combine to `history_root`.
+    """
+
+    header: Header
+    state: State
+    configs: tuple[Config, ...]
+    history_peaks: MerklePath
+
+
+class BundleProof(Struct, frozen=True):
+    """`history_path` leads from the last block to `anchor`, which has every epoch proof since genesis.
+
+    The blocks of kind "rounds" end with the end of a round. Those of kind "ledger" run from genesis to the
+    anchor, and the bundle has no payloads.
+    """
+
+    consortium_id: Digest
+    kind: Literal["rounds", "ledger"]
+    opening: Opening
+    history_path: MerklePath
+    anchor: Anchor
+
+
+class RecordFile(Struct, frozen=True):
+    """One committed record. `proof.anchor` has every epoch proof since genesis."""
+
+    consortium_id: Digest
+    proof: RecordProof
+
+
+def get_payload_name(fingerprint: bytes) -> str:
+    """Return a payload's path within a bundle. No text from the ledger enters a path."""
+    return f"{PAYLOAD_DIRECTORY_NAME}/{fingerprint.hex()}.safetensors"
+
+
+def open_regular_file(path: Path) -> BinaryIO:
+    """Raise CheckError if `path` is missing or special, and InvalidInputError if it is unreadable."""
+    try:
+        if not stat.S_ISREG(path.stat().st_mode):
+            raise CheckError(Check.FORMAT, f"{path} is not a regular file")
+        return path.open("rb")
+    except (FileNotFoundError, NotADirectoryError):
+        raise CheckError(Check.FORMAT, f"{path} is missing") from None
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error}") from error
+
+
+def _decode_canonical(data: bytes, value_type: type[T], subject: str) -> T:
+    with run_check(Check.FORMAT, subject):
+        value = decode(data, value_type)
+    if encode(value) != data:
+        raise CheckError(Check.FORMAT, f"{subject} is not in the canonical encoding")
+    return value
+
+
+def read_versioned_file(path: Path, magic: bytes, value_type: type[T]) -> T:
+    """Return the value that follows the line `magic`, which names the format and its version."""
+    with open_regular_file(path) as file:
+        if (found := file.read(len(magic))) != magic:
+            raise CheckError(Check.FORMAT, f"{path} starts with {found!r}, expected {magic!r}")
+        data = file.read(MAX_PROOF_BYTES + 1)
+    if len(data) > MAX_PROOF_BYTES:
+        raise CheckError(Check.FORMAT, f"{path} has more than {MAX_PROOF_BYTES} bytes")
+    return _decode_canonical(data, value_type, str(path))
+
+
+def encode_frame(block: Block) -> bytes:
+    data = encode(block)
+    return len(data).to_bytes(FRAME_LENGTH_BYTES) + data
+
+
+def read_blocks(directory: Path) -> Iterator[Block]:
+    """Yield the bundle's blocks, unverified, with one in memory at a time."""
+    path = directory / BLOCKS_FILE_NAME
+    with open_regular_file(path) as file:
+        offset = 0
+        while prefix := file.read(FRAME_LENGTH_BYTES):
+            length, subject = int.from_bytes(prefix), f"the block at offset {offset} of {path}"
+            if length > MAX_FRAME_BYTES:
+                raise CheckError(Check.FORMAT, f"{subject} has {length} bytes, over {MAX_FRAME_BYTES}")
+            data = file.read(length)
+            if len(prefix) + len(data) != FRAME_LENGTH_BYTES + length:
+                raise CheckError(Check.FORMAT, f"{subject} is truncated")
+            yield _decode_canonical(data, Block, subject)
+            offset += FRAME_LENGTH_BYTES + length
+
+
+def _list_entries(directory: Path) -> set[str]:
+    """Return the bundle's entries, other than a README. A directory's name ends with a slash."""
+    entries = set()
+    try:
+        for entry in list(os.scandir(directory)):
+            if entry.is_dir():
+                entries.add(f"{entry.name}/")
+            elif entry.name not in README_FILE_NAMES:
+                entries.add(entry.name)
+        if f"{PAYLOAD_DIRECTORY_NAME}/" in entries:
+            names = os.listdir(directory / PAYLOAD_DIRECTORY_NAME)
+            entries.update(f"{PAYLOAD_DIRECTORY_NAME}/{name}" for name in names)
+    except OSError as error:
+        raise InvalidInputError(f"cannot list {directory}: {error}") from error
+    return entries
+
+
+def verify_file_list(directory: Path, fingerprints: Collection[bytes]) -> None:
+    """Check that the bundle has the payloads with `fingerprints`, its two ledger files, and nothing else."""
+    expected = {PROOF_FILE_NAME, BLOCKS_FILE_NAME, *map(get_payload_name, fingerprints)}
+    if fingerprints:
+        expected.add(f"{PAYLOAD_DIRECTORY_NAME}/")
+    found = _list_entries(directory)
+    if missing := expected - found:
+        raise CheckError(Check.FILES, f"the bundle lacks {min(missing)!r}")
+    if unexpected := found - expected:
+        raise CheckError(Check.FILES, f"{min(unexpected)!r} is not part of the bundle")
+    for name in map(get_payload_name, fingerprints):
+        if not (directory / name).is_file():
+            raise CheckError(Check.FILES, f"{name!r} is not a regular file")

@@ -1,0 +1,187 @@
+"""Offline execution of committed blocks with the validators' own rules."""
+
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing
+from dataclasses import dataclass
+
+from fedvault.audit.anchors import verify_trust_root
+from fedvault.audit.bundle import BundleProof, Opening
+from fedvault.audit.checks import Check, CheckError, run_check
+from fedvault.formats import merkle
+from fedvault.formats.blocks import Anchor, Block, Header
+from fedvault.formats.config import Config
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.state import BlobEntry, RoundState
+from fedvault.formats.statements import Manifest
+from fedvault.ledger import proofs
+from fedvault.ledger.chain import Snapshot, execute_block
+from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.transition import Transition
+
+
+@dataclass(frozen=True, slots=True)
+class EndedRound:
+    """A round as the rules derived it. `manifest` is None if governance ended the round.
+
+    `update_lengths` has the signed byte length of each certified update.
+    """
+
+    state: RoundState
+    config: Config
+    manifest: Manifest | None
+    update_lengths: dict[str, int]
+
+
+def create_genesis_opening(genesis: Genesis) -> Opening:
+    header, state = proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis)
+    return Opening(header, state, (genesis.config,), ())
+
+
+def verify_opening(opening: Opening) -> None:
+    """Check the state, configs and history peaks against `opening.header`."""
+    header, state = opening.header, opening.state
+    with run_check(Check.OPENING):
+        proofs.verify_state(header, state)
+    if state.round.open_height != header.height:
+        raise CheckError(Check.OPENING, f"the block at height {header.height} did not open a round")
+    expected_digests = sorted({state.config_digest, state.round.config_digest})
+    if [config.digest for config in opening.configs] != expected_digests:
+        raise CheckError(Check.OPENING, "the configs are not those that the opening state names")
+    peaks = opening.history_peaks
+    if len(peaks) != header.height.bit_count() or merkle.combine_peaks(peaks) != header.history_root:
+        raise CheckError(
+            Check.OPENING, f"the history peaks do not match the header at height {header.height}"
+        )
+
+
+class ChainReplay:
+    """The ledger from a verified `opening` on. The tables are in a temporary database, so memory is bounded.
+
+    From genesis, every rule applies. From a later opening, the rules skip what needs earlier rounds.
+    """
+
+    def __init__(self, genesis: Genesis, opening: Opening, *, verify_signatures: bool = True) -> None:
+        header, state = opening.header, opening.state
+        self._genesis, self._verify_signatures = genesis, verify_signatures
+        self._has_history = header.height == 0
+        configs = {config.digest: config for config in opening.configs}
+        digest, peaks = header.compute_digest(), list(opening.history_peaks)
+        merkle.append_leaf(peaks, header.height, digest)
+        config, round_config = configs[state.config_digest], configs[state.round.config_digest]
+        self.head = Snapshot(Block(header, ()), digest, state, config, round_config, peaks, {}, None)
+        # SQLite keeps a database without a name in its cache, and spills it to an unlinked file.
+        self._database = sqlite3.connect("")
+        self._database.execute("PRAGMA cache_size = -65536")
+        self._database.execute("CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID")
+        tables = Tables(self._read_value)
+        for config_digest, item in configs.items():
+            tables.put(build_key(Table.CONFIG, config_digest), item)
+        tables.put(build_key(Table.EPOCH, state.epoch), config.validator_keys)
+        tables.put(build_key(Table.OPENING, state.round.number), state)
+        self._store_writes(tables)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _read_value(self, key: bytes) -> bytes | None:
+        row = self._database.execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchone()
+        return None if row is None else bytes(row[0])
+
+    def _store_writes(self, tables: Tables) -> None:
+        self._database.executemany("REPLACE INTO entries VALUES (?, ?)", tables.writes.items())
+
+    def apply_block(self, block: Block) -> EndedRound | None:
+        """Execute the next block, and return the round that it ends, if any."""
+        parent, tables = self.head, Tables(self._read_value)
+        transition = Transition(
+            self._genesis,
+            parent.header.height + 1,
+            parent.state,
+            parent.config,
+            parent.round_config,
+            tables,
+            self._verify_signatures,
+            self._has_history,
+        )
+        with run_check(Check.RULES, f"the committed block at height {block.header.height} is invalid"):
+            self.head = execute_block(parent, block, transition)
+        self.head.parent = None
+        self._store_writes(tables)
+        round_number = parent.state.round.number
+        if self.head.state.round.number == round_number:
+            return None
+        ended = tables.get(build_key(Table.ROUND, round_number), RoundState)
+        if ended is None:
+            raise AssertionError(f"round {round_number} ended without a row in the round table")
+        last = block.records[-1]
+        manifest = last.attested.manifest if isinstance(last, ModelRecord) else None
+        blobs = {
+            entry.member: tables.get(build_key(Table.BLOB, round_number, entry.member), BlobEntry)
+            for entry in ended.updates
+        }
+        lengths = {member: entry.blob.header.length for member, entry in blobs.items() if entry}
+        return EndedRound(ended, parent.round_config, manifest, lengths)
+
+
+def verify_links(parent: Header, blocks: Iterable[Block]) -> Iterator[Block]:
+    """Yield each of `blocks` once it is known to follow its predecessor and to match its own header."""
+    for block in blocks:
+        if block.header.parent != parent.compute_digest():
+            raise CheckError(Check.INCLUSION, f"the block after height {parent.height} is not its child")
+        with run_check(Check.INCLUSION):
+            proofs.verify_records(block)
+        parent = block.header
+        yield block
+
+
+def _verify_inclusion(genesis: Genesis, proof: BundleProof, blocks: Iterable[Block]) -> Header:
+    """Check that the opening header and `blocks` are committed, and return the last header."""
+    committed = verify_trust_root(genesis, proof.consortium_id, proof.anchor)
+    last = proof.opening.header
+    for block in verify_links(last, blocks):
+        last = block.header
+    with run_check(Check.INCLUSION, f"the block at height {last.height} is not proven committed"):
+        proofs.verify_ancestor(last, proof.history_path, committed)
+    if proof.kind == "ledger" and (proof.opening.header.height != 0 or last != committed):
+        raise CheckError(Check.INCLUSION, "a ledger export must run from genesis to its anchor")
+    if proof.opening.header.height == 0 and proof.opening.header != proofs.create_genesis_header(genesis):
+        raise CheckError(Check.INCLUSION, "the block at height 0 does not follow from the genesis file")
+    return last
+
+
+def _verify_epoch_change(anchor: Anchor, header: Header) -> None:
+    """The validators that signed the anchor must be those that the executed records appoint."""
+    if header.next_validators is not None and [header] != [
+        proof.commit.header for proof in anchor.epochs[header.epoch : header.epoch + 1]
+    ]:
+        raise CheckError(Check.RULES, f"another block than height {header.height} ends epoch {header.epoch}")
+
+
+def verify_chain(
+    genesis: Genesis,
+    proof: BundleProof,
+    read_blocks: Callable[[], Iterable[Block]],
+    on_round_end: Callable[[EndedRound], None],
+) -> Snapshot:
+    """Run the checks up to the rules on a bundle's blocks, and return the last block's snapshot.
+
+    The blocks are read twice, so that no rule runs on data that a quorum did not commit.
+    """
+    last = _verify_inclusion(genesis, proof, read_blocks())
+    verify_opening(proof.opening)
+    with closing(ChainReplay(genesis, proof.opening)) as replay:
+        for block in read_blocks():
+            ended = replay.apply_block(block)
+            _verify_epoch_change(proof.anchor, block.header)
+            if ended:
+                on_round_end(ended)
+        head = replay.head
+    if head.header != last:
+        raise CheckError(Check.INCLUSION, "the blocks changed during the verification")
+    if proof.kind == "rounds" and (
+        last == proof.opening.header or head.state.round.open_height != last.height
+    ):
+        raise CheckError(Check.RULES, f"the last block, at height {last.height}, does not end a round")
+    return head

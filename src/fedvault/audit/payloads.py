@@ -1,0 +1,167 @@
+"""Hashing of payload files and recomputation of a model from them, on several cores in bounded memory.
+
+Threads hash each file from start to end. Meanwhile processes each take one range of elements from all files,
+because numpy holds the GIL between its short operations. Both report a digest of every range that they read,
+so the arithmetic is known to have run on the bytes that match the fingerprint, even if a file changes.
+"""
+
+import multiprocessing
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from types import TracebackType
+from typing import Self
+
+import numpy as np
+from blake3 import blake3
+
+from fedvault.adapters.payload import DTYPES, PayloadLayout, allocate_buffer
+from fedvault.aggregation import kernels
+from fedvault.audit.bundle import open_regular_file
+from fedvault.audit.checks import Check, CheckError
+
+RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
+MAX_WORKER_COUNT = 16
+# Below this many input bytes, starting a process takes longer than the arithmetic.
+MIN_PARALLEL_BYTES = 128 * 2**20
+
+
+@dataclass(frozen=True, slots=True)
+class PayloadFile:
+    """A file whose elements, if it matches its layout, have `dtype` and start at `data_offset`."""
+
+    path: Path
+    dtype: str
+    data_offset: int
+
+
+@dataclass(frozen=True, slots=True)
+class FileDigests:
+    fingerprint: bytes
+    matches_layout: bool
+    range_digests: list[bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class Computation:
+    """`inputs` enter the model with `multipliers`; `measured_only` are updates that are claimed invalid.
+
+    `divisor` is None for the trimmed mean. Without `has_model`, the inputs too are only measured.
+    """
+
+    element_count: int
+    parent: PayloadFile
+    inputs: Sequence[PayloadFile]
+    multipliers: Sequence[float]
+    divisor: float | None
+    measured_only: Sequence[PayloadFile]
+    has_model: bool
+
+    @property
+    def files(self) -> list[PayloadFile]:
+        return [self.parent, *self.inputs, *self.measured_only]
+
+
+@dataclass(frozen=True, slots=True)
+class RangeResult:
+    """`digests` is in the order of `Computation.files`, and so is `measurements`, without the parent."""
+
+    digests: list[bytes]
+    measurements: list[kernels.Measurement]
+    model_bytes: bytes
+
+
+def hash_payload(path: Path, layout: PayloadLayout) -> FileDigests:
+    buffer = allocate_buffer(RANGE_ELEMENTS * layout.dtype.itemsize)
+    range_digests = []
+    with open_regular_file(path) as file:
+        header = file.read(len(layout.header))
+        hasher, length = blake3(header), len(header)
+        while byte_count := file.readinto(buffer):  # type: ignore[attr-defined]
+            hasher.update(buffer[:byte_count])
+            range_digests.append(blake3(buffer[:byte_count]).digest())
+            length += byte_count
+    return FileDigests(hasher.digest(), header == layout.header and length == layout.length, range_digests)
+
+
+_range_buffers: list[memoryview] = []
+
+
+def _read_range(payload: PayloadFile, start: int, count: int, buffer: memoryview) -> memoryview:
+    item_bytes = DTYPES[payload.dtype].itemsize
+    data = buffer[: count * item_bytes]
+    # A short file leaves arbitrary bytes in `data`. Its fingerprint or its range digest then fails.
+    with open(payload.path, "rb", buffering=0) as file:
+        os.preadv(file.fileno(), [data], payload.data_offset + start * item_bytes)
+    return data
+
+
+def compute_range(computation: Computation, start: int, buffers: list[memoryview]) -> RangeResult:
+    """Process the RANGE_ELEMENTS elements from `start`. `buffers` is scratch space, which this extends."""
+    files, count = computation.files, min(RANGE_ELEMENTS, computation.element_count - start)
+    buffers += (allocate_buffer(4 * RANGE_ELEMENTS) for _ in range(len(files) - len(buffers)))
+    digests, arrays = [], []
+    for payload, buffer in zip(files, buffers, strict=False):
+        data = _read_range(payload, start, count, buffer)
+        digests.append(blake3(data).digest())
+        arrays.append(np.frombuffer(data, DTYPES[payload.dtype]))
+    parent, *updates = arrays
+    inputs, measurements = updates[: len(computation.inputs)], []
+    output = np.empty(count if computation.has_model else 0, DTYPES["float32"])
+    # Nothing is verified yet, so any value may be non-finite.
+    with np.errstate(all="ignore"):
+        if computation.has_model and computation.divisor is None:
+            kernels.compute_trimmed_mean(parent, inputs, output)
+        elif computation.has_model and computation.divisor is not None:
+            sums = np.frombuffer(allocate_buffer(8 * count), np.int64)
+            sums.fill(0)
+            weighted = list(zip(inputs, computation.multipliers, strict=True))
+            measurements = kernels.accumulate_updates(sums, parent, weighted)
+            kernels.finalize_mean(sums, parent, computation.divisor, output)
+        measurements += [kernels.measure_update(parent, update) for update in updates[len(measurements) :]]
+    return RangeResult(digests, measurements, output.tobytes())
+
+
+def _compute_range_in_worker(computation: Computation, start: int) -> RangeResult:
+    return compute_range(computation, start, _range_buffers)
+
+
+class Workers:
+    """The threads and processes of one verification. Processes start only for a large round."""
+
+    def __init__(self, worker_count: int | None = None) -> None:
+        self._worker_count = worker_count or min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
+        self._threads = ThreadPoolExecutor(self._worker_count)
+        self._processes: ProcessPoolExecutor | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
+        self._threads.shutdown(cancel_futures=True)
+        if self._processes:
+            self._processes.shutdown(cancel_futures=True)
+
+    def start_hashing(self, path: Path, layout: PayloadLayout) -> Callable[[], FileDigests]:
+        """Return a function that waits for the digests."""
+        return self._threads.submit(hash_payload, path, layout).result
+
+    def compute_ranges(self, computation: Computation) -> Iterator[RangeResult]:
+        """Yield the result of every range, in order."""
+        starts = range(0, computation.element_count, RANGE_ELEMENTS)
+        input_bytes = 4 * computation.element_count * len(computation.files)
+        try:
+            if self._worker_count == 1 or input_bytes < MIN_PARALLEL_BYTES:
+                yield from map(partial(compute_range, computation, buffers=[]), starts)
+                return
+            if self._processes is None:
+                context = multiprocessing.get_context("spawn")
+                self._processes = ProcessPoolExecutor(self._worker_count, context)
+            yield from self._processes.map(partial(_compute_range_in_worker, computation), starts)
+        except OSError as error:
+            raise CheckError(Check.FINGERPRINTS, f"cannot read a payload: {error}") from error

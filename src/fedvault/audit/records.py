@@ -1,0 +1,80 @@
+"""Offline verification of one record, such as a certificate or a piece of evidence."""
+
+from pathlib import Path
+
+from fedvault.audit.anchors import verify_trust_root
+from fedvault.audit.bundle import RECORD_MAGIC, RecordFile, read_versioned_file
+from fedvault.audit.checks import Check, run_check
+from fedvault.audit.reports import RecordReport, describe_anchor
+from fedvault.formats.encoding import Tag
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.records import Record, get_record_kind, get_record_subject
+from fedvault.formats.round_records import (
+    AttestationEvidenceRecord,
+    EvidenceRecord,
+    ModelRecord,
+    RevocationRecord,
+    UpdateRecord,
+)
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.ledger.proofs import Verifier
+
+
+def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, bytes]]:
+    """Return (tag, value, signature, fingerprint) for each part of `record` that a submit key may sign."""
+    match record:
+        case UpdateRecord(signed=signed):
+            statements = [signed]
+        case EvidenceRecord(first=first, second=second):
+            statements = [first, second]
+        case RevocationRecord(revocation=revocation, signature=signature):
+            return [(Tag.REVOCATION, revocation, signature, revocation.fingerprint)]
+        case _:
+            return []
+    return [
+        (Tag.STATEMENT, item.statement, item.signature, item.statement.fingerprint) for item in statements
+    ]
+
+
+def _list_fingerprints(record: Record) -> list[bytes]:
+    match record:
+        case ModelRecord():
+            model = record.attested.manifest.model
+        case AttestationEvidenceRecord():
+            model = record.manifest.model
+        case _:
+            return [fingerprint for *_, fingerprint in list_submit_signatures(record)]
+    return [model.fingerprint] if model else []
+
+
+def _is_signed_by_genesis_key(genesis: Genesis, record: Record, member_name: str | None) -> bool:
+    member = genesis.config.members_by_name.get(member_name or "")
+    if member is None:
+        return False
+    key, signed = member.submit_key, [item[:3] for item in list_submit_signatures(record)]
+    if isinstance(record, AttestationEvidenceRecord) and member.aggregator:
+        key = member.aggregator.endpoint.public_key
+        signed = [(Tag.ATTESTATION, record.manifest, record.attestation.signature)]
+    return bool(signed) and all(
+        key and is_signature_valid(key, tag, genesis.consortium_id, value, signature)
+        for tag, value, signature in signed
+    )
+
+
+def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
+    """Check that a validator quorum committed the record in `path`; raise CheckError otherwise."""
+    file = read_versioned_file(path, RECORD_MAGIC, RecordFile)
+    proof = file.proof
+    verify_trust_root(genesis, file.consortium_id, proof.anchor)
+    with run_check(Check.INCLUSION):
+        Verifier(genesis).verify_record(proof)
+    round_number, member = get_record_subject(proof.record)
+    return RecordReport(
+        record_kind=get_record_kind(proof.record),
+        round=round_number,
+        member=member,
+        fingerprints=[fingerprint.hex() for fingerprint in _list_fingerprints(proof.record)],
+        ledger_index=proof.ledger_index,
+        signed_by_genesis_key=_is_signed_by_genesis_key(genesis, proof.record, member),
+        anchor=describe_anchor(genesis, proof.anchor),
+    )

@@ -1,0 +1,100 @@
+"""What a verification established. `msgspec.to_builtins` gives a report's JSON form."""
+
+from typing import Literal, TypeAlias
+
+import msgspec
+
+from fedvault.formats.blocks import Anchor
+from fedvault.formats.genesis import Genesis
+
+
+class AnchorReport(msgspec.Struct, frozen=True):
+    """The committed header on which the result rests."""
+
+    consortium: str
+    consortium_id: str
+    epoch: int
+    height: int
+    digest: str
+
+
+class InputReport(msgspec.Struct, frozen=True):
+    member: str
+    fingerprint: str
+    weight: int
+    norm: float
+    clip_factor: float
+
+
+class ExclusionReport(msgspec.Struct, frozen=True):
+    """An "attested" exclusion rests on the aggregators' signatures: a bundle cannot reproduce it."""
+
+    member: str
+    reason: str
+    status: Literal["verified", "attested"]
+
+
+class RevocationReport(msgspec.Struct, frozen=True):
+    """A revocation before the end of the round. One after the close does not change the input set."""
+
+    member: str
+    ledger_index: int
+    before_close: bool
+
+
+class RoundReport(msgspec.Struct, frozen=True):
+    """`fingerprint` is that of the recomputed model, or None if the round has no model."""
+
+    round: int
+    outcome: Literal["initial_model", "model", "no_model", "rolled_back"]
+    fingerprint: str | None
+    parent: str | None
+    parent_round: int | None
+    rule: str
+    inputs: list[InputReport]
+    excluded: list[ExclusionReport]
+    revoked: list[RevocationReport]
+
+
+class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="rounds"):
+    """`round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead."""
+
+    round: int
+    fingerprint: str | None
+    matches: bool = True
+    rounds: list[RoundReport]
+    anchor: AnchorReport
+
+
+class LedgerReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="ledger"):
+    """`record_counts` is by record kind."""
+
+    matches: bool = True
+    block_count: int
+    record_counts: dict[str, int]
+    ended_round_count: int
+    epoch_count: int
+    anchor: AnchorReport
+
+
+class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="record"):
+    """With `signed_by_genesis_key`, the member's signatures hold even if the whole quorum lied."""
+
+    matches: bool = True
+    record_kind: str
+    round: int | None
+    member: str | None
+    fingerprints: list[str]
+    ledger_index: int
+    signed_by_genesis_key: bool
+    anchor: AnchorReport
+
+
+Report: TypeAlias = RoundsReport | LedgerReport | RecordReport
+
+
+def describe_anchor(genesis: Genesis, anchor: Anchor) -> AnchorReport:
+    header = anchor.commit.header
+    return AnchorReport(
+        genesis.name, genesis.consortium_id.hex(), header.epoch, header.height, header.compute_digest().hex()
+    )

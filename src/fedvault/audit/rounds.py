@@ -1,0 +1,203 @@
+"""Recomputation of one ended round from its plaintext payloads."""
+
+from pathlib import Path
+
+from blake3 import blake3
+
+from fedvault.adapters.payload import PayloadLayout
+from fedvault.aggregation import kernels, rules
+from fedvault.audit.bundle import get_payload_name
+from fedvault.audit.chain import EndedRound
+from fedvault.audit.checks import Check, CheckError
+from fedvault.audit.payloads import Computation, FileDigests, PayloadFile, Workers
+from fedvault.audit.reports import ExclusionReport, InputReport, RevocationReport, RoundReport
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.statements import Manifest
+
+# A bundle has no plaintext for these, and without a key nobody can check ciphertext.
+ATTESTED_REASONS = ("unreadable", "corrupt_payload")
+
+
+def list_payloads(genesis: Genesis, ended: EndedRound) -> dict[tuple[int, str], bytes]:
+    """Return the fingerprint of each payload that verifying the round needs, by (round, member)."""
+    state, manifest = ended.state, ended.manifest
+    if manifest is None:
+        return {}
+    payloads = {}
+    if state.parent:
+        payloads[state.parent.round_number, MODEL_MEMBER] = state.parent.fingerprint
+    if manifest.model:
+        payloads[state.number, MODEL_MEMBER] = manifest.model.fingerprint
+    reasons = {item.member: item.reason for item in manifest.excluded}
+    for entry in state.get_input_set():
+        # A signed length other than the spec's proves a mismatch without the payload.
+        has_spec_length = ended.update_lengths[entry.member] == genesis.update_length
+        if has_spec_length and reasons.get(entry.member) not in ATTESTED_REASONS:
+            payloads[state.number, entry.member] = entry.fingerprint
+    return payloads
+
+
+class RoundVerifier:
+    """Runs the checks from the fingerprints to the model on the payloads in the bundle `directory`."""
+
+    def __init__(self, genesis: Genesis, directory: Path, workers: Workers) -> None:
+        self._genesis, self._directory, self._workers = genesis, directory, workers
+        self._update_layout = PayloadLayout(genesis.spec)
+        self._model_layout = PayloadLayout(genesis.spec, "float32")
+
+    def _get_path(self, fingerprint: bytes) -> Path:
+        return self._directory / get_payload_name(fingerprint)
+
+    def _create_computation(
+        self, ended: EndedRound, manifest: Manifest, parent: bytes, files: dict[str, PayloadFile]
+    ) -> Computation:
+        """Assume the manifest's clip factors and exclusions. The same pass measures what confirms them."""
+        total_weight = ended.config.total_weight
+        inputs = [item for item in manifest.inputs if item.member in files]
+        multipliers = [rules.compute_multiplier(item.weight, total_weight) for item in inputs]
+        return Computation(
+            element_count=self._model_layout.element_count,
+            parent=PayloadFile(self._get_path(parent), "float32", len(self._model_layout.header)),
+            inputs=[files[item.member] for item in inputs],
+            multipliers=[value * item.clip_factor for value, item in zip(multipliers, inputs, strict=True)],
+            divisor=None if manifest.rule == "trimmed_mean" else rules.compute_divisor(multipliers),
+            measured_only=list(files.values())[len(inputs) :],
+            has_model=bool(manifest.model and inputs),
+        )
+
+    def _measure_updates(
+        self, ended: EndedRound, manifest: Manifest
+    ) -> tuple[dict[str, tuple[float, str | None]], bytes]:
+        """Return each readable update's norm and exclusion reason, and the recomputed model's fingerprint."""
+        state, payloads = ended.state, list_payloads(self._genesis, ended)
+        pending_digests = {
+            key: self._workers.start_hashing(
+                self._get_path(fingerprint),
+                self._model_layout if key[1] == MODEL_MEMBER else self._update_layout,
+            )
+            for key, fingerprint in payloads.items()
+        }
+        members = [item.member for item in (*manifest.inputs, *manifest.excluded)]  # type: ignore[attr-defined]
+        files = {
+            member: PayloadFile(
+                self._get_path(payloads[state.number, member]),
+                self._genesis.spec.dtype,
+                len(self._update_layout.header),
+            )
+            for member in members
+            if (state.number, member) in payloads
+        }
+        model_hasher, range_digests, measurements = blake3(self._model_layout.header), [], []
+        if state.parent:
+            computation = self._create_computation(ended, manifest, state.parent.fingerprint, files)
+            for result in self._workers.compute_ranges(computation):
+                model_hasher.update(result.model_bytes)
+                range_digests.append(result.digests)
+                measurements.append(result.measurements)
+        digests = {key: get_digests() for key, get_digests in pending_digests.items()}
+        for key, fingerprint in payloads.items():
+            _verify_fingerprint(key, fingerprint, digests[key])
+        if state.parent is None:
+            return {}, digests[state.number, MODEL_MEMBER].fingerprint
+        keys = [(state.parent.round_number, MODEL_MEMBER), *((state.number, member) for member in files)]
+        for key, read_digests in zip(keys, zip(*range_digests, strict=True), strict=True):
+            if digests[key].matches_layout and digests[key].range_digests != list(read_digests):
+                raise CheckError(Check.FINGERPRINTS, f"{_describe_payload(key)} changed while it was read")
+        findings: dict[str, tuple[float, str | None]] = {
+            member: kernels.merge_measurements(parts)
+            for member, parts in zip(files, zip(*measurements, strict=True), strict=True)
+            if digests[state.number, member].matches_layout
+        }
+        return findings, model_hasher.digest()
+
+    def verify_round(self, ended: EndedRound) -> RoundReport:
+        state, manifest = ended.state, ended.manifest
+        inputs: list[InputReport] = []
+        excluded: list[ExclusionReport] = []
+        fingerprint = None
+        if manifest:
+            findings, recomputed = self._measure_updates(ended, manifest)
+            excluded = _verify_exclusions(manifest, findings)
+            inputs = _verify_clip_factors(manifest, [findings[item.member][0] for item in manifest.inputs])
+            if manifest.model and manifest.model.fingerprint != recomputed:
+                raise CheckError(
+                    Check.MODEL,
+                    f"the inputs of round {state.number} give the model {recomputed.hex()}, "
+                    f"but the ledger certified {manifest.model.fingerprint.hex()}",
+                )
+            fingerprint = recomputed.hex() if manifest.model else None
+        input_members = {entry.member for entry in state.get_input_set()}
+        return RoundReport(
+            round=state.number,
+            outcome=(
+                ("model" if state.parent else "initial_model")
+                if fingerprint
+                else ("no_model" if manifest else "rolled_back")
+            ),
+            fingerprint=fingerprint,
+            parent=state.parent.fingerprint.hex() if state.parent else None,
+            parent_round=state.parent.round_number if state.parent else None,
+            rule=ended.config.rule,
+            inputs=inputs,
+            excluded=excluded,
+            revoked=[
+                RevocationReport(entry.member, entry.revoked_index, entry.member not in input_members)
+                for entry in state.updates
+                if entry.revoked_index is not None
+            ],
+        )
+
+
+def _describe_payload(key: tuple[int, str]) -> str:
+    round_number, member = key
+    if member == MODEL_MEMBER:
+        return f"the model of round {round_number}"
+    return f"the update of {member!r} in round {round_number}"
+
+
+def _verify_fingerprint(key: tuple[int, str], fingerprint: bytes, digests: FileDigests) -> None:
+    if digests.fingerprint != fingerprint:
+        raise CheckError(
+            Check.FINGERPRINTS,
+            f"{get_payload_name(fingerprint)}, {_describe_payload(key)}, "
+            f"has the BLAKE3 {digests.fingerprint.hex()}",
+        )
+    if key[1] == MODEL_MEMBER and not digests.matches_layout:
+        raise CheckError(Check.MODEL, f"{_describe_payload(key)} does not match the adapter spec")
+
+
+def _verify_exclusions(
+    manifest: Manifest, findings: dict[str, tuple[float, str | None]]
+) -> list[ExclusionReport]:
+    """`findings` lacks the updates that do not match the spec, and those with an attested exclusion."""
+    claimed: dict[str, str | None] = {item.member: None for item in manifest.inputs}
+    claimed |= {item.member: item.reason for item in manifest.excluded}
+    for member, reason in claimed.items():
+        _, found = findings.get(member, (0.0, "spec_mismatch"))
+        if reason not in ATTESTED_REASONS and reason != found:
+            raise CheckError(
+                Check.EXCLUSIONS,
+                f"{_describe_payload((manifest.round_number, member))} is {found or 'valid'}, "
+                f"but the manifest has it as {reason or 'an input'}",
+            )
+    return [
+        ExclusionReport(
+            item.member, item.reason, "attested" if item.reason in ATTESTED_REASONS else "verified"
+        )
+        for item in manifest.excluded
+    ]
+
+
+def _verify_clip_factors(manifest: Manifest, norms: list[float]) -> list[InputReport]:
+    reports = []
+    clip_factors = rules.compute_clip_factors(manifest.rule, norms)
+    for item, norm, clip_factor in zip(manifest.inputs, norms, clip_factors, strict=True):
+        if item.clip_factor != clip_factor:
+            raise CheckError(
+                Check.CLIP_FACTORS,
+                f"{_describe_payload((manifest.round_number, item.member))} has the clip factor "
+                f"{clip_factor!r}, but the manifest has {item.clip_factor!r}",
+            )
+        reports.append(InputReport(item.member, item.fingerprint.hex(), item.weight, norm, clip_factor))
+    return reports

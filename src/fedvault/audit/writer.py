@@ -1,0 +1,120 @@
+"""Writing of exports. Each is private to its owner, and appears whole or not at all."""
+
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+from msgspec.structs import replace
+
+from fedvault.audit import bundle
+from fedvault.audit.anchors import create_canonical_anchor
+from fedvault.audit.chain import EndedRound
+from fedvault.audit.rounds import list_payloads
+from fedvault.disk.files import create_directory, stage_directory, sync_descriptor, write_file
+from fedvault.errors import InvalidInputError
+from fedvault.formats import merkle
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.blocks import BlockBatch, EpochProof, RecordProof
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import Buffer, encode
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.state import State
+
+FILE_MODE = 0o600
+DIRECTORY_MODE = 0o700
+
+_README_TEXT = """\
+# fedvault audit bundle
+
+Verify it with a genesis file that you obtained separately:
+
+    fedvault audit verify DIRECTORY --genesis genesis.json
+
+This README is the only file that the verification ignores.
+"""
+_PAYLOAD_TABLE_HEADER = """
+The payloads are plaintext and confidential. The name of each is its BLAKE3 hash.
+
+| Round | Content | File |
+| --- | --- | --- |
+"""
+
+
+@contextmanager
+def _report_write_errors(output: Path) -> Iterator[None]:
+    try:
+        yield
+    except (TimeoutError, ConnectionError):
+        raise
+    except OSError as error:
+        raise InvalidInputError(f"cannot write {output}: {error}") from error
+
+
+@contextmanager
+def stage_bundle(output_directory: Path) -> Iterator[Path]:
+    """Yield a private directory that becomes `output_directory`, which must be absent or empty."""
+    with _report_write_errors(output_directory):
+        if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
+            raise InvalidInputError(f"{output_directory} exists and is not an empty directory")
+        with stage_directory(output_directory.resolve()) as directory:
+            directory.chmod(DIRECTORY_MODE)
+            yield directory
+
+
+@contextmanager
+def open_blocks_file(directory: Path) -> Iterator[BinaryIO]:
+    """Yield the new blocks file, for `bundle.encode_frame` of each block."""
+    path = directory / bundle.BLOCKS_FILE_NAME
+    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, FILE_MODE)) as file:
+        yield file
+        file.flush()
+        sync_descriptor(file.fileno(), path)
+
+
+def create_opening(batch: BlockBatch, state: State, configs: Iterable[Config]) -> bundle.Opening:
+    """`batch` ends with the block that opened the round, and is anchored at a later block."""
+    header = batch.blocks[-1].header
+    # The left siblings on a leaf's path are the peaks of the tree of all earlier leaves, smallest first.
+    ranges = merkle._get_sibling_ranges(header.height, batch.anchor.commit.header.height)
+    siblings = zip(ranges, batch.history_path, strict=True)
+    peaks = [digest for (start, _), digest in siblings if start < header.height][::-1]
+    configs_by_digest = {config.digest: config for config in configs}
+    return bundle.Opening(
+        header, state, tuple(configs_by_digest[digest] for digest in sorted(configs_by_digest)), tuple(peaks)
+    )
+
+
+def write_proof(directory: Path, proof: bundle.BundleProof) -> None:
+    write_file(directory / bundle.PROOF_FILE_NAME, bundle.BUNDLE_MAGIC + encode(proof), mode=FILE_MODE)
+
+
+def write_payload(directory: Path, fingerprint: bytes, payload: Buffer) -> None:
+    path = directory / bundle.get_payload_name(fingerprint)
+    create_directory(path.parent, DIRECTORY_MODE)
+    write_file(path, payload, mode=FILE_MODE)
+
+
+def write_readme(directory: Path, genesis: Genesis, rounds: Sequence[EndedRound]) -> None:
+    payloads = {key: value for ended in rounds for key, value in list_payloads(genesis, ended).items()}
+    rows = [
+        f"| {round_number} | {'model' if member == MODEL_MEMBER else f'update of `{member}`'} "
+        f"| {bundle.get_payload_name(fingerprint)} |\n"
+        for (round_number, member), fingerprint in payloads.items()
+    ]
+    text = _README_TEXT + (_PAYLOAD_TABLE_HEADER + "".join(rows) if rows else "")
+    write_file(directory / bundle.README_FILE_NAME, text.encode(), mode=FILE_MODE)
+
+
+def write_record_file(
+    output_file: Path, genesis: Genesis, epoch_proofs: Sequence[EpochProof], proof: RecordProof
+) -> None:
+    """`epoch_proofs` start at genesis. `output_file` must not exist."""
+    anchor = create_canonical_anchor(genesis, epoch_proofs, proof.anchor.commit)
+    data = encode(bundle.RecordFile(genesis.consortium_id, replace(proof, anchor=anchor)))
+    with _report_write_errors(output_file):
+        if output_file.exists():
+            raise InvalidInputError(f"{output_file} exists")
+        create_directory(output_file.parent)
+        write_file(output_file, bundle.RECORD_MAGIC + data, mode=FILE_MODE, overwrite=False)

@@ -1,0 +1,218 @@
+"""A ledger in memory whose rounds have real payloads, and its exports, for audits without processes."""
+
+import numpy as np
+from blake3 import blake3
+from msgspec.structs import replace
+
+from fedvault.adapters.payload import PayloadLayout
+from fedvault.aggregation import kernels, rules
+from fedvault.audit import bundle, writer
+from fedvault.audit.anchors import create_canonical_anchor
+from fedvault.audit.chain import create_genesis_opening
+from fedvault.audit.rounds import list_payloads
+from fedvault.audit.verify import derive_rounds
+from fedvault.formats.blocks import CommitProof, QuorumCertificate
+from fedvault.formats.encoding import Tag
+from fedvault.formats.round_records import ExclusionRecord, UpdateRecord
+from fedvault.formats.spec import AdapterSpec, TensorSpec
+from fedvault.formats.state import State
+from fedvault.formats.statements import Exclusion, ManifestInput, StoredModel
+from fedvault.ledger import prover
+from fedvault.ledger.chain import Ledger
+from fedvault.ledger.store import MemoryStore
+from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import find_config
+from tests.support.consortium import Consortium
+
+
+def create_spec(element_count=24, dtype="float32"):
+    tensors = (TensorSpec("a.lora_A.weight", (2, 4)), TensorSpec("a.lora_B.weight", (element_count - 8, 1)))
+    return AdapterSpec(dtype, tensors, "{}")
+
+
+class AuditedConsortium(Consortium):
+    """Starts with round 1 open. `payloads` maps each fingerprint to its bytes."""
+
+    def __init__(self, member_count=4, spec=None, rule="clipped_mean", **options):
+        super().__init__(member_count, **options)
+        spec = spec or create_spec()
+        self.layout, self.model_layout = PayloadLayout(spec), PayloadLayout(spec, "float32")
+        self.generator, self.payloads = np.random.default_rng(0), {}
+        values = self.generator.standard_normal(self.layout.element_count, np.float32)
+        fingerprint = self.add_payload(self.model_layout.header + values.tobytes())
+        self.genesis = replace(
+            self.genesis,
+            config=replace(self.genesis.config, rule=rule),
+            spec=spec,
+            update_length=self.layout.length,
+            model_fingerprint=fingerprint,
+        )
+        self.consortium_id = self.genesis.consortium_id
+        self.ledger = Ledger(self.genesis, MemoryStore())
+        self.certify(self.set_model(self.create_manifest(self.head), fingerprint))
+
+    @property
+    def head(self):
+        return self.ledger.head
+
+    def add_payload(self, payload):
+        fingerprint = blake3(payload).digest()
+        self.payloads[fingerprint] = payload
+        return fingerprint
+
+    def get_parent_elements(self):
+        return self.model_layout.get_elements(self.payloads[self.head.state.round.parent.fingerprint])
+
+    def create_payload(self, scale=1.0):
+        noise = self.generator.standard_normal(self.layout.element_count, np.float32)
+        values = self.get_parent_elements() + np.float32(0.01 * scale) * noise
+        return self.layout.header + values.astype(self.layout.dtype).tobytes()
+
+    def create_sized_blob(self, member, fingerprint):
+        blob = self.create_blob(self.head, member, fingerprint)
+        return replace(blob, header=replace(blob.header, length=len(self.payloads[fingerprint])))
+
+    def submit(self, member_index, payload=None):
+        """Commit an update in a block of its own, and return its record."""
+        member, head = f"member-{member_index:02}", self.head
+        fingerprint = self.add_payload(payload or self.create_payload())
+        blob = self.create_sized_blob(member, fingerprint)
+        statement = self.create_update(head, member, fingerprint=fingerprint).signed.statement
+        record = UpdateRecord(
+            self.sign_statement(head, replace(statement, blob=blob)), self.create_receipts(head, blob)
+        )
+        self.commit(self.ledger, record)
+        return record
+
+    def revoke(self, update):
+        self.commit(self.ledger, self.create_revocation(self.head, update))
+
+    def close(self):
+        self.commit(self.ledger, self.create_close(self.head))
+
+    def exclude_unreadable(self, member):
+        value = (self.head.state.round.number, member)
+        signatures = self.sign_as_aggregators(self.head, Tag.EXCLUSION, value)
+        self.commit(self.ledger, ExclusionRecord(*value, signatures))
+
+    def set_model(self, manifest, fingerprint):
+        model = StoredModel(fingerprint, self.create_sized_blob("", fingerprint), 0)
+        return replace(manifest, model=model)
+
+    def aggregate(self, forced_reasons=None, forced_factors=None):
+        """Return the closed round's manifest. A forced reason of None includes the update."""
+        round_state, config, parent = (
+            self.head.state.round,
+            self.head.round_config,
+            self.get_parent_elements(),
+        )
+        reasons = dict.fromkeys(round_state.unreadable_members, "unreadable") | (forced_reasons or {})
+        entries, norms, excluded = [], [], []
+        for entry in round_state.get_input_set():
+            payload, norm, reason = self.payloads[entry.fingerprint], 0.0, "spec_mismatch"
+            if self.layout.matches(payload):
+                measurement = kernels.measure_update(parent, self.layout.get_elements(payload))
+                norm, reason = kernels.merge_measurements([measurement])
+            if reason := reasons.get(entry.member, reason):
+                excluded.append(Exclusion(entry.member, reason))
+            else:
+                entries.append(entry)
+                norms.append(norm)
+        factors = forced_factors or rules.compute_clip_factors(config.rule, norms)
+        inputs = tuple(
+            ManifestInput(
+                entry.member, entry.fingerprint, config.members_by_name[entry.member].weight, factor
+            )
+            for entry, factor in zip(entries, factors, strict=True)
+        )
+        manifest = replace(
+            self.create_manifest(self.head), inputs=inputs, excluded=tuple(excluded), model=None
+        )
+        if len(inputs) < config.rounds.min_updates:
+            return manifest
+        return self.set_model(manifest, self.add_payload(self.compute_model(inputs)))
+
+    def compute_model(self, inputs):
+        config, parent = self.head.round_config, self.get_parent_elements()
+        inputs = [item for item in inputs if self.layout.matches(self.payloads[item.fingerprint])]
+        updates = [self.layout.get_elements(self.payloads[item.fingerprint]) for item in inputs]
+        output = np.empty_like(parent)
+        if config.rule == "trimmed_mean":
+            kernels.compute_trimmed_mean(parent, updates, output)
+        else:
+            multipliers = [rules.compute_multiplier(item.weight, config.total_weight) for item in inputs]
+            sums = np.zeros(len(parent), np.int64)
+            for update, multiplier, item in zip(updates, multipliers, inputs, strict=True):
+                kernels.accumulate_updates(sums, parent, [(update, multiplier * item.clip_factor)])
+            kernels.finalize_mean(sums, parent, rules.compute_divisor(multipliers), output)
+        return self.model_layout.header + output.tobytes()
+
+    def certify(self, manifest):
+        self.commit(self.ledger, self.create_model(self.head, manifest))
+        return manifest
+
+    def finish_round(self):
+        """Submit for every member that has not, close the round and certify its honest manifest."""
+        for member in self.head.round_config.active_members:
+            if not self.head.state.round.find_update(member):
+                self.submit(int(member.removeprefix("member-")))
+        self.close()
+        return self.certify(self.aggregate())
+
+    def create_commit_proof(self, header, validator_keys=None, signers=None):
+        value = (header.epoch, header.view, header.compute_digest())
+        votes = self.sign_quorum(
+            validator_keys or self.head.config.validator_keys, Tag.FINALIZE, value, signers
+        )
+        return CommitProof(header, QuorumCertificate(*value, votes))
+
+    def get_opening_state(self, round_number):
+        return self.ledger.tables.get(build_key(Table.OPENING, round_number), State)
+
+    def create_proof(self, kind, first_round, last_height):
+        """Return the bundle's proof and its blocks."""
+        ledger, opening = self.ledger, create_genesis_opening(self.genesis)
+        if first_round:
+            state = self.get_opening_state(first_round)
+            height = state.round.open_height
+            batch = prover.create_batch(ledger, height, 0, last_height=height)
+            digests = (state.config_digest, state.round.config_digest)
+            opening = writer.create_opening(batch, state, [find_config(ledger.tables, d) for d in digests])
+        batch = prover.create_batch(ledger, opening.header.height + 1, 0, 2**40, last_height)
+        anchor = create_canonical_anchor(self.genesis, ledger.verifier.epoch_proofs, batch.anchor.commit)
+        return bundle.BundleProof(self.consortium_id, kind, opening, batch.history_path, anchor), batch.blocks
+
+    def export_rounds(self, output_directory, first_round, last_round=None):
+        last_height = self.get_opening_state((last_round or first_round) + 1).round.open_height
+        proof, blocks = self.create_proof("rounds", first_round, last_height)
+        with writer.stage_bundle(output_directory) as directory:
+            write_ledger_files(directory, proof, blocks)
+            rounds = derive_rounds(directory, self.genesis, proof)
+            for ended in rounds:
+                for fingerprint in list_payloads(self.genesis, ended).values():
+                    writer.write_payload(directory, fingerprint, self.payloads[fingerprint])
+            writer.write_readme(directory, self.genesis, rounds)
+        return output_directory
+
+    def export_ledger(self, output_directory):
+        with writer.stage_bundle(output_directory) as directory:
+            write_ledger_files(directory, *self.create_proof("ledger", 0, None))
+        return output_directory
+
+    def export_record(self, output_file, ledger_index):
+        proof = prover.create_record_proof(self.ledger, ledger_index, 0)
+        writer.write_record_file(output_file, self.genesis, self.ledger.verifier.epoch_proofs, proof)
+        return output_file
+
+
+def write_ledger_files(directory, proof, blocks):
+    writer.write_proof(directory, proof)
+    (directory / bundle.BLOCKS_FILE_NAME).unlink(missing_ok=True)
+    with writer.open_blocks_file(directory) as file:
+        file.writelines(map(bundle.encode_frame, blocks))
+
+
+def read_ledger_files(directory):
+    path = directory / bundle.PROOF_FILE_NAME
+    proof = bundle.read_versioned_file(path, bundle.BUNDLE_MAGIC, bundle.BundleProof)
+    return proof, list(bundle.read_blocks(directory))
