@@ -135,7 +135,14 @@ class EvidenceQuery(Struct, frozen=True, tag="evidence"):
     first_index: Unsigned
 
 
-Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery
+class FingerprintQuery(Struct, frozen=True, tag="fingerprint"):
+    """Answer: the FingerprintEntry of the member's latest update with that fingerprint, or None."""
+
+    member: Name
+    fingerprint: Digest
+
+
+Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery | FingerprintQuery
 
 
 class RunQuery(Struct, frozen=True, tag="run_query"):

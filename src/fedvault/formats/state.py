@@ -92,6 +92,7 @@ class BlobEntry(Struct, frozen=True):
 class FingerprintEntry(Struct, frozen=True):
     """The use that a member made of one fingerprint."""
 
+    round_number: Unsigned
     parent: Digest
     is_revoked: bool
 

@@ -9,7 +9,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.formats.state import RoundState
+from fedvault.formats.state import FingerprintEntry, RoundState
 from fedvault.formats.statements import Manifest, MemberSignature, SignedStatement, Statement
 from fedvault.ledger.placement import is_within_caps
 
@@ -32,6 +32,17 @@ def check_sender(genesis: Genesis, config: Config, signed: SignedStatement) -> N
         key, Tag.STATEMENT, genesis.consortium_id, statement, signed.signature
     ):
         raise RefusedError(f"the statement lacks the signature of {statement.member!r}", "unauthorized")
+
+
+def check_replay(earlier: FingerprintEntry, member: str, fingerprint: bytes, parent: bytes) -> None:
+    """A member may repeat its update only on the same parent, as after a round without a model."""
+    if earlier.is_revoked or earlier.parent != parent:
+        cause = "was revoked" if earlier.is_revoked else "started from another model"
+        raise RefusedError(
+            f"update {fingerprint.hex()} is a replay: {member!r} submitted it in round "
+            f"{earlier.round_number}, where it {cause}",
+            "replay",
+        )
 
 
 def _check_blob(genesis: Genesis, round_config: Config, blob: Blob) -> None:

@@ -56,12 +56,10 @@ def apply_update(transition: Transition, record: UpdateRecord) -> None:
         raise ConflictError(member, statement.round_number, existing.ledger_index)
     authorization.check_statement(transition.genesis, round_state, transition.round_config, statement)
     fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
-    earlier = tables.get(fingerprint_key, FingerprintEntry)
-    if earlier and (earlier.is_revoked or earlier.parent != statement.parent):
-        cause = "revoked it" if earlier.is_revoked else "submitted it for another parent model"
-        raise RefusedError(f"update {fingerprint.hex()} is a replay: {member!r} {cause}", "replay")
+    if earlier := tables.get(fingerprint_key, FingerprintEntry):
+        authorization.check_replay(earlier, member, fingerprint, statement.parent)
     _certify_blob(transition, statement.blob, fingerprint, record.receipts)
-    tables.put(fingerprint_key, FingerprintEntry(statement.parent, is_revoked=False))
+    tables.put(fingerprint_key, FingerprintEntry(round_state.number, statement.parent, is_revoked=False))
     entry = UpdateEntry(member, fingerprint, transition.ledger_index)
     transition.put_round(replace(round_state, updates=(*round_state.updates, entry)))
 

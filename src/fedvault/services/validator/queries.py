@@ -10,7 +10,7 @@ from fedvault.errors import UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
-from fedvault.formats.state import BlobEntry, EvidenceEntry, RoundState, State
+from fedvault.formats.state import BlobEntry, EvidenceEntry, FingerprintEntry, RoundState, State
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.tables import Table, build_key
@@ -112,6 +112,8 @@ class LedgerQueries:
             case requests.BlobQuery(round_number, member):
                 entry = tables.get(build_key(Table.BLOB, round_number, member), BlobEntry)
                 return entry if entry and entry.ledger_index < record_count else None
+            case requests.FingerprintQuery(member, fingerprint):
+                return tables.get(build_key(Table.FINGERPRINT, fingerprint, member), FingerprintEntry)
             case requests.EvidenceQuery(first_index):
                 start, end = build_key(Table.EVIDENCE, first_index), build_key(Table.EVIDENCE, record_count)
                 rows = self.ledger.store.scan_values(start, end, EVIDENCE_PAGE_SIZE)

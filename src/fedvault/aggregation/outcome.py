@@ -1,0 +1,72 @@
+"""The outcome of a closed round, from what was found in each input. Aggregators and auditors share it."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from fedvault.aggregation.rules import compute_clip_factors, compute_divisor, compute_multiplier
+from fedvault.formats.config import Config
+from fedvault.formats.state import RoundState
+from fedvault.formats.statements import Exclusion, ExclusionReason, Manifest, ManifestInput, StoredModel
+
+
+@dataclass(frozen=True, slots=True)
+class Assessment:
+    """The norm of an update's delta, or the first of these reasons that applies.
+
+    "spec_mismatch" if the certified length is not the spec's; "corrupt_payload" if the shards do not decode
+    to the fingerprint; "spec_mismatch" if the header is not the spec's; "non_finite"; "out_of_range".
+    """
+
+    norm: float = 0.0
+    reason: ExclusionReason | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """`multipliers` are by member and include the clip factors. Without `has_model`, there is no model."""
+
+    round_state: RoundState
+    round_config: Config
+    inputs: tuple[ManifestInput, ...]
+    excluded: tuple[Exclusion, ...]
+    multipliers: dict[str, float]
+    divisor: float
+    has_model: bool
+
+    def create_manifest(self, model: StoredModel | None) -> Manifest:
+        parent = self.round_state.parent.fingerprint if self.round_state.parent else None
+        return Manifest(
+            self.round_state.number, parent, self.round_config.rule, self.inputs, self.excluded, model
+        )
+
+
+def get_multiplier(round_config: Config, member: str) -> float:
+    """Return the member's multiplier before clipping."""
+    return compute_multiplier(round_config.members_by_name[member].weight, round_config.total_weight)
+
+
+def decide_outcome(
+    round_state: RoundState, round_config: Config, assessments: Mapping[str, Assessment]
+) -> Outcome:
+    """`assessments` covers every member of the input set that has no exclusion record."""
+    usable, excluded = [], []
+    for entry in round_state.get_input_set():
+        is_unreadable = entry.member in round_state.unreadable_members
+        reason: ExclusionReason | None = "unreadable" if is_unreadable else assessments[entry.member].reason
+        if reason:
+            excluded.append(Exclusion(entry.member, reason))
+        else:
+            usable.append(entry)
+    factors = compute_clip_factors(round_config.rule, [assessments[entry.member].norm for entry in usable])
+    inputs = tuple(
+        ManifestInput(
+            entry.member, entry.fingerprint, round_config.members_by_name[entry.member].weight, factor
+        )
+        for entry, factor in zip(usable, factors, strict=True)
+    )
+    multipliers = {
+        item.member: get_multiplier(round_config, item.member) * item.clip_factor for item in inputs
+    }
+    divisor = compute_divisor(get_multiplier(round_config, item.member) for item in inputs)
+    has_model = round_state.parent is None or len(inputs) >= round_config.rounds.min_updates
+    return Outcome(round_state, round_config, inputs, tuple(excluded), multipliers, divisor, has_model)

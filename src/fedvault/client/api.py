@@ -1,0 +1,190 @@
+"""The blocking Python API."""
+
+import asyncio
+import operator
+import os
+import threading
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self, TypeVar
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from fedvault.client import blob_reads, ledger_reads, results, submission
+from fedvault.client.session import Session
+from fedvault.client.tasks import cancel_tasks, run_with_timeout
+from fedvault.disk.home import Home
+from fedvault.errors import InvalidInputError
+from fedvault.network.loop import create_event_loop
+
+if TYPE_CHECKING:
+    from fedvault.adapters.reader import Adapter
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_SECONDS = 300.0
+MAX_ROUND_NUMBER = 2**48
+MAX_NAME_BYTES = 96
+MAX_REASON_BYTES = 1000
+
+
+def _check_round_number(round_number: int) -> int:
+    if not hasattr(round_number, "__index__") or not 0 <= round_number <= MAX_ROUND_NUMBER:
+        raise InvalidInputError(
+            f"round_number={round_number!r} is not an integer from 0 to {MAX_ROUND_NUMBER}"
+        )
+    return operator.index(round_number)
+
+
+def _check_text(name: str, text: str, max_bytes: int) -> None:
+    encoded = text.encode(errors="ignore")
+    if len(encoded) > max_bytes or encoded.decode() != text:
+        raise InvalidInputError(f"{name} must be valid text of at most {max_bytes} bytes in UTF-8")
+
+
+class Client:
+    """One home's access to the consortium. It keeps its connections, and several threads may share it.
+
+    Every result is verified against the genesis. A method raises UnavailableError after `timeout` seconds;
+    None waits without limit. `on_progress` is called, on another thread, with a description of each stage.
+    """
+
+    def __init__(
+        self, home: str | os.PathLike[str], on_progress: Callable[[str], None] | None = None
+    ) -> None:
+        self.home = Home(Path(home))
+        self._on_progress = on_progress
+        self._loop = create_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="fedvault-client", daemon=True)
+        self._thread.start()
+
+        async def create_session() -> Session:
+            return Session(self.home)
+
+        try:
+            self.session = self.run(create_session(), None)
+        except BaseException:
+            self._stop_loop()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _stop_loop(self) -> None:
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def close(self) -> None:
+        """Close the connections. Calls in progress on other threads are cancelled."""
+
+        async def close_session() -> None:
+            await self.session.close()
+            await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
+
+        if not self._loop.is_closed():
+            self.run(close_session(), None)
+            self._stop_loop()
+
+    def run(self, operation: Coroutine[Any, Any, T], timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> T:
+        """Run a coroutine that uses `session` on the client's event loop."""
+        if self._loop.is_closed() or (timeout is not None and not timeout >= 0):
+            operation.close()
+            raise InvalidInputError(
+                "the client is closed" if self._loop.is_closed() else f"timeout={timeout} is not >= 0"
+            )
+        future = asyncio.run_coroutine_threadsafe(
+            run_with_timeout(operation, timeout, self._on_progress), self._loop
+        )
+        try:
+            return future.result()
+        finally:
+            future.cancel()
+
+    def submit_update(
+        self,
+        adapter: "Adapter",
+        round_number: int | None = None,
+        *,
+        parent: "Adapter | None" = None,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+        skip_checks: bool = False,
+    ) -> results.Certificate:
+        """Return the certificate once `adapter` is saved. A retry with the same adapter is safe.
+
+        Give `round_number`, or `parent`: the global model that `adapter` was trained from. `skip_checks`
+        signs and sends what the client would refuse; a second update then becomes evidence.
+        """
+        from fedvault.adapters.reader import build_payload
+
+        if (round_number is None) == (parent is None):
+            raise InvalidInputError("expected exactly one of round_number and parent")
+        session, genesis = self.session, self.session.genesis
+        buffer = session.buffers.allocate(genesis.update_length)
+        payload = build_payload(adapter, genesis.spec, skip_checks=skip_checks, output=buffer)
+        model_spec = replace(genesis.spec, dtype="float32")
+        parent_fingerprint = b"" if parent is None else blake3(build_payload(parent, model_spec)).digest()
+
+        async def submit() -> results.Certificate:
+            if round_number is None:
+                number = await submission.find_round_of_parent(session, payload, parent_fingerprint)
+            else:
+                number = _check_round_number(round_number)
+            return await submission.submit_update(session, payload, number, skip_checks)
+
+        return self.run(submit(), timeout)
+
+    def revoke_update(
+        self, round_number: int, reason: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+    ) -> results.Revocation:
+        """Withdraw this member's update. After the round's close, this changes no model."""
+        _check_text("reason", reason, MAX_REASON_BYTES)
+        return self.run(
+            submission.revoke_update(self.session, _check_round_number(round_number), reason), timeout
+        )
+
+    def get_model(
+        self, round_number: int | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+    ) -> results.Model:
+        """Return that round's model; by default the latest, which the current round starts from."""
+        number = None if round_number is None else _check_round_number(round_number)
+        return self.run(blob_reads.get_model(self.session, number), timeout)
+
+    def wait_for_model(self, round_number: int, timeout: float | None = None) -> results.Model:
+        """Wait until the round ends, and return its model. Raise RefusedError if it ends without one."""
+        return self.run(
+            blob_reads.get_model(self.session, _check_round_number(round_number), wait=True), timeout
+        )
+
+    def get_update(
+        self, round_number: int, member: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+    ) -> results.Update:
+        """Return a certified update. Auditors may read any, and a member its own."""
+        _check_text("member", member, MAX_NAME_BYTES)
+        return self.run(
+            blob_reads.get_update(self.session, _check_round_number(round_number), member), timeout
+        )
+
+    def get_round(
+        self, round_number: int | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+    ) -> results.Round:
+        """Return that round; by default the current one."""
+        number = None if round_number is None else _check_round_number(round_number)
+        return self.run(ledger_reads.get_round(self.session.ledger, number), timeout)
+
+    def list_evidence(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> list[results.Evidence]:
+        return self.run(ledger_reads.list_evidence(self.session.ledger), timeout)
+
+    def list_records(
+        self,
+        validator: str | None = None,
+        *,
+        first_index: int = 0,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+    ) -> list[results.LogEntry]:
+        """Return the ledger's records; with `validator`, the prefix that this member's validator has."""
+        return self.run(ledger_reads.list_records(self.session.ledger, validator, first_index), timeout)

@@ -1,0 +1,162 @@
+"""Verified reads of updates and models."""
+
+import asyncio
+import zlib
+from collections.abc import Sequence
+from contextlib import suppress
+
+from blake3 import blake3
+
+from fedvault.client import results
+from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.client.session import Session
+from fedvault.client.shard_reader import BlobSource, get_endpoints
+from fedvault.client.tasks import set_stage, start_tasks
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
+from fedvault.formats import requests
+from fedvault.formats.blobs import MODEL_MEMBER, Blob
+from fedvault.formats.round_records import ModelRecord, UpdateRecord
+from fedvault.formats.state import BlobEntry
+from fedvault.formats.statements import Statement, StoredModel
+from fedvault.shards.errors import InvalidBlobError, describe_blob
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.keys import derive_content_key
+
+ABSENCE_CHECK_SECONDS = 0.2
+READ_RETRY_SECONDS = 0.5
+
+
+async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> tuple[Head, BlobEntry]:
+    """Return the blob's current holders after a read barrier; raise RefusedError if it is not certified."""
+    head = await ledger.read_barrier()
+    entry = await ledger.run_query(requests.BlobQuery(round_number, member), BlobEntry | None, head)
+    if entry is None:
+        subject = "model" if member == MODEL_MEMBER else f"certified update of {member!r}"
+        raise RefusedError(f"round {round_number} has no {subject}", "not_found")
+    return head, entry
+
+
+async def _raise_if_absent(ledger: LedgerClient, round_number: int, member: str, wait: bool) -> None:
+    await asyncio.sleep(ABSENCE_CHECK_SECONDS)
+    if wait:
+        await ledger.wait_for_head(min_round=round_number + 1)
+        await asyncio.sleep(ABSENCE_CHECK_SECONDS)
+    await locate_blob(ledger, round_number, member)
+
+
+async def find_certified(
+    ledger: LedgerClient, round_number: int, member: str, wait: bool = False
+) -> requests.FoundRecord:
+    """Return the proven record of an update or model, with `wait` as soon as it commits.
+
+    A proof needs no quorum. Without one, a read barrier decides that the record does not exist.
+    """
+    set_stage(f"waiting for round {round_number} to end" if wait else "reading the ledger")
+    async with (
+        start_tasks(ledger.find_record(round_number, member)) as (search,),
+        start_tasks(_raise_if_absent(ledger, round_number, member, wait)) as (absence,),
+    ):
+        await asyncio.wait([search, absence], return_when=asyncio.FIRST_COMPLETED)
+        if not search.done():
+            absence.result()
+        return await search
+
+
+async def read_payload(
+    session: Session, blob: Blob, holders: Sequence[int], content_key: bytes, fingerprint: bytes
+) -> memoryview:
+    """Return the bytes with `fingerprint`. `holders` is a hint; an unavailable blob is located and retried."""
+    header, payload = blob.header, session.buffers.allocate(blob.header.length)
+    # All members read a model at once, so they spread over its parity holders too.
+    first_shard = zlib.crc32(session.home.name.encode()) if header.is_model else 0
+    set_stage(f"reading {describe_blob(header)}")
+    is_located = False
+    while True:
+        source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
+        try:
+            await session.reader.read_plaintext(
+                source, content_key, Geometry(header).stripes, payload, check_consistency=not header.is_model
+            )
+            break
+        except (IntegrityError, UnavailableError) as error:
+            if isinstance(error, InvalidBlobError) or (is_located and isinstance(error, IntegrityError)):
+                raise
+            holders = (await locate_blob(session.ledger, header.round_number, header.member))[1].holders
+            set_stage(f"retrying: {error}", "unavailable")
+            await asyncio.sleep(READ_RETRY_SECONDS if is_located else 0)
+            is_located = True
+    if blake3(payload).digest() != fingerprint:
+        raise InvalidBlobError(f"{describe_blob(header)} does not match its certified fingerprint")
+    return payload
+
+
+async def _get_model_key(session: Session, model: StoredModel) -> bytes:
+    with suppress(RefusedError):
+        return session.keyring.get_model_key(session.ledger.head.config, model)
+    return session.keyring.get_model_key((await session.ledger.read_barrier()).config, model)
+
+
+async def get_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
+    """Return that round's model; by default the one that the current round starts from."""
+    if round_number is None:
+        current = (await session.ledger.read_barrier()).state.round
+        round_number, next_round = (current.parent.round_number, current.number) if current.parent else (0, 1)
+        wait = True
+    else:
+        next_round = round_number + 1
+    found = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
+    assert isinstance(found.proof.record, ModelRecord)
+    manifest = found.proof.record.attested.manifest
+    if (model := manifest.model) is None:
+        raise RefusedError(
+            f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
+            "not_found",
+        )
+    content_key = await _get_model_key(session, model)
+    payload = await read_payload(session, model.blob, found.holders, content_key, model.fingerprint)
+    tensors = session.model_layout.get_tensors(payload)
+    public_manifest = results.Manifest.from_certified(manifest)
+    return results.Model(
+        round_number,
+        model.fingerprint.hex(),
+        next_round,
+        public_manifest,
+        payload,
+        tensors,
+        session.genesis.spec,
+    )
+
+
+async def _get_update_keys(session: Session, statement: Statement) -> list[bytes]:
+    """Return the candidates for the content key. A sender derives its own from one of its secrets."""
+    with suppress(RefusedError):
+        return [session.keyring.get_update_key(session.ledger.head.config, statement)]
+    if statement.member != session.home.name:
+        return [session.keyring.get_update_key((await session.ledger.read_barrier()).config, statement)]
+    context = (
+        session.genesis.consortium_id,
+        statement.blob.header,
+        statement.key_generation,
+        statement.fingerprint,
+    )
+    return [derive_content_key(secret, *context) for secret in session.home.load_secrets("decryption")]
+
+
+async def get_update(session: Session, round_number: int, member: str) -> results.Update:
+    if member == MODEL_MEMBER:
+        raise RefusedError("no member has an empty name", "not_found")
+    found = await find_certified(session.ledger, round_number, member)
+    assert isinstance(found.proof.record, UpdateRecord)
+    statement = found.proof.record.signed.statement
+    content_keys = await _get_update_keys(session, statement)
+    while True:
+        try:
+            payload = await read_payload(
+                session, statement.blob, found.holders, content_keys.pop(), statement.fingerprint
+            )
+            break
+        except InvalidBlobError:
+            if not content_keys:
+                raise
+    fingerprint, ledger_index = statement.fingerprint.hex(), found.proof.ledger_index
+    return results.Update(round_number, member, fingerprint, ledger_index, payload, session.genesis.spec)

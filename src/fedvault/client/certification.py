@@ -1,0 +1,41 @@
+"""Storing a blob and committing the record that carries its receipts."""
+
+import asyncio
+from collections.abc import Callable
+
+from fedvault.client.ledger_client import LedgerClient
+from fedvault.client.shard_writer import Upload
+from fedvault.client.tasks import set_stage, start_tasks
+from fedvault.formats.blobs import Receipt
+from fedvault.formats.blocks import RecordProof
+from fedvault.formats.records import Record
+
+RECEIPT_CHECK_SECONDS = 2.0
+
+
+async def _wait_for_invalid_receipt(ledger: LedgerClient, upload: Upload) -> None:
+    while True:
+        await asyncio.sleep(RECEIPT_CHECK_SECONDS)
+        head = await ledger.wait_for_head(ledger.head.header.height)
+        if upload.discard_invalid_receipts(head.config):
+            return
+
+
+async def certify_blob(
+    ledger: LedgerClient, upload: Upload, create_record: Callable[[tuple[Receipt, ...]], Record]
+) -> RecordProof:
+    """Upload, then commit the record. A holder that is declared lost in between is replaced.
+
+    Raises the errors of `Upload.complete` and `LedgerClient.submit_record`.
+    """
+    while True:
+        set_stage("sending shards to the storage nodes")
+        record = create_record(await upload.complete(ledger.head.config))
+        async with (
+            start_tasks(ledger.submit_record(record)) as (submission,),
+            start_tasks(_wait_for_invalid_receipt(ledger, upload)) as (invalidation,),
+        ):
+            await asyncio.wait([submission, invalidation], return_when=asyncio.FIRST_COMPLETED)
+            if submission.done():
+                return submission.result()
+            invalidation.result()

@@ -1,0 +1,109 @@
+"""Reads of rounds, evidence and the log. Each reflects everything committed before the call."""
+
+from collections.abc import AsyncIterator
+from contextlib import suppress
+
+from fedvault.client import results
+from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.client.validators import REPLY_TIMEOUT_SECONDS
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.formats import requests
+from fedvault.formats.blocks import Block, BlockBatch
+from fedvault.formats.config import Endpoint
+from fedvault.formats.records import compute_record_digest, get_record_kind, get_record_subject
+from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.state import EvidenceEntry, RoundState
+from fedvault.ledger.proofs import Verifier
+
+STATUS_TIMEOUT_SECONDS = 1.0
+
+
+async def get_round_state(ledger: LedgerClient, head: Head, round_number: int) -> RoundState:
+    """Return the round as of `head`; raise RefusedError if it has not opened."""
+    current = head.state.round
+    if round_number > current.number:
+        raise RefusedError(
+            f"round {round_number} has not opened; the current round is {current.number}", "not_found"
+        )
+    if round_number == current.number:
+        return current
+    round_state: RoundState = await ledger.run_query(requests.RoundQuery(round_number), RoundState, head)
+    return round_state
+
+
+async def _get_deadline(ledger: LedgerClient, round_number: int) -> float | None:
+    for endpoint in ledger.validators.endpoints[: ledger.validators.honest_count]:
+        with suppress(FedvaultError):
+            pool = ledger.validators.pool
+            status: requests.Status = await pool.call(
+                endpoint, requests.GetStatus(), requests.Status, timeout=STATUS_TIMEOUT_SECONDS
+            )
+            if status.round_number == round_number and status.deadline_at is not None:
+                return status.deadline_at
+    return None
+
+
+async def get_round(
+    ledger: LedgerClient, round_number: int | None, head: Head | None = None
+) -> results.Round:
+    """Return that round, by default the current one, as of `head`, by default after a read barrier."""
+    head = head or await ledger.read_barrier()
+    state = await get_round_state(
+        ledger, head, head.state.round.number if round_number is None else round_number
+    )
+    deadline_at = await _get_deadline(ledger, state.number) if state.phase == "open" else None
+    record = None if state.end_index is None else (await ledger.get_record(state.end_index)).record
+    manifest = (
+        results.Manifest.from_certified(record.attested.manifest) if isinstance(record, ModelRecord) else None
+    )
+    return results.Round.from_state(state, deadline_at, manifest)
+
+
+async def list_evidence(ledger: LedgerClient) -> list[results.Evidence]:
+    head = await ledger.read_barrier()
+    entries: list[EvidenceEntry] = []
+    while page := await ledger.run_query(
+        requests.EvidenceQuery(entries[-1].ledger_index + 1 if entries else 0), list[EvidenceEntry], head
+    ):
+        entries += page
+    return [
+        results.Evidence(item.kind, item.member, item.round_number, item.ledger_index) for item in entries
+    ]
+
+
+async def _iterate_own_blocks(ledger: LedgerClient, endpoint: Endpoint) -> AsyncIterator[Block]:
+    """Yield the blocks that one validator has. It may be epochs behind, so it gets its own verifier."""
+    verifier, height = Verifier(ledger.genesis), 1
+    while batch := await ledger.validators.pool.call(
+        endpoint, requests.GetBlocks(height, verifier.epoch), BlockBatch | None, timeout=REPLY_TIMEOUT_SECONDS
+    ):
+        verifier.verify_batch(batch, height)
+        for block in batch.blocks:
+            yield block
+        height += len(batch.blocks)
+
+
+async def list_records(
+    ledger: LedgerClient, validator: str | None, first_index: int = 0
+) -> list[results.LogEntry]:
+    """Return the records from `first_index` on: all that are committed, or those that `validator` has."""
+    if validator is None:
+        head = await ledger.read_barrier()
+        if first_index >= head.state.record_count:
+            return []
+        first_height = (await ledger.get_record(first_index)).header.height
+        blocks = ledger.iterate_blocks(first_height, head.header.height)
+    else:
+        if validator not in ledger.head.config.members_by_name:
+            await ledger.wait_for_head()
+        if validator not in ledger.head.config.members_by_name:
+            raise InvalidInputError(f"validator={validator!r} is not the name of a member")
+        blocks = _iterate_own_blocks(ledger, ledger.head.config.members_by_name[validator].validator)
+    return [
+        results.LogEntry(
+            index, get_record_kind(record), compute_record_digest(record).hex(), *get_record_subject(record)
+        )
+        async for block in blocks
+        for index, record in enumerate(block.records, block.header.first_index)
+        if index >= first_index
+    ]

@@ -1,0 +1,189 @@
+"""What the client returns. Fingerprints are lower-case hex, and `to_json` gives the CLI's JSON value."""
+
+import os
+from dataclasses import asdict, dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from fedvault.disk.files import write_file
+from fedvault.errors import InvalidInputError
+from fedvault.formats import statements
+from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.state import RoundState
+
+if TYPE_CHECKING:
+    from fedvault.adapters.payload import Array
+
+
+class _Result:
+    def to_json(self: Any) -> dict[str, Any]:
+        return asdict(
+            self,
+            dict_factory=lambda items: {
+                "round" if key == "round_number" else key: value for key, value in items
+            },
+        )
+
+
+@dataclass(frozen=True)
+class Certificate(_Result):
+    round_number: int
+    member: str
+    fingerprint: str
+    ledger_index: int
+
+    @classmethod
+    def from_statement(cls, statement: statements.Statement, ledger_index: int) -> "Certificate":
+        return cls(statement.round_number, statement.member, statement.fingerprint.hex(), ledger_index)
+
+
+@dataclass(frozen=True)
+class Revocation(_Result):
+    round_number: int
+    member: str
+    ledger_index: int
+
+
+@dataclass(frozen=True)
+class Evidence(_Result):
+    kind: str
+    member: str
+    round_number: int
+    ledger_index: int
+
+
+@dataclass(frozen=True)
+class LogEntry(_Result):
+    index: int
+    kind: str
+    digest: str
+    round_number: int | None
+    member: str | None
+
+
+@dataclass(frozen=True)
+class ManifestInput:
+    member: str
+    fingerprint: str
+    weight: int
+    clip_factor: float
+
+
+@dataclass(frozen=True)
+class Exclusion:
+    member: str
+    reason: str
+
+
+@dataclass(frozen=True)
+class Manifest(_Result):
+    """`fingerprint` is None if the round had too few usable inputs for a model."""
+
+    round_number: int
+    fingerprint: str | None
+    parent: str | None
+    rule: str
+    inputs: list[ManifestInput]
+    excluded: list[Exclusion]
+
+    @classmethod
+    def from_certified(cls, manifest: statements.Manifest) -> "Manifest":
+        return cls(
+            manifest.round_number,
+            manifest.model.fingerprint.hex() if manifest.model else None,
+            manifest.parent.hex() if manifest.parent else None,
+            manifest.rule,
+            [
+                ManifestInput(item.member, item.fingerprint.hex(), item.weight, item.clip_factor)
+                for item in manifest.inputs
+            ],
+            [Exclusion(item.member, item.reason) for item in manifest.excluded],
+        )
+
+
+@dataclass(frozen=True)
+class RoundUpdate:
+    member: str
+    fingerprint: str
+    ledger_index: int
+    revoked_index: int | None
+
+
+@dataclass(frozen=True)
+class Round(_Result):
+    """`model` is None until the round ends with a model; `excluded` also explains a round without one."""
+
+    round_number: int
+    state: str
+    deadline_at: float | None
+    close_index: int | None
+    updates: list[RoundUpdate]
+    model: Manifest | None
+    excluded: list[Exclusion]
+
+    @classmethod
+    def from_state(cls, state: RoundState, deadline_at: float | None, manifest: Manifest | None) -> "Round":
+        updates = [
+            RoundUpdate(entry.member, entry.fingerprint.hex(), entry.ledger_index, entry.revoked_index)
+            for entry in state.updates
+        ]
+        model = manifest if manifest and manifest.fingerprint else None
+        excluded = manifest.excluded if manifest else []
+        return cls(state.number, state.phase, deadline_at, state.close_index, updates, model, excluded)
+
+
+@dataclass(frozen=True, eq=False)
+class Model:
+    """A verified global model. Updates that start from it belong in `next_round`."""
+
+    round_number: int
+    fingerprint: str
+    next_round: int
+    manifest: Manifest
+    payload: memoryview = field(repr=False)
+    tensors: "dict[str, Array]" = field(repr=False)
+    spec: AdapterSpec = field(repr=False)
+
+    def save(self, directory: str | os.PathLike[str]) -> None:
+        """Write a PEFT adapter directory."""
+        from fedvault.adapters.writer import save_adapter
+
+        save_adapter(directory, self.payload, self.spec)
+
+    def to_json(self) -> dict[str, Any]:
+        return {**self.manifest.to_json(), "next_round": self.next_round}
+
+
+@dataclass(frozen=True, eq=False)
+class Update:
+    """A verified update. The BLAKE3 of `payload` is its fingerprint."""
+
+    round_number: int
+    member: str
+    fingerprint: str
+    ledger_index: int
+    payload: memoryview = field(repr=False)
+    spec: AdapterSpec = field(repr=False)
+
+    @cached_property
+    def tensors(self) -> "dict[str, Array]":
+        """Raises InvalidInputError if the sender certified a payload that does not match the spec."""
+        from fedvault.adapters.payload import PayloadLayout
+
+        layout = PayloadLayout(self.spec)
+        if not layout.matches(self.payload):
+            raise InvalidInputError(
+                f"update {self.fingerprint} does not match the adapter spec; see its payload"
+            )
+        return layout.get_tensors(self.payload)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write the payload, a safetensors file that only its owner can read."""
+        try:
+            write_file(Path(path), self.payload, mode=0o600)
+        except OSError as error:
+            raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+
+    def to_json(self) -> dict[str, Any]:
+        return Certificate(self.round_number, self.member, self.fingerprint, self.ledger_index).to_json()

@@ -1,0 +1,225 @@
+"""Submitting and revoking a member's update."""
+
+import asyncio
+from typing import Any
+
+from blake3 import blake3
+
+from fedvault.client import results
+from fedvault.client.blob_reads import find_certified
+from fedvault.client.certification import certify_blob
+from fedvault.client.ledger_client import HEDGE_SECONDS, Head
+from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.session import Session
+from fedvault.client.shard_writer import Upload, send_shard
+from fedvault.client.tasks import set_stage
+from fedvault.disk.signing_log import reserve_round
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats import requests
+from fedvault.formats.blobs import Blob, BlobHeader, Receipt
+from fedvault.formats.config import Endpoint
+from fedvault.formats.encoding import Tag
+from fedvault.formats.round_records import EvidenceRecord, Revocation, RevocationRecord, UpdateRecord
+from fedvault.formats.signatures import SigningKey
+from fedvault.formats.state import FingerprintEntry
+from fedvault.formats.statements import SignedStatement, Statement
+from fedvault.ledger import authorization
+from fedvault.shards.codec import encode_stripes
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import compute_shard_root
+from fedvault.shards.keys import derive_content_key, wrap_content_key
+
+UPLOAD_RETRY_SECONDS = 0.5
+
+
+def _load_submit_key(session: Session, head: Head) -> SigningKey:
+    public_key = head.config.get_active_member(session.home.name).submit_key
+    key = session.home.load_signing_key("submit", public_key)
+    if key.public_key != public_key:
+        raise RefusedError(f"the submit key in {session.home.directory} is disabled or has been replaced")
+    return key
+
+
+class _Submission:
+    """One payload for one round. `signed` is set once the payload is signed."""
+
+    def __init__(self, session: Session, payload: memoryview, round_number: int, skip_checks: bool) -> None:
+        self.session, self.ledger, self.member = session, session.ledger, session.home.name
+        self.payload, self.round_number, self.skip_checks = payload, round_number, skip_checks
+        self.fingerprint = blake3(payload).digest()
+        self.signed: SignedStatement | None = None
+
+    async def _check_ledger(self) -> results.Certificate | None:
+        """After a read barrier: return the existing certificate, raise a final refusal, or return None."""
+        head, round_number = await self.ledger.read_barrier(), self.round_number
+        is_known = round_number <= head.state.round.number
+        entry = (
+            (await get_round_state(self.ledger, head, round_number)).find_update(self.member)
+            if is_known
+            else None
+        )
+        if entry is None:
+            authorization.check_round_open(head.state.round, round_number)
+            head.round_config.get_active_member(self.member)
+            _load_submit_key(self.session, head)
+            return None
+        if entry.fingerprint == self.fingerprint:
+            return results.Certificate(round_number, self.member, entry.fingerprint.hex(), entry.ledger_index)
+        if self.skip_checks and not self.signed and head.state.round.number == round_number:
+            return None
+        if self.signed:
+            certified = (await self.ledger.get_record(entry.ledger_index)).record
+            assert isinstance(certified, UpdateRecord)
+            await self.ledger.submit_record(EvidenceRecord(certified.signed, self.signed))
+        raise RefusedError(
+            f"{self.member!r} already has update {entry.fingerprint.hex()} in round {round_number}",
+            "conflict",
+        )
+
+    async def _check_replay(self, head: Head, parent: bytes) -> None:
+        """Refuse a replay before it is signed, which leaves the member free to submit another update."""
+        query = requests.FingerprintQuery(self.member, self.fingerprint)
+        validators = self.ledger.validators
+
+        async def ask(endpoint: Endpoint, _: int) -> list[Any]:
+            request = requests.RunQuery(query, head.state.record_count)
+            return [await validators.call(endpoint, request, FingerprintEntry | None)]
+
+        if await validators.ask_any(ask, HEDGE_SECONDS) != [None]:
+            earlier = await self.ledger.run_query(
+                query, FingerprintEntry | None, await self.ledger.read_barrier()
+            )
+            if earlier and earlier.round_number != self.round_number:
+                authorization.check_replay(earlier, self.member, self.fingerprint, parent)
+
+    async def _prepare_upload(self, head: Head) -> Upload:
+        session, round_config, parent = self.session, head.round_config, head.state.round.parent
+        consortium_id, fingerprint = session.genesis.consortium_id, self.fingerprint
+        assert parent is not None
+        key = _load_submit_key(session, head)
+        if not self.skip_checks:
+            await self._check_replay(head, parent.fingerprint)
+        loop = asyncio.get_running_loop()
+        reservation = loop.run_in_executor(None, reserve_round, session.home, self.round_number, fingerprint)
+        header = BlobHeader(self.round_number, self.member, len(self.payload), round_config.storage.code)
+        geometry, group_key = Geometry(header), round_config.get_group_key("updates")
+        secret = session.home.load_secrets("decryption")[-1]
+        content_key = derive_content_key(secret, consortium_id, header, group_key.generation, fingerprint)
+        size = geometry.shard_bytes
+        buffer = session.buffers.allocate(geometry.shard_count * size)
+        shards = [buffer[index * size : (index + 1) * size] for index in range(geometry.shard_count)]
+        table = encode_stripes(consortium_id, header, content_key, self.payload, geometry.stripes, shards)
+        blob = Blob(header, compute_shard_root(consortium_id, header, table))
+        wrapped_key = wrap_content_key(content_key, group_key.public_key, consortium_id, header)
+        statement = Statement(
+            blob,
+            fingerprint,
+            parent.fingerprint,
+            session.genesis.spec_digest,
+            group_key.generation,
+            wrapped_key,
+        )
+        if (reserved := await reservation) != fingerprint.hex() and not self.skip_checks:
+            raise RefusedError(
+                f"this home has already signed update {reserved} for round {self.round_number}; "
+                "submit that adapter again, or wait for the next round",
+                "conflict",
+            )
+        self.signed = signed = SignedStatement(statement, key.sign(Tag.STATEMENT, consortium_id, statement))
+
+        async def send(endpoint: Endpoint, index: int) -> Receipt:
+            return await send_shard(
+                session.pool, endpoint, requests.StoreShard(signed, index, table), shards[index]
+            )
+
+        return Upload(consortium_id, blob, round_config.storage, session.reader.health, send)
+
+    def _is_ready(self, head: Head) -> bool:
+        """Return whether `head`, which may be stale, gives no reason for a refusal."""
+        round_state = head.state.round
+        try:
+            authorization.check_round_open(round_state, self.round_number)
+            head.round_config.get_active_member(self.member)
+            _load_submit_key(self.session, head)
+        except RefusedError:
+            return False
+        return round_state.find_update(self.member) is None
+
+    async def run(self) -> results.Certificate:
+        set_stage("waiting for a validator")
+        head = await self.ledger.wait_for_head(self.ledger.head.header.height)
+        if not self._is_ready(head):
+            if certificate := await self._check_ledger():
+                return certificate
+            head = self.ledger.head
+            if head.state.round.number != self.round_number:
+                return await self.run()
+        upload = await self._prepare_upload(head)
+        signed = self.signed
+        assert signed is not None
+        while True:
+            try:
+                proof = await certify_blob(
+                    self.ledger, upload, lambda receipts: UpdateRecord(signed, receipts)
+                )
+                return results.Certificate.from_statement(signed.statement, proof.ledger_index)
+            except (RefusedError, InvalidInputError, UnavailableError) as error:
+                if certificate := await self._check_ledger():
+                    return certificate
+                is_ledger_refusal = len(upload.receipts) == signed.statement.blob.header.code.shard_count
+                if is_ledger_refusal or error.code == "no_capacity":
+                    raise
+                authorization.check_sender(self.session.genesis, self.ledger.head.config, signed)
+                set_stage(f"retrying: {error}", "unavailable")
+                await asyncio.sleep(UPLOAD_RETRY_SECONDS)
+
+
+def _check_member_home(session: Session) -> None:
+    if session.home.identity.kind != "member":
+        raise RefusedError(f"{session.home.name!r} is an auditor, and only a member has updates")
+
+
+async def submit_update(
+    session: Session, payload: memoryview, round_number: int, skip_checks: bool = False
+) -> results.Certificate:
+    """Return the certificate of the canonical `payload` once it is saved. A retry returns the same one."""
+    _check_member_home(session)
+    if len(payload) > session.genesis.max_payload_length:
+        raise InvalidInputError(
+            f"the payload has {len(payload)} bytes, expected at most {session.genesis.max_payload_length}"
+        )
+    return await _Submission(session, payload, round_number, skip_checks).run()
+
+
+async def find_round_of_parent(session: Session, payload: memoryview, parent: bytes) -> int:
+    """Return the round in which an update that starts from model `parent` belongs."""
+    _check_member_home(session)
+    head = await session.ledger.read_barrier()
+    current = head.state.round
+    if current.parent and current.parent.fingerprint == parent:
+        return current.number
+    query = requests.FingerprintQuery(session.home.name, blake3(payload).digest())
+    earlier: FingerprintEntry | None = await session.ledger.run_query(query, FingerprintEntry | None, head)
+    if earlier and earlier.parent == parent:
+        return earlier.round_number
+    raise RefusedError(
+        f"round {current.number} does not start from model {parent.hex()}; get the latest model and train on it",
+        "round_closed",
+    )
+
+
+async def revoke_update(session: Session, round_number: int, reason: str) -> results.Revocation:
+    """Revoke the member's certified update, with the admin key if the submit key is disabled."""
+    _check_member_home(session)
+    member, home = session.home.name, session.home
+    found = await find_certified(session.ledger, round_number, member)
+    assert isinstance(found.proof.record, UpdateRecord)
+    revocation = Revocation(round_number, member, found.proof.record.signed.statement.fingerprint, reason)
+    head = await session.ledger.wait_for_head(found.proof.anchor.commit.header.height)
+    try:
+        key = _load_submit_key(session, head)
+    except RefusedError:
+        key = home.load_signing_key("admin", head.config.get_active_member(member).admin_key)
+    signature = key.sign(Tag.REVOCATION, session.genesis.consortium_id, revocation)
+    proof = await session.ledger.submit_record(RevocationRecord(revocation, signature))
+    return results.Revocation(round_number, member, proof.ledger_index)

@@ -1,0 +1,23 @@
+"""The fingerprint that a home has signed for each round, so that a user's mistake never becomes evidence."""
+
+from fedvault.disk.files import create_directory, write_file
+from fedvault.disk.home import Home
+from fedvault.errors import DurabilityError, InvalidInputError
+
+
+def reserve_round(home: Home, round_number: int, fingerprint: bytes) -> str:
+    """Durably record `fingerprint` unless the round has one, and return the round's fingerprint in hex.
+
+    Processes that share the home agree on the result.
+    """
+    path = home.directory / "signed" / home.genesis.consortium_id.hex()[:16] / str(round_number)
+    try:
+        create_directory(path.parent)
+        write_file(path, fingerprint.hex().encode(), overwrite=False)
+    except FileExistsError:
+        pass
+    except (OSError, DurabilityError) as error:
+        raise InvalidInputError(
+            f"cannot record the fingerprint in {path}, so nothing was signed: {error}"
+        ) from error
+    return path.read_text().strip()
