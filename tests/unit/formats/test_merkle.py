@@ -23,7 +23,7 @@ def test_batch_and_incremental_roots_match_the_recursive_definition():
         expected = compute_reference_root(LEAVES[:count])
         assert merkle.compute_root(LEAVES[:count]) == merkle.combine_peaks(peaks) == expected
         assert merkle.get_peaks(lambda level, index: nodes[level, index], 0, count) == peaks
-        nodes |= {(level, index): node for level, index, node in merkle.append_leaf(peaks, count, leaf)}
+        nodes.update({node[:2]: node[2] for node in merkle.append_leaf(peaks, count, leaf)})
 
 
 @pytest.mark.parametrize("count", [1, 2, 3, 5, 8, 13, 33])

@@ -1,0 +1,188 @@
+"""Byzantine validators. Each runs the real replica and changes what it sends."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedvault.consensus import messages
+from fedvault.consensus.messages import VOTE_TAGS, Proposal, Vote, VoteKind
+from fedvault.errors import FedvaultError
+from fedvault.formats.encoding import ZERO_DIGEST, Tag
+from fedvault.formats.round_records import CloseRecord, RestartRecord
+from fedvault.ledger import chain
+from fedvault.ledger.rules import apply_record
+
+
+class Behavior:
+    """Sends what a correct validator would. Twins are two such nodes with one key."""
+
+    def __init__(self, node):
+        self.node, self.simulation, self.generator = node, node.simulation, node.simulation.generator
+
+    def attach_replica(self):
+        pass
+
+    def observe_events(self, events):
+        pass
+
+    def send_message(self, recipients, message):
+        self.transmit_message(recipients, message)
+
+    def transmit_message(self, recipients, message):
+        self.simulation.network.send_message(self.node, recipients, message)
+
+    def sign_value(self, tag, value):
+        return self.node.key.sign(tag, self.simulation.consortium.consortium_id, value)
+
+    def transmit_vote(self, recipients, kind, epoch, view, digest):
+        value = (epoch, view, ZERO_DIGEST if kind is VoteKind.NULLIFY else digest)
+        self.transmit_message(recipients, Vote(kind, *value, self.sign_value(VOTE_TAGS[kind], value)))
+
+    def transmit_proposal(self, recipients, proposal, snapshot):
+        self.transmit_message(recipients, replace(proposal, block=snapshot.block))
+        for kind in (VoteKind.NOTARIZE, VoteKind.FINALIZE):
+            self.transmit_vote(recipients, kind, snapshot.header.epoch, snapshot.header.view, snapshot.digest)
+
+    def select_recipients(self, recipients):
+        return [key for key in recipients if self.generator.random() < 0.5]
+
+    def get_parent(self, proposal):
+        return self.node.replica._simplex.tree.execute_chain(proposal.block.header.parent)
+
+
+class Equivocating(Behavior):
+    """Proposes two blocks, one possibly on an illegal parent, and casts every kind of vote for any block."""
+
+    def observe_events(self, events):
+        for event in events:
+            if isinstance(getattr(event, "message", None), Proposal) and self.node.is_ready:
+                header = event.message.block.header
+                for kind in VoteKind:
+                    recipients = self.select_recipients(self.node.replica.validators.peers)
+                    self.transmit_vote(recipients, kind, header.epoch, header.view, header.compute_digest())
+
+    def send_message(self, recipients, message):
+        if isinstance(message, Proposal):
+            ledger, header, nonce = (
+                self.node.replica.ledger,
+                message.block.header,
+                self.generator.randbytes(32),
+            )
+            parent = self.generator.choice((self.get_parent(message), ledger.head))
+            record = RestartRecord(self.node.member, nonce, self.sign_value(Tag.RESTART, nonce))
+            deceived = self.select_recipients(recipients)
+            self.transmit_proposal(
+                deceived, message, ledger.build_block(parent, header.epoch, header.view, [record])
+            )
+            recipients = [key for key in recipients if key not in deceived]
+        self.transmit_message(recipients, message)
+
+
+class Censoring(Behavior):
+    """Votes to close every round at once, and proposes and forwards nothing but close records."""
+
+    def attach_replica(self):
+        replica, get_candidates = self.node.replica, self.node.replica._get_candidates
+        replica._get_candidates = lambda digests: [
+            record
+            for record in get_candidates(digests)
+            if isinstance(record, CloseRecord) or not self.node.behavior
+        ]
+
+    def send_message(self, recipients, message):
+        if isinstance(message, messages.Heartbeat):
+            for is_complete in (False, True):
+                value = (message.epoch, self.node.replica.ledger.head.state.round.number, is_complete)
+                self.transmit_message(
+                    recipients, messages.CloseVote(*value, self.sign_value(Tag.CLOSE, value))
+                )
+        if not isinstance(message, messages.PendingRecords):
+            self.transmit_message(recipients, message)
+
+
+class Forging(Behavior):
+    """Proposes well-formed blocks with a forged record, such as an early close with f votes."""
+
+    def send_message(self, recipients, message):
+        if isinstance(message, Proposal) and not message.block.header.is_trailer:
+            parent, header = self.get_parent(message), message.block.header
+            record = self.simulation.workload.forge_record(parent)
+            transition = self.node.replica.ledger._begin_transition(parent)
+            transition.verify_signatures = False
+            with suppress(FedvaultError):
+                apply_record(transition, record)
+                snapshot = chain._create_snapshot(parent, header.epoch, header.view, (record,), transition)
+                return self.transmit_proposal(recipients, message, snapshot)
+        self.transmit_message(recipients, message)
+
+
+class Stale(Behavior):
+    """Replays its own and others' old messages, and tells restarting validators that nothing has happened."""
+
+    def __init__(self, node):
+        super().__init__(node)
+        self.history = []
+
+    def observe_events(self, events):
+        self.history += [event.message for event in events if hasattr(event, "message")]
+
+    def send_message(self, recipients, message):
+        self.history.append(message)
+        if isinstance(message, messages.RestartReply):
+            return self.transmit_message(recipients, replace(message, certificates=(), last_vote=None))
+        same_type = [old for old in self.history[-200:] if type(old) is type(message)]
+        self.transmit_message(recipients, self.generator.choice(same_type))
+
+
+class Silent(Behavior):
+    """Sends only heartbeats, so that the others keep waiting for it."""
+
+    def send_message(self, recipients, message):
+        if isinstance(message, messages.Heartbeat):
+            self.transmit_message(recipients, message)
+
+
+class Withholding(Behavior):
+    """Helps only some validators to complete each certificate."""
+
+    def send_message(self, recipients, message):
+        is_heartbeat = isinstance(message, messages.Heartbeat)
+        self.transmit_message(recipients if is_heartbeat else self.select_recipients(recipients), message)
+
+
+class Flooding(Behavior):
+    """Sends votes for future views, false claims of progress, and certificates and proofs that are forged."""
+
+    def send_message(self, recipients, message):
+        offset = self.generator.choice((1, 5, 31, 10**6))
+        match message:
+            case messages.Heartbeat(epoch, view, height=height):
+                for kind in VoteKind:
+                    self.transmit_vote(recipients, kind, epoch, view + offset, self.generator.randbytes(32))
+                record = self.simulation.workload.forge_record(self.node.replica.ledger.head)
+                self.transmit_message(recipients, messages.PendingRecords(height + offset, (record,)))
+                for certificate in self.node.replica._simplex.tree.get_highest_certificates():
+                    forged = replace(certificate.quorum, view=view + offset)
+                    self.transmit_message(recipients, replace(certificate, quorum=forged))
+                message = replace(message, view=view + offset, height=height + offset)
+            case messages.SyncResponse(batch) if batch and batch.anchor.commit.finalization:
+                commit = batch.anchor.commit
+                commit = replace(commit, finalization=replace(commit.finalization, view=10**6))
+                message = replace(message, batch=replace(batch, anchor=replace(batch.anchor, commit=commit)))
+            case messages.RestartReply(last_vote=vote) if vote:
+                message = replace(message, last_vote=replace(vote, view=vote.view + offset))
+            case Vote():
+                self.transmit_message(recipients, replace(message, signature=bytes(64)))
+        self.transmit_message(recipients, message)
+
+
+BEHAVIORS = {
+    "twins": Behavior,
+    "equivocating": Equivocating,
+    "censoring": Censoring,
+    "forging": Forging,
+    "stale": Stale,
+    "silent": Silent,
+    "withholding": Withholding,
+    "flooding": Flooding,
+}

@@ -1,0 +1,168 @@
+"""The safety invariants. They are derived from committed records and sent votes, not from ledger state."""
+
+from collections import defaultdict
+
+from fedvault.consensus.effects import BlocksCommitted
+from fedvault.consensus.log_entries import VoteEntry
+from fedvault.consensus.messages import Vote, VoteKind
+from fedvault.formats.records import get_record_subject
+from fedvault.formats.round_records import (
+    CloseRecord,
+    EvidenceRecord,
+    ModelRecord,
+    RestartRecord,
+    RevocationRecord,
+    UpdateRecord,
+)
+from fedvault.ledger.proofs import Verifier
+from fedvault.ledger.prover import create_anchor
+
+
+def count_tolerated_faults(validator_count):
+    return (validator_count - 1) // 3
+
+
+class Checker:
+    """`chain` holds the first snapshot that any validator committed at each height."""
+
+    def __init__(self, simulation, genesis_snapshot):
+        self.simulation, self.chain, self.records = simulation, [genesis_snapshot], []
+        self.forged_records, self.evidence_slots = set(), set()
+        self.certified = defaultdict(dict)
+        self.revoked, self.input_sets = set(), {}
+        self.round_opened_ms = 0
+        # For the open round's records: the (node, start count) pairs that accepted one before any cutoff.
+        self.acceptors = defaultdict(set)
+        self._votes, self._required_heights, self._nonces = defaultdict(dict), {}, set()
+
+    @property
+    def head(self):
+        return self.chain[-1]
+
+    def check_send(self, node, message):
+        if not isinstance(message, Vote) or not node.is_correct:
+            return
+        votes = self._votes[node].setdefault((message.epoch, message.view), {})
+        is_new = message.kind not in votes
+        assert votes.setdefault(message.kind, message.digest) == message.digest and not (
+            VoteKind.NULLIFY in votes and VoteKind.FINALIZE in votes
+        ), f"conflicting votes: {node} in epoch {message.epoch}, view {message.view}"
+        assert not is_new or VoteEntry(message) in reversed(node.log or ()), (
+            f"vote not durable: {node} sent {message.kind.name} for view {message.view} before logging it"
+        )
+
+    def record_disk_fault(self, node):
+        """An undetected old disk is one of the f faults, so it may contradict its earlier votes."""
+        if "rollback" in node.disk_fault:
+            self._votes[node] = {}
+        self._required_heights = {
+            other: height for other, height in self._required_heights.items() if other.log is None
+        }
+
+    def record_start(self, node):
+        """Promise 9. Without a log: everything committed. With one: what f + 1 correct peers hold."""
+        if node.log is None:
+            self._required_heights[node] = self.head.header.height
+        elif node.is_correct and not self.simulation.has_validator_changes:
+            peers = [peer for peer in self.simulation.nodes if peer.is_correct and peer is not node]
+            heights = sorted((peer.height for peer in peers), reverse=True)
+            self._required_heights[node] = heights[count_tolerated_faults(len(self.head.config.validators))]
+
+    def check_step(self, node, effects):
+        """Blocks are durable once `handle_events` returns, whichever effects are executed."""
+        for effect in effects:
+            if isinstance(effect, BlocksCommitted):
+                self._check_commit(node, effect.snapshots)
+        if node in self._required_heights and node.replica.is_voting:
+            expected = self._required_heights.pop(node)
+            assert node.height >= expected, f"promise 9: {node} votes at height {node.height} < {expected}"
+        if node.disk_fault and node.nonce in self._nonces and node.log is not None and node.is_ready:
+            records = (record for block in node.store.blocks for record in block.records)
+            if any(isinstance(record, RestartRecord) and record.nonce == node.nonce for record in records):
+                node.disk_fault = None
+
+    def _check_commit(self, node, snapshots):
+        for snapshot in snapshots:
+            height = snapshot.header.height
+            assert node.store.blocks[height] == snapshot.block, f"{node} stored block {height} out of order"
+            if height < len(self.chain):
+                assert snapshot.digest == self.chain[height].digest, f"fork: {node} at height {height}"
+                continue
+            assert snapshot.header.parent == self.head.digest, f"fork: {node} below height {height}"
+            parent = self.head
+            for record in snapshot.block.records:
+                self._check_record(record, parent)
+                self.records.append(record)
+            self.chain.append(snapshot)
+            if snapshot.config.digest != parent.config.digest:
+                self.acceptors.clear()
+            self.simulation.workload.observe_commit(parent, snapshot)
+
+    def _check_record(self, record, parent):
+        assert record not in self.forged_records, f"forged record: {type(record).__name__} committed"
+        round_number, member = get_record_subject(record)
+        match record:
+            case UpdateRecord(signed):
+                assert member not in self.certified[round_number], f"promise 3: {member} is certified twice"
+                assert round_number not in self.input_sets, f"late update: {member} in round {round_number}"
+                self.certified[round_number][member] = signed.statement.fingerprint
+            case RevocationRecord(revocation):
+                self.revoked.add((member, revocation.fingerprint))
+            case EvidenceRecord():
+                self.evidence_slots.add((round_number, member))
+            case RestartRecord(nonce=nonce):
+                self._nonces.add(nonce)
+            case CloseRecord():
+                self._check_close(round_number, parent)
+            case ModelRecord(attested):
+                inputs = {(item.member, item.fingerprint) for item in attested.manifest.inputs}
+                expected = self.input_sets.get(round_number, None if round_number else set())
+                assert inputs == expected, f"promise 4: model {round_number} has other inputs than the close"
+                self.round_opened_ms = self.simulation.now_ms
+
+    def is_before_deadline(self):
+        """Return whether the open round's deadline is still ahead on the fastest clock."""
+        simulation = self.simulation
+        fastest_rate = max([100, *simulation.scenario.clock_rates.values()])
+        elapsed_ms = (simulation.now_ms - self.round_opened_ms) * fastest_rate / 100
+        return elapsed_ms + 1 < simulation.scenario.deadline_ms
+
+    def _check_close(self, round_number, parent):
+        certified, config = self.certified[round_number], parent.round_config
+        assert round_number not in self.input_sets, f"round {round_number} closed twice"
+        members = config.active_members.keys() & parent.config.active_members.keys()
+        assert members <= certified.keys() or (
+            not self.is_before_deadline() and len(certified) >= config.rounds.min_updates
+        ), f"early close: round {round_number} with {len(certified)} updates"
+        # Every quorum of close votes includes one of any f + 1 validators.
+        for record, acceptors in self.acceptors.items():
+            member = get_record_subject(record)[1]
+            is_settled = member in certified and (
+                isinstance(record, UpdateRecord) or (member, record.revocation.fingerprint) in self.revoked
+            )
+            count = sum(node.replica is not None and node.start_count == start for node, start in acceptors)
+            assert is_settled or count <= count_tolerated_faults(len(parent.config.validators)), (
+                f"censored record: {type(record).__name__} of {member} in round {round_number}"
+            )
+        self.acceptors.clear()
+        self.input_sets[round_number] = set(certified.items()) - self.revoked
+
+    def check_committed_result(self, record, ledger_index):
+        committed = self.records[ledger_index]
+        assert type(committed) is type(record) and get_record_subject(committed) == get_record_subject(
+            record
+        ), f"false result: {type(record).__name__} is not at ledger index {ledger_index}"
+        if isinstance(record, UpdateRecord):
+            assert committed.signed.statement.fingerprint == record.signed.statement.fingerprint, (
+                f"false result: another update is at ledger index {ledger_index}"
+            )
+
+    def check_conflict_result(self, record):
+        slot = get_record_subject(record)
+        assert slot in self.evidence_slots, f"promise 3: conflict of {slot} reported without evidence"
+
+    def check_proofs(self, node):
+        """A reader that knows only the genesis must accept what the validator would answer."""
+        ledger = node.replica.ledger
+        header = Verifier(ledger.genesis).verify_anchor(create_anchor(ledger, 0))
+        assert header == self.chain[node.height].header, f"{node} proves another head than it stores"

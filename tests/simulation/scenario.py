@@ -1,0 +1,158 @@
+"""A scenario is data: the validators, their misbehavior and a schedule of faults. A seed generates one."""
+
+import random
+from dataclasses import dataclass, field
+
+from fedvault.consensus.settings import Settings
+from fedvault.formats.config import compute_fault_limit
+
+BEHAVIOR_NAMES = (
+    "twins",
+    "equivocating",
+    "censoring",
+    "forging",
+    "stale",
+    "silent",
+    "withholding",
+    "flooding",
+)
+DISK_FAULTS = ("wipe", "corrupt_log", "corrupt_ledger", "rollback", "rollback_log")
+MESSAGE_KINDS = ("NOTARIZE", "NULLIFY", "FINALIZE", "Proposal", "PendingRecords", "SyncResponse", "CloseVote")
+
+
+@dataclass(frozen=True)
+class Crash:
+    """The process stops within its next batch of effects, or after `trigger` if that is a message kind."""
+
+    time_ms: int
+    indexes: tuple[int, ...]
+    downtime_ms: int
+    disk_fault: str | None = None
+    trigger: str | None = None
+
+
+@dataclass(frozen=True)
+class Pause:
+    time_ms: int
+    index: int
+    duration_ms: int
+
+
+@dataclass(frozen=True)
+class Partition:
+    """Replaces the last partition. Messages from `side` to the rest are lost, and back unless `is_one_way`."""
+
+    time_ms: int
+    side: tuple[int, ...]
+    is_one_way: bool = False
+
+
+@dataclass(frozen=True)
+class DropMessages:
+    """Replaces the last filter. Votes and certificates count under their vote kind."""
+
+    time_ms: int
+    kinds: tuple[str, ...]
+    recipients: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class NetworkConditions:
+    time_ms: int = 0
+    max_delay_ms: int = 20
+    loss_rate: float = 0.0
+    duplication_rate: float = 0.0
+
+
+@dataclass(frozen=True)
+class ValidatorChange:
+    """Governance starts to "add" a member, or to "remove" or "rotate" the validator at `index`."""
+
+    time_ms: int
+    action: str
+    index: int = 0
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """Faults stop at `fault_duration_ms`, except that `offline_indexes` never start.
+
+    Messages that arrive within one `tick_ms` are handled as one batch. `clock_rates` are percentages.
+    """
+
+    validator_count: int = 4
+    fault_duration_ms: int = 0
+    faults: tuple = ()
+    behaviors: dict[int, str] = field(default_factory=dict)
+    offline_indexes: tuple[int, ...] = ()
+    clock_rates: dict[int, int] = field(default_factory=dict)
+    settings: Settings = field(default_factory=Settings)
+    deadline_ms: int = 1000
+    tick_ms: int = 10
+    progress_timeout_ms: int = 60_000
+
+
+def generate_scenario(validator_count, seed):
+    """Each seed enables a random subset of the fault types, so rare combinations occur undiluted."""
+    generator = random.Random(f"scenario/{validator_count}/{seed}")
+    indexes, fault_limit = range(validator_count), compute_fault_limit(validator_count)
+    duration_ms = generator.choice((1500, 2500, 4000, 8000) if seed % 8 == 0 else (1500, 2500))
+
+    def select_subset(population=indexes):
+        return tuple(sorted(generator.sample(population, generator.randint(1, len(population) - 1))))
+
+    def select_duration():
+        return generator.choice((0, 10, 100, 600, 2000))
+
+    def select_trigger():
+        return generator.choice((None, None, "NOTARIZE", "NULLIFY", "FINALIZE"))
+
+    def select_victims():
+        return tuple(generator.sample(indexes, generator.randint(1, fault_limit)))
+
+    factories = [
+        lambda time_ms: Crash(time_ms, select_victims(), select_duration(), None, select_trigger()),
+        lambda time_ms: Crash(
+            time_ms, generator.choice((tuple(indexes), select_subset())), select_duration()
+        ),
+        lambda time_ms: Crash(
+            time_ms, select_victims(), select_duration(), generator.choice(DISK_FAULTS), select_trigger()
+        ),
+        lambda time_ms: Pause(time_ms, generator.choice(indexes), select_duration()),
+        lambda time_ms: Partition(time_ms, select_subset() if generator.random() < 0.8 else ()),
+        lambda time_ms: Partition(time_ms, select_subset(), is_one_way=True),
+        lambda time_ms: DropMessages(time_ms, select_subset(MESSAGE_KINDS)[:2], select_subset()),
+        lambda time_ms: NetworkConditions(
+            time_ms,
+            generator.choice((20, 100, 400, 1200)),
+            generator.choice((0, 0.05, 0.3)),
+            generator.choice((0, 0.2)),
+        ),
+    ]
+    factories = generator.sample(factories, generator.randint(1, 5))
+    faults = [
+        generator.choice(factories)(generator.randrange(duration_ms))
+        for _ in range(generator.randint(1, duration_ms // 250))
+    ]
+    if generator.random() < 0.25:
+        # A removal must keep the fault limit, or the misbehaving validators would exceed it.
+        actions = ["add", "rotate"] + ["remove"] * (compute_fault_limit(validator_count - 1) == fault_limit)
+        faults += [
+            ValidatorChange(
+                generator.randrange(duration_ms), generator.choice(actions), generator.choice(indexes)
+            )
+            for _ in range(generator.randint(1, 3))
+        ]
+        faults += [ValidatorChange(generator.randrange(duration_ms), "remove", generator.choice(indexes))]
+    byzantine_count = generator.choice((0, fault_limit, fault_limit, generator.randint(0, fault_limit)))
+    names = generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))
+    return Scenario(
+        validator_count,
+        duration_ms,
+        tuple(sorted(faults, key=lambda fault: fault.time_ms)),
+        {index: generator.choice(names) for index in generator.sample(indexes, byzantine_count)},
+        clock_rates={index: generator.choice((50, 90, 100, 100, 110, 200)) for index in select_subset()},
+        settings=Settings(votes_through_leader=generator.random() < 0.3),
+        deadline_ms=generator.choice((300, 700, 1500)),
+        tick_ms=generator.choice((5, 10, 20, 20) if validator_count < 20 else (10, 20)),
+    )
