@@ -32,6 +32,7 @@ from fedvault.formats.statements import (
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.ledger.store import MemoryStore
+from fedvault.shards.keys import derive_encryption_public_key
 
 _keys_by_public_key = {}
 
@@ -45,6 +46,10 @@ def get_key(name, key_name):
     key = SigningKey(create_digest(name, key_name))
     _keys_by_public_key[key.public_key] = key
     return key
+
+
+def create_encryption_key(*parts):
+    return derive_encryption_public_key(create_digest(*parts))
 
 
 def create_member(index, node_count=2):
@@ -61,8 +66,11 @@ def create_member(index, node_count=2):
         )
         for n in range(node_count)
     )
-    keys = [get_key(name, key_name).public_key for key_name in ("admin", "submit", "client", "decryption")]
-    aggregator = formats.Aggregator(create_endpoint("aggregator", 1), create_digest(name, "aggregator"))
+    keys = [get_key(name, key_name).public_key for key_name in ("admin", "submit", "client")]
+    keys.append(create_encryption_key(name, "decryption"))
+    aggregator = formats.Aggregator(
+        create_endpoint("aggregator", 1), create_encryption_key(name, "aggregator")
+    )
     return formats.Member(
         name, f"region-{index % 6}", index + 1, *keys, create_endpoint("validator", 0), nodes, aggregator
     )
@@ -71,9 +79,8 @@ def create_member(index, node_count=2):
 def create_genesis(member_count, name="test", deadline_seconds=600.0, min_updates=None):
     members = tuple(create_member(index) for index in range(member_count))
     min_updates = min_updates or 2 * formats.compute_fault_limit(member_count) + 1
-    auditor_keys = [
-        get_key("auditor-0", key_name).public_key for key_name in ("admin", "client", "decryption")
-    ]
+    auditor_keys = [get_key("auditor-0", key_name).public_key for key_name in ("admin", "client")]
+    auditor_keys.append(create_encryption_key("auditor-0", "decryption"))
     config = formats.Config(
         members=members,
         auditors=(formats.Auditor("auditor-0", *auditor_keys),),
@@ -85,7 +92,7 @@ def create_genesis(member_count, name="test", deadline_seconds=600.0, min_update
         rounds=formats.RoundParameters(deadline_seconds, True, deadline_seconds / 20, min_updates),
         storage=formats.StorageParameters(Code(2, 1), 1, 1, 1800.0),
         group_keys=tuple(
-            formats.GroupKey(group, 0, create_digest(group), ()) for group in ("updates", "models")
+            formats.GroupKey(group, 0, create_encryption_key(group), ()) for group in ("updates", "models")
         ),
     )
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4)),), "{}")

@@ -1,0 +1,254 @@
+"""Governance records: proposals, changes that one organization makes alone, and group keys."""
+
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.formats.blobs import Code
+from fedvault.formats.config import (
+    Aggregator,
+    Auditor,
+    Document,
+    Endpoint,
+    Group,
+    GroupKey,
+    Member,
+    Positive,
+    Rule,
+    Seconds,
+    WrappedSecret,
+)
+from fedvault.formats.encoding import (
+    Digest,
+    Name,
+    PublicKey,
+    Signature,
+    Struct,
+    Tag,
+    Text,
+    Unsigned,
+    compute_digest,
+)
+from fedvault.formats.statements import MAX_MEMBER_COUNT
+
+MAX_CHANGE_COUNT = 128
+MAX_SHARE_COUNT = 1000
+
+
+class SetKey(Document, frozen=True, tag="set_key"):
+    """`key_name` is the name of the key's file in a home. A `public_key` of None disables the submit key."""
+
+    key_name: Name
+    public_key: PublicKey | None
+
+
+class SetAddress(Document, frozen=True, tag="set_address"):
+    """`process` is "validator", "aggregator" or "storage-N"."""
+
+    process: Name
+    address: Text
+
+
+class AddStorageNode(Document, frozen=True, tag="add_storage_node"):
+    """Adds the process "storage-`node_index`". The ledger assigns its node id."""
+
+    node_index: Annotated[int, Meta(ge=0, le=9999)]
+    endpoint: Endpoint
+
+
+class RegisterAggregator(Document, frozen=True, tag="register_aggregator"):
+    """Makes the member eligible for SetAggregators."""
+
+    aggregator: Aggregator
+
+
+Edit: TypeAlias = SetKey | SetAddress | AddStorageNode | RegisterAggregator
+Edits: TypeAlias = Annotated[tuple[Edit, ...], Meta(min_length=1, max_length=MAX_CHANGE_COUNT)]
+
+
+class AddMember(Document, frozen=True, tag="add_member"):
+    """The ledger assigns the node ids."""
+
+    member: Member
+
+
+class AddAuditor(Document, frozen=True, tag="add_auditor"):
+    auditor: Auditor
+
+
+class SetState(Document, frozen=True, tag="set_state"):
+    """Suspends, reinstates or removes a member or an auditor. Removal is final."""
+
+    organization: Name
+    state: Literal["active", "suspended", "removed"]
+
+
+class SetAggregators(Document, frozen=True, tag="set_aggregators"):
+    """Names stay relative to the list in force, so that concurrent proposals do not undo each other."""
+
+    added: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
+    removed: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
+
+
+class SetWeight(Document, frozen=True, tag="set_weight"):
+    member: Name
+    weight: Positive
+
+
+class SetParameters(Document, frozen=True, tag="set_parameters"):
+    """A field that is not None replaces the same field of Config, RoundParameters or StorageParameters."""
+
+    aggregator_threshold: Positive | None = None
+    governance_threshold: Positive | None = None
+    rule: Rule | None = None
+    update_readers: Literal["auditors", "members"] | None = None
+    deadline_seconds: Seconds | None = None
+    close_early: bool | None = None
+    grace_seconds: Seconds | None = None
+    min_updates: Positive | None = None
+    code: Code | None = None
+    member_cap: Positive | None = None
+    region_cap: Positive | None = None
+    lost_after_seconds: Seconds | None = None
+    node_capacity_bytes: Unsigned | None = None
+
+
+class EditOrganization(Document, frozen=True, tag="edit_organization"):
+    """Edits on behalf of an organization, such as one that lost its admin key."""
+
+    organization: Name
+    edits: Edits
+
+
+class RotateGroupKey(Document, frozen=True, tag="rotate_group_key"):
+    group: Group
+
+
+class RevokeUpdate(Document, frozen=True, tag="revoke_update"):
+    round_number: Unsigned
+    member: Name
+    fingerprint: Digest
+
+
+class RollBack(Document, frozen=True, tag="roll_back"):
+    """Ends the current round without a model, and opens the next on the model of `round_number`."""
+
+    round_number: Unsigned
+    fingerprint: Digest
+
+
+ConfigChange: TypeAlias = (
+    AddMember
+    | AddAuditor
+    | SetState
+    | SetAggregators
+    | SetWeight
+    | SetParameters
+    | EditOrganization
+    | RotateGroupKey
+)
+Change: TypeAlias = ConfigChange | RevokeUpdate | RollBack
+
+
+class Proposal(Struct, frozen=True):
+    """`changes` take effect together or not at all. The proposal expires when `expiry_round` opens."""
+
+    proposer: Name
+    nonce: Digest
+    expiry_round: Unsigned
+    reason: Text
+    changes: Annotated[tuple[Change, ...], Meta(min_length=1, max_length=MAX_CHANGE_COUNT)]
+
+    def compute_digest(self) -> bytes:
+        return compute_digest(Tag.PROPOSAL, self)
+
+
+class ProposalRecord(Struct, frozen=True, tag="proposal"):
+    """Also the proposer's approval. `signature` is its admin key's PROPOSAL signature of `proposal`."""
+
+    proposal: Proposal
+    signature: Signature
+
+    @property
+    def member(self) -> str:
+        return self.proposal.proposer
+
+
+class ApprovalRecord(Struct, frozen=True, tag="approval"):
+    """`signature` is the admin key's APPROVAL signature of `proposal`.
+
+    The record repeats the proposal, so that the state needs only its digest.
+    """
+
+    proposal: Proposal
+    member: Name
+    signature: Signature
+
+
+class WithdrawalRecord(Struct, frozen=True, tag="withdrawal"):
+    """`signature` is the WITHDRAWAL signature of `proposal_digest` by the proposer's admin key."""
+
+    proposal_digest: Digest
+    member: Name
+    signature: Signature
+
+
+class EditRecord(Struct, frozen=True, tag="edit"):
+    """The admin key of `member`, a member or an auditor, signs (member, sequence, edits) with tag EDIT.
+
+    `sequence` is the organization's value before the record.
+    """
+
+    member: Name
+    sequence: Unsigned
+    edits: Edits
+    signature: Signature
+
+
+class GroupKeyRecord(Struct, frozen=True, tag="group_key"):
+    """The signer generated or unwrapped `key`, the next generation, and signs it with tag GROUP_KEY.
+
+    `signer_key` is an aggregator's key or an auditor's client key.
+    """
+
+    key: GroupKey
+    signer_key: PublicKey
+    signature: Signature
+
+
+class Share(Struct, frozen=True):
+    """The secret of a generation that has taken effect, wrapped to one reader."""
+
+    group: Group
+    generation: Unsigned
+    wrapped: WrappedSecret
+
+
+class ShareRecord(Struct, frozen=True, tag="key_share"):
+    """`signer_key`, a client key or an aggregator's key, signs `shares` with tag KEY_SHARE."""
+
+    shares: Annotated[tuple[Share, ...], Meta(min_length=1, max_length=MAX_SHARE_COUNT)]
+    signer_key: PublicKey
+    signature: Signature
+
+
+class ShareRejectionRecord(Struct, frozen=True, tag="key_share_rejection"):
+    """A reader deletes a wrapped secret of its own that does not unwrap, so that another can replace it.
+
+    `signer_key`, the reader's client key or aggregator key, signs `share` with tag KEY_SHARE_REJECTION.
+    """
+
+    share: Share
+    signer_key: PublicKey
+    signature: Signature
+
+
+GovernanceRecord: TypeAlias = (
+    ProposalRecord
+    | ApprovalRecord
+    | WithdrawalRecord
+    | EditRecord
+    | GroupKeyRecord
+    | ShareRecord
+    | ShareRejectionRecord
+)
