@@ -27,7 +27,7 @@ READ_RETRY_SECONDS = 0.5
 
 
 async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> tuple[Head, BlobEntry]:
-    """Return the blob's current holders after a read barrier; raise RefusedError if it is not certified."""
+    """Return the blob's entry after a read barrier; raise RefusedError if it is not certified."""
     head = await ledger.read_barrier()
     entry = await ledger.run_query(requests.BlobQuery(round_number, member), BlobEntry | None, head)
     if entry is None:

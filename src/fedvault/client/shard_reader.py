@@ -41,12 +41,18 @@ class ShardReader:
         self._pool, self._consortium_id, self._buffers = pool, consortium_id, buffers
         self.health = NodeHealth()
 
+    def route_request(self, holder: Endpoint, request: ReadShard) -> tuple[Endpoint, object]:
+        """Return where to send a request for `holder`, and in which form."""
+        return holder, request
+
     async def _read_shard(
         self, blob: Blob, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
     ) -> bytes:
         request = ReadShard(blob, shard_index, stripes.start, len(stripes), include_table=True)
         timeout = compute_transfer_timeout(len(data))
-        table: bytes = await self._pool.call(holder, request, bytes, into=data, timeout=timeout)
+        table: bytes = await self._pool.call(
+            *self.route_request(holder, request), bytes, into=data, timeout=timeout
+        )
         verify_table(self._consortium_id, blob, table)
         verify_chunks(blob.header, table, shard_index, stripes, data)
         return table

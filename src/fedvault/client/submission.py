@@ -186,7 +186,7 @@ async def submit_update(
     _check_member_home(session)
     if len(payload) > session.genesis.max_payload_length:
         raise InvalidInputError(
-            f"the payload has {len(payload)} bytes, expected at most {session.genesis.max_payload_length}"
+            f"the payload has {len(payload)} bytes, more than twice the size of the adapter spec"
         )
     return await _Submission(session, payload, round_number, skip_checks).run()
 

@@ -1,0 +1,1 @@
+"""The aggregator: one coordinating process, and worker processes that share its buffers."""

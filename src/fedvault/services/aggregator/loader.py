@@ -1,0 +1,104 @@
+"""Verified reads of one certified blob into the shared memory."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+from fedvault.client.blob_reads import locate_blob
+from fedvault.client.shard_reader import get_endpoints
+from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.requests import FoundRecord
+from fedvault.formats.round_records import ModelRecord, UpdateRecord
+from fedvault.services.aggregator.commands import EncryptedBlob
+from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.worker_pool import WorkerPool
+from fedvault.shards.errors import InvalidBlobError, describe_blob
+
+T = TypeVar("T")
+
+MAX_RETRY_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+class BlobLoader:
+    """Every read raises InvalidBlobError if the sender's encoding is invalid."""
+
+    def __init__(
+        self,
+        context: Context,
+        workers: WorkerPool,
+        blob: Blob,
+        fingerprint: bytes,
+        get_content_key: Callable[[Config], bytes],
+        holders: Sequence[int],
+    ) -> None:
+        self._context, self._workers, self._get_content_key = context, workers, get_content_key
+        self.blob, self.fingerprint, self._holders = blob, fingerprint, holders
+
+    @classmethod
+    def from_record(cls, context: Context, workers: WorkerPool, found: FoundRecord) -> "BlobLoader":
+        record, keyring = found.proof.record, context.keyring
+        if isinstance(record, UpdateRecord):
+            statement = record.signed.statement
+            return cls(
+                context,
+                workers,
+                statement.blob,
+                statement.fingerprint,
+                lambda config: keyring.get_update_key(config, statement),
+                found.holders,
+            )
+        assert isinstance(record, ModelRecord) and record.attested.manifest.model
+        model = record.attested.manifest.model
+        return cls(
+            context,
+            workers,
+            model.blob,
+            model.fingerprint,
+            lambda config: keyring.get_model_key(config, model),
+            found.holders,
+        )
+
+    def get_source(self, relay: Endpoint | None = None) -> EncryptedBlob:
+        config = self._context.ledger.head.config
+        return EncryptedBlob(
+            self.blob, get_endpoints(config, self._holders), self._get_content_key(config), relay
+        )
+
+    async def read(self, offset: int, relay: Endpoint | None = None) -> None:
+        """Make one attempt. Another FedvaultError than InvalidBlobError means that a retry may succeed."""
+        await self._workers.read_blob(self.get_source(relay), offset)
+        if await self._workers.compute_fingerprint(offset, self.blob.header.length) != self.fingerprint:
+            raise InvalidBlobError(f"{describe_blob(self.blob.header)} does not match its fingerprint")
+
+    async def refresh_holders(self) -> None:
+        header = self.blob.header
+        with suppress(RefusedError):
+            self._holders = (await locate_blob(self._context.ledger, header.round_number, header.member))[
+                1
+            ].holders
+
+    async def retry(
+        self, attempt: Callable[[Endpoint | None], Awaitable[T]], on_failure: Callable[[], None]
+    ) -> T:
+        """Repeat `attempt(relay)` until it succeeds, directly and through each other aggregator in turn."""
+        for attempt_index in itertools.count():
+            peers = self._context.get_peers()
+            relay = peers[attempt_index // 2 % len(peers)] if attempt_index % 2 and peers else None
+            try:
+                return await attempt(relay)
+            except InvalidBlobError:
+                raise
+            except FedvaultError as error:
+                if attempt_index.bit_count() <= 1:
+                    logger.warning("cannot read %s: %s", describe_blob(self.blob.header), error)
+            on_failure()
+            await asyncio.sleep(min(0.1 * attempt_index, MAX_RETRY_SECONDS))
+            await self.refresh_holders()
+        raise AssertionError("unreachable")

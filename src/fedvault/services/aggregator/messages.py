@@ -1,0 +1,32 @@
+"""Requests between aggregators."""
+
+from typing import TypeAlias
+
+from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
+from fedvault.formats.requests import GetStatus, ReadShard
+from fedvault.formats.statements import Manifest
+
+
+class ShareAttestation(Struct, frozen=True, tag="share_attestation"):
+    """The sender's ATTESTATION signature of `manifest`. Reply: None."""
+
+    manifest: Manifest
+    signature: Signature
+
+
+class ReportUnreadable(Struct, frozen=True, tag="report_unreadable"):
+    """The sender cannot read an input. `signature` is its EXCLUSION signature, once it has given up."""
+
+    round_number: Unsigned
+    member: Name
+    signature: Signature | None
+
+
+class RelayShard(Struct, frozen=True, tag="relay_shard"):
+    """Forward `request` to the storage node with `holder_key`, which the sender cannot reach. Same reply."""
+
+    holder_key: PublicKey
+    request: ReadShard
+
+
+AggregatorRequest: TypeAlias = GetStatus | ShareAttestation | ReportUnreadable | RelayShard

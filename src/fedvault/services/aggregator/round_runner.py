@@ -1,0 +1,139 @@
+"""One round on one aggregator: from the parent model to the attested outcome."""
+
+import asyncio
+import logging
+from functools import partial
+
+from fedvault.aggregation.outcome import Assessment, decide_outcome
+from fedvault.client.ledger_client import Head
+from fedvault.client.tasks import cancel_tasks
+from fedvault.disk.home import INITIAL_MODEL_FILE_NAME
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.state import ModelReference, RoundState
+from fedvault.ledger.rounds import is_round_complete
+from fedvault.services.aggregator import commands
+from fedvault.services.aggregator.accumulator import Accumulator
+from fedvault.services.aggregator.attestations import Attestations
+from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.exclusions import Exclusions
+from fedvault.services.aggregator.loader import BlobLoader
+from fedvault.services.aggregator.publication import Candidate, encode_model, publish
+from fedvault.services.aggregator.worker_pool import WorkerPool
+
+logger = logging.getLogger(__name__)
+
+
+class RoundRunner:
+    """`models` maps each of the two model offsets to the fingerprint that it holds, and outlives the round.
+
+    The caller passes each new head of the round to `handle_head`, and cancels `tasks` when the round ends.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        workers: WorkerPool,
+        attestations: Attestations,
+        models: dict[int, bytes],
+        head: Head,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._context, self._workers, self._attestations = context, workers, attestations
+        self._models, self._tasks, self._config = models, tasks, head.round_config
+        self._round_number, parent = head.state.round.number, head.state.round.parent
+        offsets = workers.model_offsets
+        is_second = parent is not None and models.get(offsets[1]) == parent.fingerprint
+        self._parent_offset, self._model_offset = offsets[::-1] if is_second else offsets
+        self.exclusions = Exclusions(context, workers, self._round_number, self._create_loader, tasks)
+        self._accumulator = Accumulator(
+            workers, self._config, self._parent_offset, self.exclusions.start_probe
+        )
+        self._preparation = tasks.create_task(self._prepare(parent))
+        self._assessments: dict[str, asyncio.Task[Assessment]] = {}
+        self._conclusion: asyncio.Task[None] | None = None
+        self._conclusion_inputs: tuple[list[str], tuple[str, ...]] | None = None
+        self._closed = asyncio.Event()
+
+    async def _create_loader(self, member: str, round_number: int | None = None) -> BlobLoader:
+        found = await self._context.ledger.find_record(
+            self._round_number if round_number is None else round_number, member
+        )
+        return BlobLoader.from_record(self._context, self._workers, found)
+
+    async def _prepare(self, parent: ModelReference | None) -> None:
+        await self._workers.broadcast(commands.ResetSums())
+        if parent and self._models.get(self._parent_offset) != parent.fingerprint:
+            self._models.pop(self._parent_offset, None)
+            loader = await self._create_loader(MODEL_MEMBER, parent.round_number)
+            await loader.retry(partial(loader.read, self._parent_offset), on_failure=lambda: None)
+            self._models[self._parent_offset] = parent.fingerprint
+
+    async def _assess(self, member: str) -> Assessment:
+        loader = await self._create_loader(member)
+        await asyncio.shield(self._preparation)
+        assessment = await self._accumulator.assess_update(loader)
+        if assessment.reason:
+            logger.warning("excluding %s from round %d: %s", member, self._round_number, assessment.reason)
+        return assessment
+
+    def handle_head(self, head: Head) -> None:
+        round_state = head.state.round
+        input_set = [entry.member for entry in round_state.get_input_set()]
+        members = [member for member in input_set if member not in round_state.unreadable_members]
+        for member in members:
+            if member not in self._assessments:
+                self._assessments[member] = self._tasks.create_task(self._assess(member))
+        for member in self._assessments.keys() - members:
+            self._assessments[member].cancel()
+        if round_state.phase == "closed":
+            self._closed.set()
+        # A complete round almost always closes unchanged, so its model is computed while the close commits.
+        is_final = self._closed.is_set() or is_round_complete(round_state, self._config, head.config)
+        inputs = (input_set, round_state.unreadable_members) if is_final else None
+        if inputs != self._conclusion_inputs:
+            previous, self._conclusion_inputs = self._conclusion, inputs
+            self._conclusion = self._tasks.create_task(
+                self._conclude(round_state if is_final else None, members, previous)
+            )
+
+    async def _conclude(
+        self, round_state: RoundState | None, members: list[str], previous: "asyncio.Task[None] | None"
+    ) -> None:
+        await cancel_tasks([previous] if previous else [])
+        if round_state is None:
+            return
+        await asyncio.wait([self._preparation, *self._assessments.values()])
+        outcome = decide_outcome(
+            round_state, self._config, {member: self._assessments[member].result() for member in members}
+        )
+        if not outcome.has_model:
+            candidate = Candidate(outcome, outcome.create_manifest(None))
+        else:
+            offset, workers = self._model_offset, self._workers
+            self._models.pop(offset, None)
+            if round_state.parent:
+                await self._accumulator.write_model(outcome, offset)
+            elif not await self._load_initial_model():
+                return
+            fingerprint = self._models[offset] = await workers.compute_fingerprint(
+                offset, workers.model_layout.length
+            )
+            candidate = await encode_model(self._context, workers, outcome, offset, fingerprint)
+        await self._closed.wait()
+        await publish(self._context, self._workers, self._attestations, candidate)
+
+    async def _load_initial_model(self) -> bool:
+        home, offset, length = self._context.home, self._model_offset, self._workers.model_layout.length
+        path = home.directory / INITIAL_MODEL_FILE_NAME
+        try:
+            with path.open("rb") as file:
+                file.readinto(self._workers.memory[offset : offset + length])
+        except OSError as error:
+            logger.error("cannot publish model 0: %s", error)
+            return False
+        if await self._workers.compute_fingerprint(offset, length) != home.genesis.model_fingerprint:
+            logger.error(
+                "cannot publish model 0: %s does not have the fingerprint that the genesis names", path
+            )
+            return False
+        return True
