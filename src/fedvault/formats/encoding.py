@@ -32,6 +32,7 @@ class Tag(Enum):
 
     GENESIS = b"fedvault/1/genesis\0"
     GENESIS_APPROVAL = b"fedvault/1/genesis-approval\0"
+    POSSESSION = b"fedvault/1/possession\0"
     SPEC = b"fedvault/1/spec\0"
     CONFIG = b"fedvault/1/config\0"
     STATE = b"fedvault/1/state\0"

@@ -1,0 +1,112 @@
+"""`fedvault cluster`."""
+
+from contextlib import nullcontext
+from pathlib import Path
+
+import click
+
+from fedvault.cli.model_options import load_initial_model, model_options
+from fedvault.cli.options import (
+    DIRECTORY,
+    INPUT_FILE,
+    format_examples,
+    json_option,
+    offline_options,
+    timeout_option,
+)
+from fedvault.cli.output import format_records, print_result, show_progress
+
+DEFAULT_MEMBER_COUNT = 4
+
+
+@click.group()
+def cluster() -> None:
+    """Run a whole consortium on this machine."""
+
+
+@cluster.command(
+    "init",
+    epilog=format_examples(
+        "cluster init ./cluster --model ./adapter --members 7",
+        "cluster init ./cluster --model ./adapter --config consortium.toml",
+    ),
+)
+@click.argument("directory", type=DIRECTORY)
+@model_options
+@click.option("--members", type=click.IntRange(4, 1000), help=f"Default: {DEFAULT_MEMBER_COUNT}.")
+@click.option("--config", type=INPUT_FILE, help="A TOML file with the members and parameters.")
+@click.option("--base-port", type=click.IntRange(1, 65535), help="Default: a free range below 32000.")
+@offline_options
+def initialize_cluster(
+    directory: Path,
+    model: Path | None,
+    layout: Path | None,
+    members: int | None,
+    config: Path | None,
+    base_port: int | None,
+) -> None:
+    """Create the genesis, homes and data directories in DIRECTORY."""
+    from fedvault.cli.summary import summarize_genesis
+    from fedvault.cluster.creation import count_ports, create_cluster, create_default_settings
+    from fedvault.cluster.ports import reserve_ports
+    from fedvault.founding.settings import read_settings
+
+    if members and config:
+        raise click.UsageError("expected at most one of --members and --config")
+    settings = read_settings(config) if config else create_default_settings(members or DEFAULT_MEMBER_COUNT)
+    spec, payload = load_initial_model(model, layout)
+    with nullcontext(base_port) if base_port else reserve_ports(count_ports(settings)) as first_port:
+        genesis = create_cluster(directory, settings, spec, payload, first_port)
+    result, lines = summarize_genesis(genesis)
+    result |= {"directory": str(directory.absolute()), "base_port": first_port}
+    print_result(result, [*lines, "", f"Next: fedvault cluster start {directory}"])
+
+
+@cluster.command(
+    "start", epilog=format_examples("cluster start ./cluster", "cluster start ./cluster member-00-validator")
+)
+@click.argument("directory", type=DIRECTORY)
+@click.argument("names", nargs=-1)
+@click.option("--no-wait", is_flag=True, help="Return once the processes are spawned.")
+@timeout_option(300)
+@json_option
+def start_cluster(directory: Path, names: tuple[str, ...], no_wait: bool, timeout: float) -> None:
+    """Start all or the named processes, and wait until they are ready."""
+    from fedvault.cluster.control import start_processes
+    from fedvault.cluster.directory import ClusterDirectory
+
+    local_cluster = ClusterDirectory(directory)
+    with show_progress("Ready processes") as report:
+        start_processes(local_cluster, names, wait=not no_wait, timeout=timeout, report_progress=report)
+    started = [process.name for process in local_cluster.select_processes(names)]
+    print_result({"started": started}, f"{'Started' if no_wait else 'Ready'}: {len(started)} process(es)")
+
+
+@cluster.command(
+    "stop", epilog=format_examples("cluster stop ./cluster", "cluster stop ./cluster member-01-storage-0")
+)
+@click.argument("directory", type=DIRECTORY)
+@click.argument("names", nargs=-1)
+@timeout_option(20)
+@json_option
+def stop_cluster(directory: Path, names: tuple[str, ...], timeout: float) -> None:
+    """Stop all or the named processes. Any that outlasts the timeout is killed."""
+    from fedvault.cluster.control import stop_processes
+    from fedvault.cluster.directory import ClusterDirectory
+
+    stopped = stop_processes(ClusterDirectory(directory), names, timeout)
+    print_result({"stopped": stopped}, f"Stopped: {len(stopped)} process(es)")
+
+
+@cluster.command("status", epilog=format_examples("cluster status ./cluster --json"))
+@click.argument("directory", type=DIRECTORY)
+@timeout_option(5)
+@json_option
+def show_cluster_status(directory: Path, timeout: float) -> None:
+    """List each process with its state: ready, recovering or down."""
+    from fedvault.cluster.control import STATUS_TIMEOUT_SECONDS, describe_processes
+    from fedvault.cluster.directory import ClusterDirectory
+
+    entries = describe_processes(ClusterDirectory(directory), min(timeout, STATUS_TIMEOUT_SECONDS))
+    keys = ["name", "region", "state", "pid", "address", "round", "height"]
+    print_result({"processes": entries}, format_records(entries, keys))

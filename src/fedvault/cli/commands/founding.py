@@ -1,0 +1,252 @@
+"""`fedvault found`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from fedvault.cli.model_options import load_initial_model, model_options
+from fedvault.cli.options import (
+    DIRECTORY,
+    INPUT_FILE,
+    OUTPUT_FILE,
+    format_examples,
+    home_option,
+    offline_options,
+)
+from fedvault.cli.output import print_result
+
+if TYPE_CHECKING:
+    from fedvault.formats.genesis import GenesisFile
+
+DEFAULT_BASE_PORT = 7400
+
+_output_option = click.option("--output", type=OUTPUT_FILE, required=True, help="The file to write.")
+
+
+class OrderedGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(self.commands)
+
+
+@click.group(cls=OrderedGroup)
+def found() -> None:
+    """Found a consortium from public files only.
+
+    The commands are listed in the order of their use. No private key leaves its home.
+    """
+
+
+def _print_home(home: Path, name: str) -> None:
+    from fedvault.founding.identity import PUBLIC_FILE_NAME
+
+    path = home / PUBLIC_FILE_NAME
+    print_result(
+        {"name": name, "home": str(home), "public_file": str(path)},
+        f"Created {home}. Send {path} to the other organizations, and keep the rest private.",
+    )
+
+
+def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
+    from fedvault.cli.summary import summarize_genesis
+    from fedvault.disk.home import write_json_file
+
+    write_json_file(output, genesis_file)
+    result, lines = summarize_genesis(genesis_file.genesis)
+    print_result(result, [*lines, "", f"Wrote {output}"])
+
+
+@found.command(
+    "member",
+    epilog=format_examples(
+        "found member --home ~/north --name north --region eu-west --host fv.north.example"
+    ),
+)
+@click.option(
+    "--home", type=DIRECTORY, envvar="FEDVAULT_HOME", required=True, help="The directory to create."
+)
+@click.option("--name", required=True, help="The member's name on the ledger.")
+@click.option("--region", required=True, help="Members that can fail together name the same region.")
+@click.option("--host", required=True, help="The name or IP address at which the others reach the servers.")
+@click.option(
+    "--base-port",
+    type=click.IntRange(1, 65535),
+    default=DEFAULT_BASE_PORT,
+    show_default=True,
+    help="The validator's port. The aggregator has the next, and the storage nodes those after it.",
+)
+@click.option("--storage-nodes", type=click.IntRange(0, 256), default=4, show_default=True)
+@click.option(
+    "--address",
+    "overrides",
+    multiple=True,
+    metavar="ROLE=HOST:PORT",
+    help="Another address for validator, aggregator or storage-N. Repeatable.",
+)
+@offline_options
+def create_member(
+    home: Path,
+    name: str,
+    region: str,
+    host: str,
+    base_port: int,
+    storage_nodes: int,
+    overrides: tuple[str, ...],
+) -> None:
+    """Each member: create a home, its keys and its public file."""
+    from fedvault.founding.identity import create_member_home
+
+    roles = ["validator", "aggregator", *(f"storage-{index}" for index in range(storage_nodes))]
+    addresses = {role: f"{host}:{base_port + index}" for index, role in enumerate(roles)}
+    for override in overrides:
+        role, _, address = override.partition("=")
+        if role not in addresses:
+            raise click.UsageError(f"--address names the role {role!r}, expected one of {', '.join(roles)}")
+        addresses[role] = address
+    validator, aggregator, *nodes = addresses.values()
+    create_member_home(home, name, region, validator, aggregator, nodes)
+    _print_home(home, name)
+
+
+@found.command("auditor", epilog=format_examples("found auditor --home ~/audit --name audit-office"))
+@click.option(
+    "--home", type=DIRECTORY, envvar="FEDVAULT_HOME", required=True, help="The directory to create."
+)
+@click.option("--name", required=True, help="The auditor's name on the ledger.")
+@offline_options
+def create_auditor(home: Path, name: str) -> None:
+    """Each auditor: create a home, its keys and its public file."""
+    from fedvault.founding.identity import create_auditor_home
+
+    create_auditor_home(home, name)
+    _print_home(home, name)
+
+
+@found.command(
+    "draft",
+    epilog=format_examples(
+        "found draft public/*.json --config consortium.toml --model ./adapter --output draft.json"
+    ),
+)
+@click.argument("public_files", nargs=-1, required=True, type=INPUT_FILE)
+@click.option("--config", type=INPUT_FILE, required=True, help="A TOML file with the members and parameters.")
+@model_options
+@_output_option
+@offline_options
+def create_draft(
+    public_files: tuple[Path, ...], config: Path, model: Path | None, layout: Path | None, output: Path
+) -> None:
+    """Anyone: assemble a draft genesis from the public files."""
+    from fedvault.formats.genesis import GenesisFile
+    from fedvault.founding.ceremony import assemble_draft
+    from fedvault.founding.identity import read_public_file
+    from fedvault.founding.settings import read_settings
+
+    organizations = [read_public_file(path) for path in public_files]
+    draft = assemble_draft(organizations, read_settings(config), *load_initial_model(model, layout))
+    _write_genesis(output, GenesisFile(draft, {}))
+
+
+@found.command("keys", epilog=format_examples("found keys draft.json --home ~/audit --output proposal.json"))
+@click.argument("draft", type=INPUT_FILE)
+@home_option
+@_output_option
+@offline_options
+def create_group_keys(draft: Path, home: Path, output: Path) -> None:
+    """One auditor: add the group keys to the draft."""
+    from fedvault.disk.home import Home, read_genesis
+    from fedvault.formats.genesis import GenesisFile
+    from fedvault.founding.ceremony import add_group_keys
+
+    _write_genesis(output, GenesisFile(add_group_keys(read_genesis(draft), Home(home)), {}))
+
+
+@found.command("show", epilog=format_examples("found show proposal.json"))
+@click.argument("genesis", type=INPUT_FILE)
+@offline_options
+def show_genesis(genesis: Path) -> None:
+    """Anyone: print what a genesis decides and survives."""
+    from fedvault.cli.summary import summarize_genesis
+    from fedvault.disk.home import read_genesis
+    from fedvault.ledger.config_rules import check_config
+
+    value = read_genesis(genesis)
+    check_config(value.config)
+    print_result(*summarize_genesis(value))
+
+
+@found.command(
+    "approve",
+    epilog=format_examples(
+        "found approve proposal.json --home ~/north --model ./adapter --output north.approval"
+    ),
+)
+@click.argument("proposal", type=INPUT_FILE)
+@home_option
+@model_options
+@_output_option
+@offline_options
+def approve_proposal(
+    proposal: Path, home: Path, model: Path | None, layout: Path | None, output: Path
+) -> None:
+    """Each member: check the proposal and sign it.
+
+    The checks cover the member's own keys and addresses, its wrapped group secrets, and model 0. Read the
+    printed parameters before you send the approval to the others.
+    """
+    from fedvault.cli.summary import summarize_genesis
+    from fedvault.disk.home import Home, read_genesis, write_json_file
+    from fedvault.founding.ceremony import approve_genesis, check_model
+
+    genesis = read_genesis(proposal)
+    check_model(genesis, *load_initial_model(model, layout))
+    write_json_file(output, approve_genesis(genesis, Home(home)))
+    result, lines = summarize_genesis(genesis)
+    print_result(result, [*lines, "", f"If you agree to the above, send {output} to the others."])
+
+
+@found.command("merge", epilog=format_examples("found merge proposal.json *.approval --output genesis.json"))
+@click.argument("proposal", type=INPUT_FILE)
+@click.argument("approvals", nargs=-1, required=True, type=INPUT_FILE)
+@_output_option
+@offline_options
+def merge_genesis(proposal: Path, approvals: tuple[Path, ...], output: Path) -> None:
+    """Anyone: merge every member's approval into the genesis file."""
+    from fedvault.disk.home import read_genesis, read_json_file
+    from fedvault.founding.ceremony import Approval, merge_approvals
+
+    values = [read_json_file(path, Approval) for path in approvals]
+    _write_genesis(output, merge_approvals(read_genesis(proposal), values))
+
+
+@found.command(
+    "install",
+    epilog=format_examples(
+        "found install genesis.json --home ~/north --model ./adapter --data-directory /srv/validator",
+        "found install genesis.json --home ~/audit",
+    ),
+)
+@click.argument("genesis", type=INPUT_FILE)
+@home_option
+@model_options
+@click.option("--data-directory", type=DIRECTORY, help="A member's validator data directory.")
+@offline_options
+def install_genesis(
+    genesis: Path, home: Path, model: Path | None, layout: Path | None, data_directory: Path | None
+) -> None:
+    """Each founder, once: put the genesis into its home.
+
+    For a member, this also creates the validator's first vote log, so run it on the validator's machine.
+    A member that runs an aggregator also passes model 0.
+    """
+    from fedvault.disk.home import Home, read_json_file
+    from fedvault.formats.genesis import GenesisFile
+    from fedvault.founding import ceremony
+
+    genesis_file, payload = read_json_file(genesis, GenesisFile), None
+    if model or layout:
+        spec, payload = load_initial_model(model, layout)
+        ceremony.check_model(genesis_file.genesis, spec, payload)
+    ceremony.install_genesis(genesis_file, Home(home), payload, data_directory)
+    consortium_id = genesis_file.genesis.consortium_id.hex()
+    print_result({"consortium_id": consortium_id}, f"{home} now belongs to the consortium {consortium_id}")

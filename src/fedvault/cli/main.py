@@ -1,0 +1,87 @@
+"""The command table, and the conversion of failures to messages and exit statuses."""
+
+import errno
+import importlib
+import sys
+from collections.abc import Sequence
+
+import click
+
+from fedvault.cli.options import format_examples
+from fedvault.cli.output import escape_text, print_json
+from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, UnavailableError
+
+# Command name: "module:attribute" in fedvault.cli.commands. `--help` imports every such module.
+COMMANDS = {
+    "cluster": "cluster:cluster",
+    "found": "founding:found",
+    "serve": "serve:serve",
+}
+
+INTERRUPTED_EXIT_STATUS = 130
+_RETRYABLE_ERRNOS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.ENFILE, errno.ENOMEM}
+
+
+class LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        module_name, _, attribute = COMMANDS[cmd_name].partition(":")
+        command: click.Command = getattr(
+            importlib.import_module(f"fedvault.cli.commands.{module_name}"), attribute
+        )
+        return command
+
+
+@click.group(
+    cls=LazyGroup,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110},
+    epilog=format_examples(
+        "demo",
+        "submit ./adapter --round 1 --home ~/north",
+        "model get --round 1 --wait --output ./global --home ~/north",
+    ),
+)
+@click.version_option(package_name="fedvault", message="%(package)s %(version)s")
+def root() -> None:
+    """Certified, encrypted and auditable federated fine-tuning.
+
+    Exit status: 1 a check of data failed, 2 bad input, 3 refused, 4 unavailable (a retry is safe).
+    """
+
+
+def _report_error(error: FedvaultError, arguments: Sequence[str]) -> int:
+    if "--json" in arguments:
+        print_json({"error": error.code, "message": str(error)})
+    else:
+        click.echo("Error: " + "\n".join(map(escape_text, str(error).split("\n"))), err=True)
+    return error.exit_status
+
+
+def run_command(arguments: Sequence[str]) -> int:
+    """Run one command line and return its exit status."""
+    try:
+        status = root.main(list(arguments), "fedvault", standalone_mode=False)
+    except click.ClickException as error:
+        if "--json" in arguments:
+            return _report_error(InvalidInputError(error.format_message()), arguments)
+        error.show()
+        return InvalidInputError.exit_status
+    except click.Abort:
+        _report_error(UnavailableError("interrupted"), arguments)
+        return INTERRUPTED_EXIT_STATUS
+    except FedvaultError as error:
+        return _report_error(error, arguments)
+    except DurabilityError as error:
+        return _report_error(UnavailableError(str(error)), arguments)
+    except OSError as error:
+        error_type = UnavailableError if error.errno in _RETRYABLE_ERRNOS else InvalidInputError
+        return _report_error(error_type(str(error)), arguments)
+    return status if isinstance(status, int) else 0
+
+
+def main() -> None:
+    sys.exit(run_command(sys.argv[1:]))

@@ -1,0 +1,76 @@
+"""The options and parameter types that commands share."""
+
+import math
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+from fedvault.cli.output import JSON_MODE_KEY
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+MAX_TIMEOUT_SECONDS = 10**8
+PATH = click.Path(path_type=Path)
+DIRECTORY = click.Path(path_type=Path, file_okay=False)
+INPUT_FILE = click.Path(path_type=Path, exists=True, dir_okay=False)
+OUTPUT_FILE = click.Path(path_type=Path, dir_okay=False)
+ROUND_NUMBER = click.IntRange(0, 2**53)
+
+
+def _store_json_mode(context: click.Context, parameter: click.Parameter, value: bool) -> None:
+    context.meta[JSON_MODE_KEY] = value
+
+
+def _check_timeout(context: click.Context, parameter: click.Parameter, value: float) -> float:
+    if math.isnan(value) or value <= 0:
+        raise click.BadParameter(f"{value} is not a positive number of seconds")
+    return min(value, MAX_TIMEOUT_SECONDS)
+
+
+json_option = click.option(
+    "--json",
+    is_flag=True,
+    expose_value=False,
+    callback=_store_json_mode,
+    help="Print the result or error as one JSON value.",
+)
+home_option = click.option(
+    "--home",
+    type=click.Path(path_type=Path, exists=True, file_okay=False),
+    envvar="FEDVAULT_HOME",
+    show_envvar=True,
+    required=True,
+    help="The directory with your keys and the genesis file.",
+)
+
+
+def timeout_option(default: float = 60.0, *, expose_value: bool = True) -> Callable[[F], F]:
+    """A command that never waits accepts the option too, so that a script can pass it to every command."""
+    return click.option(
+        "--timeout",
+        type=float,
+        metavar="SECONDS",
+        default=default,
+        show_default=True,
+        callback=_check_timeout,
+        expose_value=expose_value,
+        hidden=not expose_value,
+        help="Stop waiting after this time.",
+    )
+
+
+def client_options(default_timeout: float = 60.0) -> Callable[[F], F]:
+    """Add --home, --timeout and --json. The command receives `home` and `timeout`."""
+    return lambda function: home_option(timeout_option(default_timeout)(json_option(function)))
+
+
+def offline_options(function: F) -> F:
+    """Add --json, and accept --timeout, for a command that uses no network."""
+    return timeout_option(expose_value=False)(json_option(function))
+
+
+def format_examples(*commands: str) -> str:
+    """Return an epilog that click does not rewrap. Each of `commands` follows the word fedvault."""
+    return "\b\nExamples:\n" + "\n".join(f"  fedvault {command}" for command in commands)

@@ -1,0 +1,68 @@
+"""What a genesis decides and which failures it survives, for the people who sign it."""
+
+from collections.abc import Iterator
+from dataclasses import asdict
+
+from fedvault.cli.output import format_bytes, format_table
+from fedvault.formats.genesis import Genesis
+from fedvault.founding.planning import Tolerances, compute_tolerances
+
+
+def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
+    config, rounds, storage = genesis.config, genesis.config.rounds, genesis.config.storage
+    rows = [
+        (item.name, item.region, item.weight, len(item.storage_nodes), item.validator.address)
+        for item in config.members
+    ]
+    yield from format_table(["member", "region", "weight", "storage nodes", "validator"], rows)
+    yield ""
+    capacity = storage.node_capacity_bytes
+    member_readers = ", and every member" if config.update_readers == "members" else ""
+    fields = {
+        "Consortium": genesis.name,
+        "Consortium id": genesis.consortium_id.hex()
+        if config.group_keys
+        else "none until the keys are added",
+        "Model 0": genesis.model_fingerprint.hex(),
+        "Update": f"{len(genesis.spec.tensors)} tensors, {genesis.spec.dtype}, "
+        f"{format_bytes(genesis.update_length)}",
+        "Auditors": ", ".join(auditor.name for auditor in config.auditors),
+        "Aggregators": f"{config.aggregator_threshold} of {', '.join(config.aggregators)} must agree",
+        "Update readers": f"the aggregators and auditors{member_readers}",
+        "Rounds": f"{config.rule} of at least {rounds.min_updates} updates; deadline "
+        f"{rounds.deadline_seconds:g} s, grace {rounds.grace_seconds:g} s, close_early={rounds.close_early}",
+        "Governance": f"{config.governance_threshold} of {len(config.members)} members approve a change",
+        "Storage": f"{storage.code.data_shards}+{storage.code.parity_shards} shards; at most "
+        f"{storage.member_cap} per member and {storage.region_cap} per region",
+        "Storage nodes": f"lost after {storage.lost_after_seconds:g} s; capacity "
+        f"{format_bytes(capacity) if capacity else 'as the disk allows'}",
+        "Rounds survive": f"{tolerances.validator_failures} validator(s) and "
+        f"{tolerances.aggregator_failures} aggregator(s) down or lying",
+        "Data survives": f"the loss of any {tolerances.storage_node_losses} storage node(s), "
+        f"{tolerances.member_losses} whole member(s) or {tolerances.region_losses} whole region(s)",
+        "Writes stall": f"with as few as {tolerances.stalling_node_failures} storage node(s), or those of "
+        f"{tolerances.stalling_member_failures} member(s), down",
+        "Fullest node": f"grows by about {format_bytes(tolerances.fullest_node_bytes_per_year)} a year "
+        "with one round per deadline",
+    }
+    for label, text in fields.items():
+        yield f"{label + ':':16}{text}"
+
+
+def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str]]:
+    """Return the JSON result and the lines of text."""
+    config, tolerances = genesis.config, compute_tolerances(genesis)
+    result: dict[str, object] = {
+        "name": genesis.name,
+        "consortium_id": genesis.consortium_id.hex() if config.group_keys else None,
+        "model_fingerprint": genesis.model_fingerprint.hex(),
+        "members": [member.name for member in config.members],
+        "auditors": [auditor.name for auditor in config.auditors],
+        "aggregators": config.aggregators,
+        "data_shards": config.storage.code.data_shards,
+        "parity_shards": config.storage.code.parity_shards,
+        "member_cap": config.storage.member_cap,
+        "region_cap": config.storage.region_cap,
+        "tolerances": asdict(tolerances),
+    }
+    return result, _format_genesis(genesis, tolerances)

@@ -1,0 +1,1 @@
+"""Creation of a consortium by organizations that exchange only public files."""

@@ -1,0 +1,228 @@
+"""The steps from public files to a genesis that every member has checked and signed."""
+
+import secrets
+from collections.abc import Sequence
+from itertools import count
+from pathlib import Path
+from typing import TypeVar
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from fedvault.adapters.payload import PayloadLayout
+from fedvault.disk.files import create_directory, write_file
+from fedvault.disk.home import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
+from fedvault.errors import IntegrityError, InvalidInputError
+from fedvault.formats import config as formats
+from fedvault.formats.config import Auditor, Config, Document, Member
+from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Tag
+from fedvault.formats.genesis import Genesis, GenesisFile
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.spec import AdapterSpec
+from fedvault.founding.identity import PUBLIC_FILE_NAME, list_decryption_keys, read_public_file
+from fedvault.founding.planning import choose_aggregators, choose_storage
+from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.ledger.config_rules import GROUPS, check_config, check_unique, get_reader_keys
+from fedvault.shards import keys
+
+T = TypeVar("T")
+
+
+class Approval(Document, frozen=True):
+    """`signature` is the member's entry for `GenesisFile.approvals`."""
+
+    consortium_id: Digest
+    member: Name
+    signature: Signature
+
+
+def _apply_default(value: T | None, default: T) -> T:
+    return default if value is None else value
+
+
+def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Member]) -> tuple[Member, ...]:
+    configured_names = {entry.name for entry in entries}
+    if missing := sorted(configured_names - registered.keys()):
+        raise InvalidInputError(f"expected a public file for each of [[members]]; missing: {missing}")
+    if unlisted := sorted(registered.keys() - configured_names):
+        raise InvalidInputError(f"expected a [[members]] entry for each public file; missing: {unlisted}")
+    node_ids = count()
+    members = []
+    for index, entry in enumerate(entries):
+        member = registered[entry.name]
+        for key, value, expected in (
+            ("region", entry.region, member.region),
+            ("storage_nodes", entry.storage_nodes, len(member.storage_nodes)),
+        ):
+            if value not in (None, expected):
+                raise InvalidInputError(
+                    f"members[{index}].{key} is {value!r}, expected {expected!r} as in its public file"
+                )
+        nodes = tuple(replace(node, node_id=next(node_ids)) for node in member.storage_nodes)
+        members.append(replace(member, weight=entry.weight, storage_nodes=nodes))
+    return tuple(members)
+
+
+def assemble_draft(
+    organizations: Sequence[Member | Auditor], settings: Settings, spec: AdapterSpec, model: Buffer
+) -> Genesis:
+    """Return a genesis without group keys. It uses no secret. `model` is model 0's payload."""
+    check_unique("name", ((f"public file {item.name!r}", item.name) for item in organizations))
+    members = _build_members(
+        settings.members, {item.name: item for item in organizations if isinstance(item, Member)}
+    )
+    auditors = sorted((item for item in organizations if isinstance(item, Auditor)), key=lambda a: a.name)
+    if not auditors:
+        raise InvalidInputError("expected the public file of at least one auditor")
+    rounds, aggregation = settings.rounds, settings.aggregation
+    aggregators = _apply_default(aggregation.aggregators, choose_aggregators(members))
+    config = Config(
+        members=members,
+        auditors=tuple(auditors),
+        aggregators=aggregators,
+        aggregator_threshold=aggregation.threshold or len(aggregators) // 2 + 1,
+        governance_threshold=settings.governance.threshold or formats.compute_quorum(len(members)),
+        rule=aggregation.rule,
+        update_readers=settings.update_readers,
+        rounds=formats.RoundParameters(
+            float(rounds.deadline_seconds),
+            rounds.close_early,
+            float(_apply_default(rounds.grace_seconds, rounds.deadline_seconds / 20)),
+            rounds.min_updates or 2 * formats.compute_fault_limit(len(members)) + 1,
+        ),
+        storage=choose_storage(members, settings.storage),
+        group_keys=(),
+    )
+    check_config(config)
+    return Genesis(1, settings.name, config, spec, PayloadLayout(spec).length, blake3(model).digest())
+
+
+def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
+    """Return the home's entry, which must equal its public file but for the weight and node ids."""
+    expected = read_public_file(home.directory / PUBLIC_FILE_NAME)
+    entries: list[Member | Auditor] = [*genesis.config.members, *genesis.config.auditors]
+    entry = next((item for item in entries if item.name == home.name), None)
+    if entry is None or type(entry) is not type(expected):
+        raise InvalidInputError(f"the genesis has no {home.identity.kind} named {home.name}")
+    comparable = entry
+    if isinstance(entry, Member):
+        nodes = tuple(replace(node, node_id=index) for index, node in enumerate(entry.storage_nodes))
+        comparable = replace(entry, weight=1, storage_nodes=nodes)
+    for field in entry.__struct_fields__:
+        if getattr(comparable, field) != getattr(expected, field):
+            raise IntegrityError(f"{field} of {home.name} in the genesis differs from its public file")
+    return entry
+
+
+def add_group_keys(draft: Genesis, home: Home) -> Genesis:
+    """Generate generation 0 of both group secrets, which exist afterwards only wrapped to their readers."""
+    check_config(draft.config)
+    if not isinstance(_check_own_entry(draft, home), Auditor):
+        raise InvalidInputError(f"{home.name} is a member; expected an auditor, who may read every update")
+    if draft.config.group_keys:
+        raise InvalidInputError("the draft already has group keys")
+    group_keys = []
+    for group in GROUPS:
+        secret = secrets.token_bytes(keys.KEY_BYTES)
+        public_key = keys.derive_encryption_public_key(secret)
+        wrapped_secrets = tuple(
+            formats.WrappedSecret(reader_key, keys.wrap_group_secret(secret, reader_key, public_key))
+            for reader_key in get_reader_keys(draft.config, group)
+        )
+        group_keys.append(formats.GroupKey(group, 0, public_key, wrapped_secrets))
+    return replace(draft, config=replace(draft.config, group_keys=tuple(group_keys)))
+
+
+def _check_group_keys(config: Config, entry: Member | Auditor, home: Home) -> None:
+    if [(key.group, key.generation) for key in config.group_keys] != [(group, 0) for group in GROUPS]:
+        raise InvalidInputError("expected generation 0 of both group keys: run `fedvault found keys` first")
+    for group_key in config.group_keys:
+        ciphertexts = {item.reader_key: item.ciphertext for item in group_key.wrapped_secrets}
+        reader_keys = sorted(item.reader_key for item in group_key.wrapped_secrets)
+        if reader_keys != sorted(get_reader_keys(config, group_key.group)):
+            raise IntegrityError(f"the {group_key.group} key is not wrapped to exactly its readers")
+        for key_name, public_key in list_decryption_keys(entry).items():
+            if public_key in ciphertexts:
+                secret = home.load_secrets(key_name)[0]
+                keys.unwrap_group_secret(ciphertexts[public_key], secret, group_key.public_key)
+
+
+def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:
+    """Raise IntegrityError unless the caller's own copy of model 0 is the one that `genesis` names."""
+    if (fingerprint := blake3(model).digest()) != genesis.model_fingerprint:
+        raise IntegrityError(
+            f"model 0 has the fingerprint {fingerprint.hex()}, expected {genesis.model_fingerprint.hex()}"
+        )
+    if spec != genesis.spec or genesis.update_length != PayloadLayout(spec).length:
+        raise IntegrityError("the adapter spec in the genesis differs from model 0's dtype or config")
+
+
+def approve_genesis(genesis: Genesis, home: Home) -> Approval:
+    """Check everything in `genesis` that needs this home's keys, and sign it. See also `check_model`."""
+    check_config(genesis.config)
+    entry = _check_own_entry(genesis, home)
+    if not isinstance(entry, Member):
+        raise InvalidInputError(f"{home.name} is an auditor; only members approve the genesis")
+    _check_group_keys(genesis.config, entry, home)
+    signature = home.load_signing_key("admin").sign(Tag.GENESIS_APPROVAL, genesis.consortium_id, None)
+    return Approval(genesis.consortium_id, home.name, signature)
+
+
+def check_approvals(genesis_file: GenesisFile) -> None:
+    """Raise IntegrityError unless every member has signed the genesis."""
+    genesis = genesis_file.genesis
+    missing = [
+        member.name
+        for member in genesis.config.members
+        if not is_signature_valid(
+            member.admin_key,
+            Tag.GENESIS_APPROVAL,
+            genesis.consortium_id,
+            None,
+            genesis_file.approvals.get(member.name, b""),
+        )
+    ]
+    if missing:
+        raise IntegrityError(f"the genesis lacks a valid approval from {', '.join(missing)}")
+
+
+def merge_approvals(genesis: Genesis, approvals: Sequence[Approval]) -> GenesisFile:
+    for approval in approvals:
+        if approval.consortium_id != genesis.consortium_id:
+            raise IntegrityError(
+                f"{approval.member} approved the genesis {approval.consortium_id.hex()}, "
+                f"expected {genesis.consortium_id.hex()}"
+            )
+    signatures = {approval.member: approval.signature for approval in approvals}
+    names = [member.name for member in genesis.config.members if member.name in signatures]
+    genesis_file = GenesisFile(genesis, {name: signatures[name] for name in names})
+    check_approvals(genesis_file)
+    return genesis_file
+
+
+def install_genesis(
+    genesis_file: GenesisFile, home: Home, model: Buffer | None, validator_directory: Path | None
+) -> None:
+    """Complete a founder's home: its genesis, an aggregator's model 0 and the validator's first vote log.
+
+    This works once per home. A second empty vote log would let a validator that lost its disk vote twice.
+    """
+    from fedvault.services.validator.service import initialize_validator
+
+    genesis, path = genesis_file.genesis, home.directory / GENESIS_FILE_NAME
+    if path.exists():
+        raise InvalidInputError(f"{path} already exists; a home joins one consortium, once")
+    check_approvals(genesis_file)
+    entry = _check_own_entry(genesis, home)
+    _check_group_keys(genesis.config, entry, home)
+    if isinstance(entry, Member) != (validator_directory is not None):
+        raise InvalidInputError("expected a validator data directory for a member, and none for an auditor")
+    if home.name in genesis.config.aggregators:
+        if model is None:
+            raise InvalidInputError(f"{home.name} runs an aggregator, so it needs model 0: pass --model")
+        write_file(home.directory / INITIAL_MODEL_FILE_NAME, model)
+    if validator_directory:
+        create_directory(validator_directory)
+    write_json_file(path, genesis_file)
+    if validator_directory:
+        initialize_validator(home, validator_directory)

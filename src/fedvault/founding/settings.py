@@ -1,0 +1,118 @@
+"""The TOML configuration file. None means that the default applies; docs/configuration.md lists them."""
+
+import difflib
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal, get_args
+
+import msgspec
+from msgspec import Meta
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import MAX_SHARD_COUNT
+from fedvault.formats.config import Document, Positive, Rule, Seconds
+from fedvault.formats.encoding import Name, Text
+from fedvault.ledger.config_rules import check_name, check_unique
+
+MAX_SETTINGS_BYTES = 2**20
+MAX_STORAGE_NODE_COUNT = 256
+
+_ShardCount = Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT // 2)]
+_UpdateReaders = Literal["auditors", "members"]
+
+
+class RoundSettings(Document, frozen=True):
+    deadline_seconds: Seconds = 600.0
+    close_early: bool = True
+    grace_seconds: Seconds | None = None
+    min_updates: Positive | None = None
+
+
+class AggregationSettings(Document, frozen=True):
+    rule: Rule = "clipped_mean"
+    aggregators: tuple[Name, ...] | None = None
+    threshold: Positive | None = None
+
+
+class StorageSettings(Document, frozen=True):
+    data_shards: _ShardCount | None = None
+    parity_shards: _ShardCount = 4
+    node_capacity_bytes: Annotated[int, Meta(ge=1, le=2**53)] | None = None
+    lost_after_seconds: Seconds = 1800.0
+
+
+class GovernanceSettings(Document, frozen=True):
+    threshold: Positive | None = None
+
+
+class MemberSettings(Document, frozen=True):
+    name: Name
+    region: Name | None = None
+    weight: Positive = 1
+    storage_nodes: Annotated[int, Meta(ge=0, le=MAX_STORAGE_NODE_COUNT)] | None = None
+
+
+class Settings(Document, frozen=True):
+    members: tuple[MemberSettings, ...]
+    name: Text = "fedvault"
+    update_readers: _UpdateReaders = "auditors"
+    rounds: RoundSettings = RoundSettings()
+    aggregation: AggregationSettings = AggregationSettings()
+    storage: StorageSettings = StorageSettings()
+    governance: GovernanceSettings = GovernanceSettings()
+
+
+_TABLE_TYPES: dict[str, type[Document]] = {
+    "rounds": RoundSettings,
+    "aggregation": AggregationSettings,
+    "storage": StorageSettings,
+    "governance": GovernanceSettings,
+    "members": MemberSettings,
+}
+_CHOICES = {"update_readers": get_args(_UpdateReaders), "aggregation.rule": get_args(Rule)}
+
+
+def _check_table(table: dict[str, Any], table_type: type[Document], prefix: str) -> None:
+    """Report what msgspec would refuse without listing the alternatives."""
+    known_keys = table_type.__struct_fields__
+    for key, value in table.items():
+        if key not in known_keys:
+            matches = difflib.get_close_matches(key, known_keys, 1)
+            hint = f" (did you mean {matches[0]}?)" if matches else ""
+            raise InvalidInputError(f"unknown key {prefix}{key}{hint}, expected {', '.join(known_keys)}")
+        choices = _CHOICES.get(prefix + key)
+        if choices and value not in choices:
+            raise InvalidInputError(f"{prefix}{key} is {value!r}, expected one of {', '.join(choices)}")
+        if key in _TABLE_TYPES and isinstance(value, dict):
+            _check_table(value, _TABLE_TYPES[key], f"{key}.")
+        elif key in _TABLE_TYPES and isinstance(value, list):
+            for index, item in enumerate(value):
+                if isinstance(item, dict):
+                    _check_table(item, _TABLE_TYPES[key], f"{key}[{index}].")
+
+
+def convert_settings(table: dict[str, Any]) -> Settings:
+    """Raise InvalidInputError, naming the key and the expected value, for a mistake in `table`."""
+    _check_table(table, Settings, "")
+    try:
+        settings = msgspec.convert(table, Settings)
+    except msgspec.ValidationError as error:
+        problem, _, location = str(error).replace(" | null", "").partition(" - at `$.")
+        raise InvalidInputError(f"{location[:-1]}: {problem}" if location else problem) from error
+    names = {f"members[{index}].name": member.name for index, member in enumerate(settings.members)}
+    for key, name in names.items():
+        check_name(name, key)
+    check_unique("value", ((f"{key} ({name!r})", name.lower()) for key, name in names.items()))
+    return settings
+
+
+def read_settings(path: Path) -> Settings:
+    """Raise InvalidInputError, naming `path`, if it is unreadable or has a mistake."""
+    try:
+        if path.stat().st_size > MAX_SETTINGS_BYTES:
+            raise InvalidInputError(f"expected a TOML file of at most {MAX_SETTINGS_BYTES} bytes")
+        return convert_settings(tomllib.loads(path.read_text("utf-8-sig")))
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(f"{path}: expected UTF-8 text: {error}") from error
+    except (OSError, ValueError, RecursionError, InvalidInputError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error

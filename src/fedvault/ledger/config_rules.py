@@ -1,0 +1,183 @@
+"""The conditions that every Config meets, at genesis and after each change."""
+
+import re
+from collections import Counter
+from collections.abc import Hashable, Iterable, Iterator, Sequence
+from functools import lru_cache
+
+from nacl import bindings
+from nacl.exceptions import CryptoError
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.config import Config, Endpoint, Group, Member
+from fedvault.formats.signatures import is_public_key_valid
+from fedvault.formats.statements import MAX_MEMBER_COUNT
+
+MIN_VALIDATOR_COUNT = 4
+MAX_ORGANIZATION_NAME_LENGTH = 64
+GROUPS: tuple[Group, ...] = ("updates", "models")
+
+_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
+_ADDRESS_PATTERN = re.compile(r"([A-Za-z0-9][A-Za-z0-9._-]{0,252}|\[[0-9A-Fa-f:.]{2,45}\]):([1-9][0-9]{0,4})")
+
+
+def _require(condition: object, key: str, value: object, expected: str) -> None:
+    if not condition:
+        raise InvalidInputError(f"{key} is {value!r}, expected {expected}")
+
+
+def check_name(name: str, key: str = "name", max_length: int = MAX_ORGANIZATION_NAME_LENGTH) -> None:
+    """Names become file names and command arguments, so they use a small alphabet."""
+    expected = f"1 to {max_length} ASCII letters, digits, '.', '_' or '-', starting with a letter or digit"
+    _require(len(name) <= max_length and _NAME_PATTERN.fullmatch(name), key, name, expected)
+
+
+def check_address(address: str, key: str = "address") -> None:
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    _require(match and int(match[2]) < 2**16, key, address, "HOST:PORT with a port from 1 to 65535")
+
+
+def check_unique(description: str, entries: Iterable[tuple[str, Hashable]]) -> None:
+    """`entries` has (owner, value) pairs. Raise InvalidInputError, naming both owners, for a repeated value."""
+    owners: dict[Hashable, str] = {}
+    for owner, value in entries:
+        if value in owners:
+            raise InvalidInputError(
+                f"{owners[value]} and {owner} have the same {description}, expected distinct values"
+            )
+        owners[value] = owner
+
+
+@lru_cache(maxsize=4096)
+def _is_encryption_key_valid(public_key: bytes) -> bool:
+    """libsodium refuses a product that is zero, which every small-order X25519 point gives."""
+    if len(public_key) != 32 or int.from_bytes(public_key, "little") >= 2**255 - 19:
+        return False
+    try:
+        bindings.crypto_scalarmult(b"\1" * 32, public_key)
+    except CryptoError:
+        return False
+    return True
+
+
+_is_signing_key_valid = lru_cache(maxsize=16384)(is_public_key_valid)
+
+
+def list_endpoints(member: Member) -> Iterator[tuple[str, Endpoint]]:
+    """Yield the name and endpoint of each process that `member` has registered."""
+    yield f"{member.name}-validator", member.validator
+    for node in member.storage_nodes:
+        yield node.name, node.endpoint
+    if member.aggregator:
+        yield f"{member.name}-aggregator", member.aggregator.endpoint
+
+
+def get_reader_keys(config: Config, group: Group) -> dict[bytes, str]:
+    """Return the decryption key and name of each party that reads `group`."""
+    readers = {item.decryption_key: f"{name}-aggregator" for name, item in config.active_aggregators.items()}
+    readers |= {item.decryption_key: item.name for item in config.auditors if item.state == "active"}
+    if group == "models" or config.update_readers == "members":
+        readers |= {member.decryption_key: name for name, member in config.active_members.items()}
+    return readers
+
+
+def count_slots(members: Iterable[Member], member_cap: int, region_cap: int) -> int:
+    """Return how many shards of one blob the nodes of `members` can hold within the caps.
+
+    Lost and draining nodes count: an outage must not make the changes that repair it invalid.
+    """
+    slots_by_region: Counter[str] = Counter()
+    for member in members:
+        slots_by_region[member.region] += min(len(member.storage_nodes), member_cap)
+    return sum(min(slot_count, region_cap) for slot_count in slots_by_region.values())
+
+
+def _check_names(config: Config) -> None:
+    names = [member.name for member in config.members] + [auditor.name for auditor in config.auditors]
+    for name in names:
+        check_name(name, "the name of a member or auditor")
+    for member in config.members:
+        region = member.region
+        is_valid = region and region.isprintable() and region == region.strip()
+        _require(is_valid, f"region of {member.name}", region, "printable text without outer spaces")
+        for process_name, endpoint in list_endpoints(member):
+            check_name(process_name, f"a process name of {member.name}", 96)
+            check_address(endpoint.address, f"the address of {process_name}")
+            names.append(process_name)
+    check_unique("name", ((repr(name), name.lower()) for name in names))
+    # Two spellings of one region would count as independent failure domains.
+    regions = sorted({member.region for member in config.members})
+    check_unique("name but for letter case", ((f"region {name!r}", name.casefold()) for name in regions))
+    nodes = [node for member in config.members for node in member.storage_nodes]
+    check_unique("node_id", ((node.name, node.node_id) for node in nodes))
+    # A replacement may reuse the address of a lost node or of a removed member's process.
+    retired_names = {node.name for node in nodes if node.state == "lost"}
+    for member in config.members:
+        if member.state == "removed":
+            retired_names |= {f"{member.name}-validator", f"{member.name}-aggregator"}
+    endpoints = [entry for member in config.members for entry in list_endpoints(member)]
+    check_unique(
+        "address", ((name, item.address.lower()) for name, item in endpoints if name not in retired_names)
+    )
+
+
+def _check_keys(config: Config) -> None:
+    signing_keys: list[tuple[str, bytes]] = []
+    encryption_keys = [(f"{key.group} key {key.generation}", key.public_key) for key in config.group_keys]
+    for owner in [*config.members, *config.auditors]:
+        signing_keys.append((f"admin_key of {owner.name}", owner.admin_key))
+        signing_keys.append((f"client_key of {owner.name}", owner.client_key))
+        encryption_keys.append((f"decryption_key of {owner.name}", owner.decryption_key))
+    for member in config.members:
+        signing_keys += [(f"the key of {name}", item.public_key) for name, item in list_endpoints(member)]
+        if member.submit_key is not None:
+            signing_keys.append((f"submit_key of {member.name}", member.submit_key))
+        if member.aggregator:
+            key_name = f"decryption_key of {member.name}-aggregator"
+            encryption_keys.append((key_name, member.aggregator.decryption_key))
+    for key_name, key in signing_keys:
+        _require(_is_signing_key_valid(key), key_name, key.hex(), "an Ed25519 key of prime order")
+    for key_name, key in encryption_keys:
+        _require(_is_encryption_key_valid(key), key_name, key.hex(), "a canonical X25519 key of large order")
+    check_unique("public key", signing_keys + encryption_keys)
+
+
+def _check_range(key: str, value: int, minimum: int, maximum: int) -> None:
+    _require(minimum <= value <= maximum, key, value, f"a value from {minimum} to {maximum}")
+
+
+def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
+    key = "aggregation.aggregators"
+    _require(0 < len(aggregators) == len(set(aggregators)), key, list(aggregators), "distinct member names")
+    for name in aggregators:
+        member = config.active_members.get(name)
+        is_valid = member and member.aggregator
+        _require(is_valid, f"an entry of {key}", name, "an active member that has registered an aggregator")
+    count = len(aggregators)
+    _check_range("aggregation.threshold", config.aggregator_threshold, count // 2 + 1, count)
+
+
+def check_config(config: Config) -> None:
+    """Raise InvalidInputError, naming the key and the expected value, unless a consortium can run `config`.
+
+    Whether the group keys reach their readers is not checked: only a reader can tell.
+    """
+    _check_range("the member count", len(config.validators), MIN_VALIDATOR_COUNT, MAX_MEMBER_COUNT)
+    _check_names(config)
+    _check_keys(config)
+    _check_aggregators(config.aggregators, config)
+    active_count = len(config.active_members)
+    _check_range("governance.threshold", config.governance_threshold, active_count // 2 + 1, active_count)
+    rounds, storage = config.rounds, config.storage
+    _check_range("rounds.min_updates", rounds.min_updates, 1, active_count)
+    _require(rounds.deadline_seconds > 0, "rounds.deadline_seconds", rounds.deadline_seconds, "more than 0")
+    lost_after = storage.lost_after_seconds
+    _require(lost_after > 0, "storage.lost_after_seconds", lost_after, "more than 0")
+    key = "storage.data_shards + storage.parity_shards"
+    shard_count = storage.code.shard_count
+    slot_count = count_slots(config.validators, storage.member_cap, storage.region_cap)
+    expected = (
+        f"at most the {slot_count} slots that the storage nodes have with "
+        f"{storage.member_cap} per member and {storage.region_cap} per region"
+    )
+    _require(shard_count <= slot_count, key, shard_count, expected)

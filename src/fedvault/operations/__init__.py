@@ -1,0 +1,1 @@
+"""Running and monitoring a member's server processes."""

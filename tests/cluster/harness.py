@@ -1,0 +1,182 @@
+"""Local clusters of real processes for tests. tests/conftest.py has the fixtures."""
+
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedvault.adapters.reader import create_spec
+from fedvault.adapters.synthetic import generate_update, load_layout
+from fedvault.cluster import control
+from fedvault.cluster.creation import count_ports, create_cluster
+from fedvault.cluster.directory import AUDITOR_NAME, ClusterDirectory
+from fedvault.cluster.ports import reserve_ports
+from fedvault.cluster.temporary import guard_cluster
+from fedvault.founding.settings import convert_settings
+
+ADAPTERS = Path(__file__).parents[1] / "data" / "adapters"
+SMALL_MODEL = ADAPTERS / "llama_f32" / "reference"
+TIMEOUT = 180
+SPARE_PORT_COUNT = 20
+
+
+@dataclass
+class CliResult:
+    exit_status: int
+    stdout: str
+    stderr: str
+
+    @property
+    def json(self):
+        return json.loads(self.stdout)
+
+
+def run_cli(*arguments, expected_status=0, timeout=600, **options):
+    """Run the command in a new process. `expected_status=None` accepts any; a traceback always fails."""
+    command = [sys.executable, "-m", "fedvault", *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    details = f"{command} exited with {result.returncode}:\n{result.stdout}\n{result.stderr}"
+    assert "Traceback" not in result.stderr, details
+    assert expected_status in (None, result.returncode), details
+    return CliResult(result.returncode, result.stdout, result.stderr)
+
+
+def wait_until(predicate, timeout=TIMEOUT, interval=0.05):
+    """Return the first true result of `predicate`."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"{predicate} is still false after {timeout} s"
+        time.sleep(interval)
+    return result
+
+
+class Cluster(ClusterDirectory):
+    """Methods take process names, such as member-00-validator. `spare_ports` are free for added processes."""
+
+    def __init__(self, directory, genesis, spare_ports, stack):
+        super().__init__(directory)
+        self.genesis = genesis
+        self.members = [member.name for member in genesis.config.members]
+        self.spare_ports = spare_ports
+        self._stack = stack
+        self._clients = {}
+
+    def get_home(self, name=AUDITOR_NAME):
+        auditor_home = self.directory / "auditors" / name
+        return auditor_home if auditor_home.exists() else self.get_member_home(name)
+
+    def get_client(self, name=AUDITOR_NAME):
+        """Return the one client of that member or auditor. It is closed with the cluster."""
+        from fedvault import Client
+
+        if name not in self._clients:
+            self._clients[name] = self._stack.enter_context(Client(self.get_home(name)))
+        return self._clients[name]
+
+    def run_cli(self, *arguments, home=AUDITOR_NAME, expected_status=0):
+        """Run a command with that name's --home and --json, and return the decoded output."""
+        return run_cli(
+            *arguments, "--home", self.get_home(home), "--json", expected_status=expected_status
+        ).json
+
+    def list_names(self, role=None, member=None):
+        return [
+            process.name
+            for process in self.select_processes()
+            if role in (None, process.role) and member in (None, process.member)
+        ]
+
+    def add_processes(self, *processes):
+        """Register processes, such as those from creation.list_processes, replacing any of the same name."""
+        by_name = {process.name: process for process in (*self.read_processes(), *processes)}
+        self.write_processes(list(by_name.values()))
+
+    def get_status(self, name):
+        """Return the process's Status, or None if it does not answer."""
+        return control.fetch_statuses(self, self.select_processes([name]))[0]
+
+    def read_log(self, name):
+        return self.get_log_path(name).read_text()
+
+    def start(self, *names, wait=True, timeout=TIMEOUT, environment=None):
+        """Without names, start every process that is down."""
+        control.start_processes(self, names, wait=wait, timeout=timeout, environment=environment)
+
+    def stop(self, *names):
+        """SIGTERM. Without names, stop every process."""
+        control.stop_processes(self, names)
+
+    def kill(self, *names):
+        """SIGKILL. Without names, kill every process."""
+        control.stop_processes(self, names, grace_seconds=0)
+
+    def pause(self, *names):
+        control.signal_processes(self, names, signal.SIGSTOP)
+
+    def resume(self, *names):
+        control.signal_processes(self, names, signal.SIGCONT)
+
+    def wipe(self, name, *names):
+        """Kill the processes and empty their data directories."""
+        self.kill(name, *names)
+        for directory in map(self.get_data_directory, (name, *names)):
+            shutil.rmtree(directory)
+            directory.mkdir()
+
+    def restart(self, *names, wait=True):
+        self.kill(*names)
+        self.start(*names, wait=wait)
+
+    def create_update(self, member, round_number, parent=None):
+        """Return deterministic tensors near `parent`, which is by default the latest model."""
+        parent = parent or self.get_client().get_model()
+        member_index = self.members.index(member)
+        return generate_update(self.genesis.spec, parent.tensors, member_index, round_number)
+
+    def run_round(self, members=None):
+        """Submit an update for each of `members`, by default all, and return the round's model."""
+        parent = self.get_client().get_model()
+        round_number = parent.next_round
+        for member in members or self.members:
+            update = self.create_update(member, round_number, parent)
+            self.get_client(member).submit_update(update, round_number=round_number, timeout=TIMEOUT)
+        return self.get_client().wait_for_model(round_number, timeout=TIMEOUT)
+
+    def print_problems(self, max_line_count=15):
+        """Print the end of each log's warnings and errors, which pytest shows if the test failed."""
+        for path in sorted(self.directory.glob("logs/*.log")):
+            lines = [line for line in path.read_text().splitlines() if '"level": "info"' not in line]
+            for line in lines[-max_line_count:]:
+                print(line.replace("\\n", "\n"), file=sys.stderr)
+
+
+@contextmanager
+def run_cluster(
+    directory, members=4, *, storage_nodes=2, model=SMALL_MODEL, layout=None, start=True, **settings
+):
+    """Yield a started Cluster in `directory`; afterwards, or if the test process dies, kill and delete it.
+
+    `members` is a count, or a list of [[members]] tables. `settings` are the other keys of the TOML file, as
+    in rounds={"deadline_seconds": 5}. The default is 4 + 8 + 3 processes with 2+4 shards and a 12 KB model.
+    """
+    if isinstance(members, int):
+        members = [{"name": f"member-{index:02}"} for index in range(members)]
+    members = [{"storage_nodes": storage_nodes} | member for member in members]
+    converted = convert_settings({"members": members, **settings})
+    spec, payload = load_layout(layout) if layout else create_spec(model)
+    port_count = count_ports(converted)
+    with ExitStack() as stack:
+        base_port = stack.enter_context(reserve_ports(port_count + SPARE_PORT_COUNT))
+        genesis = create_cluster(directory, converted, spec, payload, base_port)
+        stack.enter_context(guard_cluster(directory))
+        spare_ports = range(base_port + port_count, base_port + port_count + SPARE_PORT_COUNT)
+        cluster = Cluster(directory, genesis, spare_ports, stack)
+        stack.callback(cluster.print_problems)
+        if start:
+            cluster.start()
+        yield cluster
