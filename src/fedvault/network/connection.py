@@ -17,10 +17,12 @@ from fedvault.formats.encoding import Buffer
 from fedvault.network.frames import DATA, HEADER, FrameParser, IncomingBody, OutgoingBody
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
 from fedvault.network.loop import stop_process
-from fedvault.network.tls import CHUNK_BYTES, TlsContext, TlsSession
+from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, TlsContext, TlsSession
 
 # Chunks that one connection moves before the event loop serves the others.
 CHUNKS_PER_EVENT = 4
+# The longest run of body bytes that may arrive without updating a call's progress.
+MAX_LOW_WATERMARK_BYTES = 128 << 10
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +66,7 @@ class Connection(ABC):
         self._descriptor = -1
         self._timer: asyncio.TimerHandle | None = None
         self._queue: deque[Buffer] = deque()
+        self._low_watermark = 1
         self._window_bytes = BODY_WINDOW_BYTES
         self._unsent: memoryview | None = None
         # While true, a flush is certain to follow: it is scheduled, or waits for the handshake or the socket.
@@ -79,6 +82,9 @@ class Connection(ABC):
 
     @abstractmethod
     def handle_body_progress(self, body: IncomingBody, length: int) -> None: ...
+
+    @abstractmethod
+    def check_buffered_bytes(self) -> None: ...
 
     @abstractmethod
     def handle_close(self, error: FedvaultError) -> None: ...
@@ -147,39 +153,53 @@ class Connection(ABC):
         self.flush()
 
     def _read(self) -> None:
-        session, parser = self._session, self.parser
         try:
             for _ in range(CHUNKS_PER_EVENT):
-                length = self._socket.recv_into(self._context.input_buffer)
-                if not length:
-                    raise UnavailableError("connection closed by the peer")
-                self.received_bytes += length
-                if parser.is_stopped:
-                    return
-                session.set_input(length)
-                if not self.is_established:
-                    self._advance_handshake()
-                    if not self.is_established:
-                        return
-                while not parser.is_stopped:
-                    destination = parser.get_destination()
-                    if destination is None:
-                        plaintext = session.decrypt_record()
-                        if not plaintext:
-                            break
-                        parser.feed(plaintext, self)
-                    else:
-                        with destination:
-                            count = session.decrypt_into(destination)
-                        if not count:
-                            break
-                        parser.advance(count, self)
-                if length < CHUNK_BYTES or self.is_closed:
-                    return
-        except BlockingIOError:
-            pass
+                if self._read_chunk() < CHUNK_BYTES or self.is_closed:
+                    break
+            if not self.is_closed and (self.parser.fragment_bytes or self._low_watermark > 1):
+                self._update_low_watermark()
         except Exception as error:
             self._fail(error)
+
+    def _update_low_watermark(self) -> None:
+        """Sleep until most of the current fragment has arrived, instead of waking for each packet.
+
+        No other frame can precede the end of the fragment, so this delays nothing. OpenSSL may already hold
+        up to one record of it.
+        """
+        low_watermark = max(1, min(self.parser.fragment_bytes - RECORD_BYTES, MAX_LOW_WATERMARK_BYTES))
+        if low_watermark != self._low_watermark:
+            self._low_watermark = low_watermark
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_watermark)
+
+    def _read_chunk(self) -> int:
+        """Receive and handle up to CHUNK_BYTES; return their count."""
+        session, parser = self._session, self.parser
+        try:
+            length = self._socket.recv_into(self._context.input_buffer)
+        except BlockingIOError:
+            return 0
+        if not length:
+            raise UnavailableError("connection closed by the peer")
+        self.received_bytes += length
+        session.set_input(length)
+        if not self.is_established:
+            self._advance_handshake()
+        while self.is_established and not parser.is_stopped:
+            destination = parser.get_destination()
+            if destination is None:
+                plaintext = session.decrypt_record()
+                if not plaintext:
+                    break
+                parser.feed(plaintext, self)
+            else:
+                with destination:
+                    count = session.decrypt_into(destination)
+                if not count:
+                    break
+                parser.advance(count, self)
+        return length
 
     def send_frame(self, kind: int, call_id: int, payload: bytes = b"", body_length: int = 0) -> None:
         """Queue a frame. The frames of one loop iteration share a TLS record and a system call."""

@@ -12,6 +12,7 @@ from fedvault.network import frames
 from fedvault.network.connection import Connection, report_exception, run_callback
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
 from fedvault.network.limits import BODY_WINDOW_BYTES
+from fedvault.network.tls import CHUNK_BYTES
 
 if TYPE_CHECKING:
     from fedvault.network.server import Server
@@ -74,6 +75,15 @@ class ServerConnection(Connection):
         self.send_frame(frames.ERROR, 0, frames.encode_error(error))
         self.close_after(self.limits.refusal_timeout, error)
         self._server.demote_connection(self)
+
+    @property
+    def buffered_bytes(self) -> int:
+        return self.parser.partial_bytes + self._spooled_bytes + self.queued_bytes
+
+    def check_buffered_bytes(self) -> None:
+        byte_count = self._server.count_buffered_bytes(self.peer_key)
+        if byte_count > self.limits.max_buffered_bytes_per_key:
+            raise UnavailableError(f"{byte_count} bytes are already buffered for this key", "no_capacity")
 
     def handle_close(self, error: FedvaultError) -> None:
         self._cancel_calls()
@@ -159,9 +169,9 @@ class ServerConnection(Connection):
             return
         reply = result if isinstance(result, Reply) else None
         try:
-            if self.queued_bytes > self.limits.max_queued_bytes:
-                raise UnavailableError(f"{self.queued_bytes} bytes of replies are queued", "no_capacity")
             payload = frames.encode_message(result if reply is None else reply.value)
+            if self.queued_bytes + len(payload) > CHUNK_BYTES:
+                self.check_buffered_bytes()
             body = _EMPTY_BODY if reply is None else get_byte_view(reply.body)
         except Exception as error:
             self._fail_call(call_id, error)
@@ -237,6 +247,7 @@ class ServerConnection(Connection):
             self._spooled_bytes += length
             if self._spooled_bytes > BODY_WINDOW_BYTES:
                 raise InvalidInputError(f"more than {BODY_WINDOW_BYTES} body bytes sent before acceptance")
+            self.check_buffered_bytes()
         elif body.offset == body.length:
             body.buffer.release()
             del self.parser.bodies[body.call_id]

@@ -93,6 +93,9 @@ class FrameReceiver(Protocol):
     def handle_body_progress(self, body: IncomingBody, length: int) -> None:
         """Handle the arrival of `length` more bytes of `body`."""
 
+    def check_buffered_bytes(self) -> None:
+        """Raise FedvaultError if an incomplete frame, which has just grown, takes too much memory."""
+
 
 class FrameParser:
     """Splits a plaintext stream into frames, and writes DATA into the entries of `bodies`.
@@ -118,6 +121,15 @@ class FrameParser:
         self._fragment_call_id = 0
         self._fragment_bytes = 0
 
+    @property
+    def partial_bytes(self) -> int:
+        return len(self._partial or b"")
+
+    @property
+    def fragment_bytes(self) -> int:
+        """The bytes of the current DATA frame that have yet to arrive."""
+        return self._fragment_bytes
+
     def get_destination(self) -> memoryview | None:
         """Return the buffer for the next bytes of the stream, if they can bypass `feed`."""
         if self._fragment_bytes:
@@ -139,6 +151,7 @@ class FrameParser:
         if self._partial is not None:
             self._partial += data
             if len(self._partial) < self._required_bytes:
+                receiver.check_buffered_bytes()
                 return
             data, self._partial = bytes(self._partial), None
         offset, end = 0, len(data)

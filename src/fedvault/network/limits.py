@@ -27,9 +27,12 @@ class Limits:
     max_client_calls: int = 512
     # Per connection. It exceeds max_client_calls because a cancelled handler counts until it has ended.
     max_server_calls: int = 1024
-    # Unsent message bytes per connection, above which calls are refused or notifications dropped.
+    # Unsent message bytes of a client's connection, above which calls fail or notifications are dropped.
     max_queued_bytes: int = 32 << 20
     max_queued_notification_bytes: int = 8 << 20
+    # A server's memory for incomplete messages, unaccepted bodies and unsent replies, over all connections
+    # of one key. Above it, a large reply becomes `no_capacity` and a growing connection is closed.
+    max_buffered_bytes_per_key: int = 48 << 20
 
     # The oldest request body of a connection must advance by min_body_bytes in every body_timeout.
     body_timeout: float = 15.0

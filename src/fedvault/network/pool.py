@@ -82,6 +82,9 @@ class _ClientConnection(Connection):
         self._peer.is_down = False
         self.handshake_ended.set()
 
+    def check_buffered_bytes(self) -> None:
+        """A client has one connection per endpoint, so MAX_MESSAGE_BYTES is bound enough."""
+
     def handle_close(self, error: FedvaultError) -> None:
         peer, limits, now = self._peer, self.limits, self.loop.time()
         # A server that accepts the handshake and then closes must not reset the backoff.

@@ -71,6 +71,9 @@ class Server:
     def connection_count(self) -> int:
         return len(self._handshaking) + len(self._refused) + len(self._admitted)
 
+    def count_buffered_bytes(self, peer_key: bytes) -> int:
+        return sum(connection.buffered_bytes for connection in self._admitted_by_key.get(peer_key, ()))
+
     async def start(self, address: str) -> None:
         """Listen on "host:port"; raise UnavailableError if it cannot be bound."""
         try:
@@ -99,7 +102,7 @@ class Server:
     def _accept(self, listener: socket.socket) -> None:
         for _ in range(ACCEPTS_PER_EVENT):
             try:
-                stream, _ = listener.accept()
+                stream, peer_address = listener.accept()
             except (BlockingIOError, ConnectionError):
                 return
             except OSError as error:
@@ -109,7 +112,7 @@ class Server:
                 loop.remove_reader(listener.fileno())
                 loop.call_later(ACCEPT_RETRY_DELAY, self._resume_accepting)
                 return
-            configure_socket(stream, self.limits)
+            configure_socket(stream, peer_address[0], self.limits)
             connection = ServerConnection(self)
             _add_connection(self._handshaking, connection, self.limits.max_handshakes)
             connection.attach_socket(stream)

@@ -29,8 +29,13 @@ async def _resolve_address(address: str) -> list[Any]:
         return await asyncio.get_running_loop().getaddrinfo(name, port, type=socket.SOCK_STREAM)
 
 
-def configure_socket(stream: socket.socket, limits: Limits) -> None:
+def configure_socket(stream: socket.socket, peer_host: str, limits: Limits) -> None:
+    """Set the options of `stream`, whose peer has the IP address `peer_host`."""
     stream.setblocking(False)
+    if peer_host.startswith("127.") or peer_host == "::1":
+        # Loopback has no queue to protect, and the pacing timers of BBR cost a sixth of the transport's CPU
+        # time there (journal/22-socket-options.md). Reno is always available. Other links keep the default.
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -53,7 +58,7 @@ async def connect_socket(address: str, limits: Limits) -> socket.socket:
     for family, _, _, _, socket_address in await _resolve_address(address):
         stream = socket.socket(family, socket.SOCK_STREAM)
         try:
-            configure_socket(stream, limits)
+            configure_socket(stream, socket_address[0], limits)
             # Lets a restarting server bind its port although the kernel chose it as this socket's source.
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             async with asyncio.timeout(limits.connect_timeout):

@@ -60,6 +60,9 @@ def _load_private_key(key: SigningKey) -> Any:
 
 def _create_certificate(key: SigningKey, private_key: Any) -> Any:
     certificate = _ffi.gc(_check(_lib.X509_new()), _lib.X509_free)
+    serial_number = _ffi.gc(_check(_lib.BN_new()), _lib.BN_free)
+    _check(_lib.BN_set_word(serial_number, 1))
+    _check(_lib.BN_to_ASN1_INTEGER(serial_number, _lib.X509_get_serialNumber(certificate)))
     name = _lib.X509_get_subject_name(certificate)
     common_name = key.public_key.hex().encode()
     name_type = _lib.OBJ_txt2nid(b"CN")
@@ -82,7 +85,7 @@ class TlsContext:
         private_key = _load_private_key(key)
         _check(_lib.SSL_CTX_set_min_proto_version(handle, _lib.TLS1_3_VERSION))
         _check(_lib.SSL_CTX_set_ciphersuites(handle, b"TLS_AES_128_GCM_SHA256"))
-        _check(_lib.SSL_CTX_set1_curves_list(handle, b"X25519MLKEM768"))
+        _check(_lib.SSL_CTX_set1_curves_list(handle, b"X25519MLKEM768:X25519"))
         _check(_lib.SSL_CTX_set1_sigalgs_list(handle, b"ed25519"))
         _check(_lib.SSL_CTX_use_certificate(handle, _create_certificate(key, private_key)))
         _check(_lib.SSL_CTX_use_PrivateKey(handle, private_key))

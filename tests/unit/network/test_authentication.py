@@ -1,0 +1,234 @@
+import asyncio
+import datetime
+import ssl
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from fedvault.formats.encoding import encode
+from fedvault.network import frames, tls
+from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
+from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
+from tests.unit.network.support import (
+    CLIENT_KEY,
+    OTHER_KEY,
+    SERVER_KEY,
+    Echo,
+    Relay,
+    allocate_bytearray,
+    create_endpoint,
+    expect_error,
+    get_raw_connection,
+    open_stream,
+    run_async,
+    start_pair,
+    wait_until,
+)
+
+
+@run_async
+async def test_client_sends_nothing_to_a_server_with_another_key():
+    seen = []
+    async with start_pair(is_authorized=lambda key: not seen.append(key)) as (pool, endpoint, _):
+        call = pool.call(create_endpoint(endpoint.address, OTHER_KEY), Echo(), bytes)
+        await expect_error(call, "unavailable", f"public_key={SERVER_KEY.public_key.hex()}")
+        await expect_error(
+            pool.connect(SimpleNamespace(address=endpoint.address, public_key=b"")), "unavailable"
+        )
+        assert not seen
+        unpinned = SimpleNamespace(address=endpoint.address, public_key=ANY_SERVER_KEY)
+        assert await pool.call(unpinned, Echo(b"a"), bytes) == b"a"
+
+
+@run_async
+async def test_unauthorized_key_reaches_no_callback():
+    seen = []
+    async with start_pair(seen.append, allocate_body=lambda *row: seen.append(row)) as (_, endpoint, server):
+        outsider = ConnectionPool(OTHER_KEY)
+        outsider.notify(endpoint, Echo())
+        for body in (b"", bytes(5_000_000)):
+            await expect_error(outsider.call(endpoint, Echo(), bytes, body=body), "unauthorized")
+        await wait_until(lambda: server.connection_count == 0)
+    assert not seen
+
+
+@pytest.mark.parametrize("side", ["client", "server"])
+@run_async
+async def test_certificate_without_its_private_key_is_rejected(side):
+    """The impostor's context signs with OTHER_KEY, and presents a certificate for the genuine key."""
+    seen = []
+    async with start_pair(seen.append, is_authorized=lambda key: not seen.append(key)) as (
+        pool,
+        peer,
+        server,
+    ):
+        context = pool._context if side == "client" else server.context
+        other_key = tls._load_private_key(OTHER_KEY)
+        certificate = tls._create_certificate(OTHER_KEY, other_key)
+        assert tls._lib.SSL_CTX_use_certificate(context.handle, certificate) == 1
+        assert tls._lib.SSL_CTX_use_PrivateKey(context.handle, other_key) == 1
+        genuine_key = tls._load_private_key(CLIENT_KEY if side == "client" else SERVER_KEY)
+        assert tls._lib.X509_set_pubkey(certificate, genuine_key) == 1
+        assert tls._lib.X509_sign(certificate, other_key, tls._ffi.NULL)
+        await expect_error(pool.call(peer, Echo(), None), "unavailable", "bad signature|decrypt error")
+    assert not seen
+
+
+def test_certificate_is_self_signed_and_never_expires():
+    certificate = tls._create_certificate(CLIENT_KEY, tls._load_private_key(CLIENT_KEY))
+    bio = tls._ffi.gc(tls._lib.BIO_new(tls._lib.BIO_s_mem()), tls._lib.BIO_free)
+    tls._lib.i2d_X509_bio(bio, certificate)
+    buffer = tls._ffi.new("char[]", 1000)
+    parsed = x509.load_der_x509_certificate(tls._ffi.unpack(buffer, tls._lib.BIO_read(bio, buffer, 1000)))
+    parsed.verify_directly_issued_by(parsed)
+    assert parsed.public_key() == Ed25519PrivateKey.from_private_bytes(CLIENT_KEY.seed).public_key()
+    assert parsed.not_valid_after_utc.year == datetime.MAXYEAR
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+@run_async
+async def test_client_without_a_certificate_is_rejected(version):
+    seen = []
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode, context.maximum_version = False, ssl.CERT_NONE, version
+    context.set_alpn_protocols(["fedvault/1"])
+    async with start_pair(is_authorized=seen.append) as (_, endpoint, _):
+        with pytest.raises(ssl.SSLError, match=r"CERTIFICATE_REQUIRED|PROTOCOL_VERSION"):
+            host, port = endpoint.address.split(":")
+            reader, _writer = await asyncio.open_connection(host, int(port), ssl=context)
+            await reader.read()
+    assert not seen
+
+
+@run_async
+async def test_authorization_is_live():
+    authorized, release, started = set(), asyncio.Event(), asyncio.Event()
+
+    async def handle_call(call):
+        started.set()
+        await release.wait()
+        return b"secret"
+
+    async with start_pair(handle_call, is_authorized=authorized.__contains__) as (pool, endpoint, _):
+        await expect_error(pool.call(endpoint, Echo(), bytes), "unauthorized")
+        authorized.add(CLIENT_KEY.public_key)
+        long_poll = asyncio.create_task(pool.call(endpoint, Echo(), bytes))
+        await started.wait()
+        authorized.clear()
+        release.set()
+        await expect_error(long_poll, "unauthorized")
+        authorized.add(CLIENT_KEY.public_key)
+        assert await pool.call(endpoint, Echo(), bytes) == b"secret"
+        authorized.clear()
+        started.clear()
+        await expect_error(pool.call(endpoint, Echo(), bytes), "unauthorized")
+        assert not started.is_set()
+
+
+@run_async
+async def test_modified_ciphertext_closes_the_connection():
+    seen = []
+    async with start_pair(seen.append) as (pool, endpoint, _), Relay(endpoint.address) as relay:
+        await pool.call(relay.endpoint, Echo(), None)
+        relay.transform = lambda data: data[:-20] + bytes([data[-20] ^ 1]) + data[-19:]
+        await expect_error(pool.call(relay.endpoint, Echo(b"value"), None), "unavailable")
+    assert len(seen) == 1
+
+
+@run_async
+async def test_protocol_versions():
+    old, new = b"fedvault/1", b"fedvault/2"
+    for client, server in [((old,), (new, old)), ((new, old), (old,)), ((new, old), (new, old))]:
+        async with start_pair(versions=server) as (_, endpoint, _):
+            pool = ConnectionPool(CLIENT_KEY, versions=client)
+            connection = await get_raw_connection(pool, endpoint)
+            assert connection._session.get_version() == (new if client == server else old)
+            await pool.close()
+    async with start_pair(versions=(new,)) as (pool, endpoint, _):
+        await expect_error(pool.connect(endpoint), "unavailable", "none of the protocol versions fedvault/1")
+
+
+@run_async
+async def test_idle_and_garbage_connections_are_closed():
+    async with start_pair(limits=Limits(max_handshakes=3)) as (pool, endpoint, server):
+        streams = [await open_stream(endpoint.address) for _ in range(10)]
+        assert await streams[6][0].read() == b""
+        assert server.connection_count == 3
+        assert await pool.call(endpoint, Echo(b"a"), bytes) == b"a"
+        streams[9][1].write(b"GET / HTTP/1.1\r\n\r\n")
+        with suppress(ConnectionError):
+            await streams[9][0].read()
+        assert server.connection_count == 2
+    async with start_pair(limits=Limits(handshake_timeout=0.05)) as (_, endpoint, _):
+        reader, _writer = await open_stream(endpoint.address)
+        assert await reader.read() == b""
+
+
+@run_async
+async def test_client_handshake_timeout():
+    limits = Limits(handshake_timeout=0.05)
+    async with start_pair(client_limits=limits) as (pool, endpoint, _), Relay(endpoint.address) as relay:
+        relay.budgets["reply"] = 0
+        await expect_error(pool.connect(relay.endpoint), "unavailable", "no TLS handshake")
+
+
+@run_async
+async def test_refused_connections_are_few_and_short_lived():
+    limits = Limits(max_refused_connections=2, refusal_timeout=1.0)
+    async with start_pair(limits=limits) as (_, endpoint, server):
+        for _ in range(6):
+            connection = await get_raw_connection(ConnectionPool(OTHER_KEY), endpoint)
+            # This client ignores the refusal and keeps its connection open.
+            connection.parser.is_stopped = True
+            await wait_until(lambda: not server._handshaking)
+            assert server.connection_count <= 2
+        await wait_until(lambda: server.connection_count == 0)
+
+
+@run_async
+async def test_connection_limits():
+    limits = Limits(max_connections=2, max_connections_per_key=2)
+    async with start_pair(limits=limits, is_authorized=lambda key: True) as (_, endpoint, _):
+        pools = [ConnectionPool(CLIENT_KEY) for _ in range(3)]
+        for pool in pools:
+            await pool.call(endpoint, Echo(), bytes)
+        await wait_until(lambda: pools[0].is_down(endpoint))
+        await pools[0].close()
+        assert not pools[2].is_down(endpoint)
+        await expect_error(ConnectionPool(OTHER_KEY).call(endpoint, Echo(), bytes), "no_capacity")
+
+
+@run_async
+async def test_incomplete_messages_are_bounded_per_key():
+    limits = Limits(max_buffered_bytes_per_key=2_500_000)
+    async with start_pair(limits=limits, allocate_body=allocate_bytearray) as (_, endpoint, _):
+        connections = [await get_raw_connection(ConnectionPool(CLIENT_KEY), endpoint) for _ in range(3)]
+        data = frames.HEADER.pack(frames.NOTIFICATION, 0, MAX_MESSAGE_BYTES, 0) + bytes(1_000_000)
+        for connection in connections:
+            connection._queue.append(data)
+            connection.queued_bytes += len(data)
+            connection.flush()
+        await wait_until(lambda: any(connection.is_closed for connection in connections))
+        assert sum(connection.is_closed for connection in connections) == 1
+
+
+@run_async
+async def test_replies_to_a_client_that_does_not_read_are_bounded():
+    limits = Limits(max_buffered_bytes_per_key=2_000_000)
+    seen = []
+    async with (
+        start_pair(lambda call: seen.append(call) or bytes(1_000_000), limits=limits) as (pool, peer, server),
+        Relay(peer.address) as relay,
+    ):
+        connection = await get_raw_connection(pool, relay.endpoint)
+        relay.budgets["reply"] = 0
+        for call_id in range(1, 101):
+            connection.send_frame(frames.REQUEST, call_id, encode(Echo()))
+        await wait_until(lambda: len(seen) == 100)
+        assert server.count_buffered_bytes(CLIENT_KEY.public_key) < 3_100_000
+        for call_id in range(101, 20_000):
+            connection.send_frame(frames.REQUEST, call_id, b"\xc1")
+        await wait_until(lambda: server.connection_count == 0)
