@@ -9,7 +9,7 @@ from nacl import bindings
 from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.config import Config, Endpoint, Group, Member
+from fedvault.formats.config import Auditor, Config, Endpoint, Group, Member
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
@@ -38,7 +38,7 @@ def check_address(address: str, key: str = "address") -> None:
 
 
 def check_unique(description: str, entries: Iterable[tuple[str, Hashable]]) -> None:
-    """`entries` has (owner, value) pairs. Raise InvalidInputError, naming both owners, for a repeated value."""
+    """`entries` has (owner, value) pairs. Raise InvalidInputError, naming both owners, for a repeat."""
     owners: dict[Hashable, str] = {}
     for owner, value in entries:
         if value in owners:
@@ -124,7 +124,8 @@ def _check_names(config: Config) -> None:
 def _check_keys(config: Config) -> None:
     signing_keys: list[tuple[str, bytes]] = []
     encryption_keys = [(f"{key.group} key {key.generation}", key.public_key) for key in config.group_keys]
-    for owner in [*config.members, *config.auditors]:
+    owners: list[Member | Auditor] = [*config.members, *config.auditors]
+    for owner in owners:
         signing_keys.append((f"admin_key of {owner.name}", owner.admin_key))
         signing_keys.append((f"client_key of {owner.name}", owner.client_key))
         encryption_keys.append((f"decryption_key of {owner.name}", owner.decryption_key))
