@@ -188,10 +188,10 @@ class AuditedConsortium(Consortium):
         with writer.stage_bundle(output_directory) as directory:
             write_ledger_files(directory, proof, blocks)
             rounds = derive_rounds(directory, self.genesis, proof)
-            for ended in rounds:
-                for fingerprint in list_payloads(self.genesis, ended).values():
-                    writer.write_payload(directory, fingerprint, self.payloads[fingerprint])
-            writer.write_readme(directory, self.genesis, rounds)
+            payloads = dict(item for ended in rounds for item in list_payloads(self.genesis, ended).items())
+            for fingerprint in payloads.values():
+                writer.write_payload(directory, fingerprint, self.payloads[fingerprint])
+            writer.write_readme(directory, payloads)
         return output_directory
 
     def export_ledger(self, output_directory):

@@ -90,6 +90,26 @@ class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
     anchor: AnchorReport
 
 
+class ImpactReport(msgspec.Struct, frozen=True):
+    """`rounds` have the models that descend from the update, in increasing order."""
+
+    round: int
+    member: str
+    fingerprint: str
+    rounds: list[int]
+    affects_current_parent: bool
+
+
+class SignatureReport(msgspec.Struct, frozen=True):
+    """`key` is the submit key that signed, or None if it was not in force after any of the blocks read."""
+
+    ledger_index: int
+    kind: str
+    round: int
+    fingerprint: str
+    key: str | None
+
+
 Report: TypeAlias = RoundsReport | LedgerReport | RecordReport
 
 
@@ -97,4 +117,11 @@ def describe_anchor(genesis: Genesis, anchor: Anchor) -> AnchorReport:
     header = anchor.commit.header
     return AnchorReport(
         genesis.name, genesis.consortium_id.hex(), header.epoch, header.height, header.compute_digest().hex()
+    )
+
+
+def create_rounds_report(genesis: Genesis, anchor: Anchor, rounds: list[RoundReport]) -> RoundsReport:
+    last = rounds[-1]
+    return RoundsReport(
+        round=last.round, fingerprint=last.fingerprint, rounds=rounds, anchor=describe_anchor(genesis, anchor)
     )

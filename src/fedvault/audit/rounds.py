@@ -5,7 +5,9 @@ from pathlib import Path
 from blake3 import blake3
 
 from fedvault.adapters.payload import PayloadLayout
-from fedvault.aggregation import kernels, rules
+from fedvault.aggregation import kernels
+from fedvault.aggregation.outcome import Assessment, Outcome, decide_outcome, get_multiplier
+from fedvault.aggregation.rules import compute_divisor
 from fedvault.audit.bundle import get_payload_name
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.checks import Check, CheckError
@@ -53,23 +55,20 @@ class RoundVerifier:
         self, ended: EndedRound, manifest: Manifest, parent: bytes, files: dict[str, PayloadFile]
     ) -> Computation:
         """Assume the manifest's clip factors and exclusions. The same pass measures what confirms them."""
-        total_weight = ended.config.total_weight
         inputs = [item for item in manifest.inputs if item.member in files]
-        multipliers = [rules.compute_multiplier(item.weight, total_weight) for item in inputs]
+        multipliers = [get_multiplier(ended.config, item.member) for item in inputs]
         return Computation(
             element_count=self._model_layout.element_count,
             parent=PayloadFile(self._get_path(parent), "float32", len(self._model_layout.header)),
             inputs=[files[item.member] for item in inputs],
             multipliers=[value * item.clip_factor for value, item in zip(multipliers, inputs, strict=True)],
-            divisor=None if manifest.rule == "trimmed_mean" else rules.compute_divisor(multipliers),
+            divisor=None if manifest.rule == "trimmed_mean" else compute_divisor(multipliers),
             measured_only=list(files.values())[len(inputs) :],
             has_model=bool(manifest.model and inputs),
         )
 
-    def _measure_updates(
-        self, ended: EndedRound, manifest: Manifest
-    ) -> tuple[dict[str, tuple[float, str | None]], bytes]:
-        """Return each readable update's norm and exclusion reason, and the recomputed model's fingerprint."""
+    def _measure_updates(self, ended: EndedRound, manifest: Manifest) -> tuple[dict[str, Assessment], bytes]:
+        """Assess each update that has a payload, and return the recomputed model's fingerprint too."""
         state, payloads = ended.state, list_payloads(self._genesis, ended)
         pending_digests = {
             key: self._workers.start_hashing(
@@ -78,7 +77,7 @@ class RoundVerifier:
             )
             for key, fingerprint in payloads.items()
         }
-        members = [item.member for item in (*manifest.inputs, *manifest.excluded)]  # type: ignore[attr-defined]
+        members = [item.member for item in manifest.inputs] + [item.member for item in manifest.excluded]
         files = {
             member: PayloadFile(
                 self._get_path(payloads[state.number, member]),
@@ -104,12 +103,13 @@ class RoundVerifier:
         for key, read_digests in zip(keys, zip(*range_digests, strict=True), strict=True):
             if digests[key].matches_layout and digests[key].range_digests != list(read_digests):
                 raise CheckError(Check.FINGERPRINTS, f"{_describe_payload(key)} changed while it was read")
-        findings: dict[str, tuple[float, str | None]] = {
-            member: kernels.merge_measurements(parts)
-            for member, parts in zip(files, zip(*measurements, strict=True), strict=True)
+        assessments = {
+            member: Assessment(*kernels.merge_measurements(parts))
             if digests[state.number, member].matches_layout
+            else Assessment(reason="spec_mismatch")
+            for member, parts in zip(files, zip(*measurements, strict=True), strict=True)
         }
-        return findings, model_hasher.digest()
+        return assessments, model_hasher.digest()
 
     def verify_round(self, ended: EndedRound) -> RoundReport:
         state, manifest = ended.state, ended.manifest
@@ -117,9 +117,17 @@ class RoundVerifier:
         excluded: list[ExclusionReport] = []
         fingerprint = None
         if manifest:
-            findings, recomputed = self._measure_updates(ended, manifest)
-            excluded = _verify_exclusions(manifest, findings)
-            inputs = _verify_clip_factors(manifest, [findings[item.member][0] for item in manifest.inputs])
+            measured, recomputed = self._measure_updates(ended, manifest)
+            # An update of the spec's length lacks a payload only if the manifest attests its exclusion.
+            assessments = {
+                member: Assessment(
+                    reason="corrupt_payload" if length == self._genesis.update_length else "spec_mismatch"
+                )
+                for member, length in ended.update_lengths.items()
+            } | measured
+            expected = decide_outcome(state, ended.config, assessments)
+            excluded = _verify_exclusions(manifest, expected)
+            inputs = _verify_clip_factors(manifest, expected, assessments)
             if manifest.model and manifest.model.fingerprint != recomputed:
                 raise CheckError(
                     Check.MODEL,
@@ -167,37 +175,33 @@ def _verify_fingerprint(key: tuple[int, str], fingerprint: bytes, digests: FileD
         raise CheckError(Check.MODEL, f"{_describe_payload(key)} does not match the adapter spec")
 
 
-def _verify_exclusions(
-    manifest: Manifest, findings: dict[str, tuple[float, str | None]]
-) -> list[ExclusionReport]:
-    """`findings` lacks the updates that do not match the spec, and those with an attested exclusion."""
-    claimed: dict[str, str | None] = {item.member: None for item in manifest.inputs}
-    claimed |= {item.member: item.reason for item in manifest.excluded}
-    for member, reason in claimed.items():
-        _, found = findings.get(member, (0.0, "spec_mismatch"))
-        if reason not in ATTESTED_REASONS and reason != found:
+def _verify_exclusions(manifest: Manifest, expected: Outcome) -> list[ExclusionReport]:
+    claimed = {item.member: item.reason for item in manifest.excluded}
+    found = {item.member: item.reason for item in expected.excluded}
+    for member in sorted(claimed.keys() | found.keys()):
+        if claimed.get(member) != found.get(member):
             raise CheckError(
                 Check.EXCLUSIONS,
-                f"{_describe_payload((manifest.round_number, member))} is {found or 'valid'}, "
-                f"but the manifest has it as {reason or 'an input'}",
+                f"{_describe_payload((manifest.round_number, member))} is {found.get(member, 'valid')}, "
+                f"but the manifest has it as {claimed.get(member, 'an input')}",
             )
     return [
-        ExclusionReport(
-            item.member, item.reason, "attested" if item.reason in ATTESTED_REASONS else "verified"
-        )
-        for item in manifest.excluded
+        ExclusionReport(member, reason, "attested" if reason in ATTESTED_REASONS else "verified")
+        for member, reason in found.items()
     ]
 
 
-def _verify_clip_factors(manifest: Manifest, norms: list[float]) -> list[InputReport]:
+def _verify_clip_factors(
+    manifest: Manifest, expected: Outcome, assessments: dict[str, Assessment]
+) -> list[InputReport]:
     reports = []
-    clip_factors = rules.compute_clip_factors(manifest.rule, norms)
-    for item, norm, clip_factor in zip(manifest.inputs, norms, clip_factors, strict=True):
-        if item.clip_factor != clip_factor:
+    for item, expected_item in zip(manifest.inputs, expected.inputs, strict=True):
+        if item != expected_item:
             raise CheckError(
                 Check.CLIP_FACTORS,
                 f"{_describe_payload((manifest.round_number, item.member))} has the clip factor "
-                f"{clip_factor!r}, but the manifest has {item.clip_factor!r}",
+                f"{expected_item.clip_factor!r}, but the manifest has {item.clip_factor!r}",
             )
-        reports.append(InputReport(item.member, item.fingerprint.hex(), item.weight, norm, clip_factor))
+        norm = assessments[item.member].norm
+        reports.append(InputReport(item.member, item.fingerprint.hex(), item.weight, norm, item.clip_factor))
     return reports

@@ -10,7 +10,7 @@ from fedvault.audit.chain import EndedRound, verify_chain
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Workers
 from fedvault.audit.records import verify_record_file
-from fedvault.audit.reports import LedgerReport, Report, RoundsReport, describe_anchor
+from fedvault.audit.reports import LedgerReport, Report, RoundsReport, create_rounds_report, describe_anchor
 from fedvault.audit.rounds import RoundVerifier, list_payloads
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import Block
@@ -52,12 +52,7 @@ def _verify_rounds(
     with Workers(worker_count) as workers:
         verifier = RoundVerifier(genesis, directory, workers)
         reports = [verifier.verify_round(ended) for ended in rounds]
-    return RoundsReport(
-        round=reports[-1].round,
-        fingerprint=reports[-1].fingerprint,
-        rounds=reports,
-        anchor=describe_anchor(genesis, proof.anchor),
-    )
+    return create_rounds_report(genesis, proof.anchor, reports)
 
 
 def _verify_ledger(directory: Path, genesis: Genesis, proof: bundle.BundleProof) -> LedgerReport:

@@ -1,7 +1,7 @@
 """Writing of exports. Each is private to its owner, and appears whole or not at all."""
 
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
@@ -10,8 +10,6 @@ from msgspec.structs import replace
 
 from fedvault.audit import bundle
 from fedvault.audit.anchors import create_canonical_anchor
-from fedvault.audit.chain import EndedRound
-from fedvault.audit.rounds import list_payloads
 from fedvault.disk.files import create_directory, stage_directory, sync_descriptor, write_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats import merkle
@@ -43,11 +41,9 @@ The payloads are plaintext and confidential. The name of each is its BLAKE3 hash
 
 
 @contextmanager
-def _report_write_errors(output: Path) -> Iterator[None]:
+def report_write_errors(output: Path) -> Iterator[None]:
     try:
         yield
-    except (TimeoutError, ConnectionError):
-        raise
     except OSError as error:
         raise InvalidInputError(f"cannot write {output}: {error}") from error
 
@@ -55,7 +51,7 @@ def _report_write_errors(output: Path) -> Iterator[None]:
 @contextmanager
 def stage_bundle(output_directory: Path) -> Iterator[Path]:
     """Yield a private directory that becomes `output_directory`, which must be absent or empty."""
-    with _report_write_errors(output_directory):
+    with report_write_errors(output_directory):
         if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
             raise InvalidInputError(f"{output_directory} exists and is not an empty directory")
         with stage_directory(output_directory.resolve()) as directory:
@@ -96,8 +92,8 @@ def write_payload(directory: Path, fingerprint: bytes, payload: Buffer) -> None:
     write_file(path, payload, mode=FILE_MODE)
 
 
-def write_readme(directory: Path, genesis: Genesis, rounds: Sequence[EndedRound]) -> None:
-    payloads = {key: value for ended in rounds for key, value in list_payloads(genesis, ended).items()}
+def write_readme(directory: Path, payloads: Mapping[tuple[int, str], bytes]) -> None:
+    """`payloads` maps (round, member) to a fingerprint."""
     rows = [
         f"| {round_number} | {'model' if member == MODEL_MEMBER else f'update of `{member}`'} "
         f"| {bundle.get_payload_name(fingerprint)} |\n"
@@ -113,7 +109,7 @@ def write_record_file(
     """`epoch_proofs` start at genesis. `output_file` must not exist."""
     anchor = create_canonical_anchor(genesis, epoch_proofs, proof.anchor.commit)
     data = encode(bundle.RecordFile(genesis.consortium_id, replace(proof, anchor=anchor)))
-    with _report_write_errors(output_file):
+    with report_write_errors(output_file):
         if output_file.exists():
             raise InvalidInputError(f"{output_file} exists")
         create_directory(output_file.parent)

@@ -137,6 +137,7 @@ def create_closed_round(bad_reason=None):
         ("spec_mismatch", None),
         ("length", None),
         ("length", "non_finite"),
+        ("length", "corrupt_payload"),
         ("non_finite", "out_of_range"),
     ],
 )

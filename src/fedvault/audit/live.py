@@ -1,0 +1,124 @@
+"""Blocking, verified reads from a running cluster, for audits that may take hours."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable, Coroutine, Generator, Iterable, Iterator
+from typing import Any, TypeVar
+
+from fedvault.audit import writer
+from fedvault.audit.bundle import Opening
+from fedvault.audit.chain import create_genesis_opening
+from fedvault.client import ledger_reads
+from fedvault.client.api import DEFAULT_TIMEOUT_SECONDS, Client
+from fedvault.client.ledger_client import HEDGE_SECONDS, Head
+from fedvault.client.tasks import cancel_tasks, run_with_timeout, set_stage
+from fedvault.errors import RefusedError
+from fedvault.formats import requests
+from fedvault.formats.blocks import BlockBatch
+from fedvault.formats.config import Endpoint
+from fedvault.formats.state import RoundState
+
+T = TypeVar("T")
+
+
+class LiveCluster:
+    """`timeout` bounds all reads together. Without it, each read has the client's default timeout.
+
+    The caller's thread does all computation and file output, so an interruption leaves no writer running.
+    """
+
+    def __init__(
+        self, client: Client, timeout: float | None = None, on_progress: Callable[[str], None] | None = None
+    ) -> None:
+        self._client, self._on_progress = client, on_progress
+        self._deadline = None if timeout is None else time.monotonic() + timeout
+        self.session, self.ledger, self.genesis = (
+            client.session,
+            client.session.ledger,
+            client.session.genesis,
+        )
+
+    def report_progress(self, description: str) -> None:
+        if self._on_progress:
+            self._on_progress(description)
+
+    def _get_timeout(self) -> float:
+        if self._deadline is None:
+            return DEFAULT_TIMEOUT_SECONDS
+        return round(max(self._deadline - time.monotonic(), 0.0), 1)
+
+    def run(self, operation: Coroutine[Any, Any, T]) -> T:
+        async def run_stage() -> T:
+            set_stage("reading the ledger")
+            return await operation
+
+        return self._client.run(run_stage(), self._get_timeout())
+
+    def run_ahead(
+        self, operations: Iterable[Callable[[], Coroutine[Any, Any, T]]], window_size: int
+    ) -> Generator[T, None, None]:
+        """Yield the results in order, with up to `window_size` operations started. Close the iterator."""
+        pending: deque[asyncio.Task[T]] = deque()
+
+        async def start(operation: Callable[[], Coroutine[Any, Any, T]]) -> None:
+            async def run_operation() -> T:
+                return await run_with_timeout(operation(), self._get_timeout())
+
+            pending.append(asyncio.create_task(run_operation()))
+
+        async def finish() -> T:
+            return await pending.popleft()
+
+        try:
+            for operation in operations:
+                if len(pending) == window_size:
+                    yield self._client.run(finish(), None)
+                self._client.run(start(operation), None)
+            while pending:
+                yield self._client.run(finish(), None)
+        finally:
+            self._client.run(cancel_tasks(pending), None)
+
+    def get_head_after(self, round_number: int) -> Head:
+        """Return a head at which the round has ended. Only a refusal needs a quorum."""
+        head = self.run(self.ledger.wait_for_head())
+        if head.state.round.number <= round_number:
+            head = self.run(self.ledger.read_barrier())
+        if (current := head.state.round.number) <= round_number:
+            raise RefusedError(
+                f"round {round_number} has not ended; the current round is {current}", "not_found"
+            )
+        return head
+
+    def get_round_state(self, head: Head, round_number: int) -> RoundState:
+        return self.run(ledger_reads.get_round_state(self.ledger, head, round_number))
+
+    def fetch_opening(self, head: Head, round_number: int) -> Opening:
+        """Return the opening of a round that opened before `head`."""
+        if round_number == 0:
+            return create_genesis_opening(self.genesis)
+        ledger, height = self.ledger, self.get_round_state(head, round_number).open_height
+
+        async def fetch_block(endpoint: Endpoint, wait_ms: int) -> BlockBatch | None:
+            request = requests.GetBlocks(height, ledger.verifier.epoch, last_height=height)
+            batch: BlockBatch | None = await ledger.validators.call(endpoint, request, BlockBatch | None)
+            # Only a path to a later block has the history peaks.
+            if batch is None or len(batch.blocks) != 1 or not batch.history_path:
+                return None
+            ledger.verifier.verify_batch(batch, height)
+            return batch
+
+        batch = self.run(ledger.validators.ask_any(fetch_block, HEDGE_SECONDS))
+        state = self.run(ledger.get_opening_state(round_number, batch.blocks[0].header))
+        digests = (state.config_digest, state.round.config_digest)
+        return writer.create_opening(
+            batch, state, [self.run(ledger.get_config(digest)) for digest in digests]
+        )
+
+    def iterate_batches(self, first_height: int, last_height: int) -> Iterator[BlockBatch]:
+        while first_height <= last_height:
+            self.report_progress(f"reading block {first_height} of {last_height}")
+            batch = self.run(self.ledger.fetch_batch(first_height, last_height))
+            first_height += len(batch.blocks)
+            yield batch
