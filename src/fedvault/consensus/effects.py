@@ -72,7 +72,7 @@ class BarrierReached:
 
 @dataclass(frozen=True, slots=True)
 class SetTimer:
-    """Call `handle_events` again at `time_ms` at the latest. It ends every list and replaces the last timer."""
+    """Call `handle_events` again at `time_ms` at the latest. It ends every list, replacing the last timer."""
 
     time_ms: int
 

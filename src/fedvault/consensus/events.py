@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from fedvault.consensus.messages import Message
+from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.records import Record
 
 
@@ -24,7 +25,7 @@ class PeerDisconnected:
 
 @dataclass(frozen=True, slots=True)
 class RecordSubmitted:
-    """A client's record. RecordCommitted or RecordRefused follows. `sender` is the key whose quota it uses."""
+    """A client's record. RecordCommitted or RecordRefused follows. It uses the quota of `sender`."""
 
     sender: bytes
     record: Record
@@ -37,4 +38,11 @@ class BarrierRequested:
     barrier_id: int
 
 
-Event: TypeAlias = MessageReceived | PeerDisconnected | RecordSubmitted | BarrierRequested
+@dataclass(frozen=True, slots=True)
+class BatchFetched:
+    """Unverified committed blocks from outside the validators' own connections."""
+
+    batch: BlockBatch
+
+
+Event: TypeAlias = MessageReceived | PeerDisconnected | RecordSubmitted | BarrierRequested | BatchFetched

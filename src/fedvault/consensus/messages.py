@@ -1,4 +1,4 @@
-"""One-way messages between validators. The transport authenticates the sender and may drop or reorder them."""
+"""Messages between validators. The transport authenticates the sender and may lose or reorder them."""
 
 from enum import IntEnum
 from typing import Annotated, TypeAlias

@@ -1,4 +1,4 @@
-"""Pending records: each is valid after the committed head, and stays until a commit includes or invalidates it."""
+"""Pending records: valid after the committed head, and kept until a commit includes or invalidates them."""
 
 from collections import Counter
 from collections.abc import Sequence

@@ -9,6 +9,7 @@ from fedvault.consensus.context import Context, ValidatorSet
 from fedvault.consensus.effects import BarrierReached, BlocksCommitted, Effect
 from fedvault.consensus.events import (
     BarrierRequested,
+    BatchFetched,
     Event,
     MessageReceived,
     PeerDisconnected,
@@ -36,6 +37,7 @@ from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.sync import Synchronizer, create_sync_response
 from fedvault.consensus.voter import Voter
 from fedvault.errors import IntegrityError
+from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.chain import Ledger, Snapshot
@@ -74,6 +76,8 @@ class Replica:
         self._next_epoch_messages: dict[bytes, deque[Message]] = {}
         # The highest barrier id that waits for each position.
         self._barriers: dict[Position, int] = {}
+        # A response is expensive, so each sender gets at most one per call.
+        self._sync_requests: dict[bytes, SyncRequest] = {}
         self._next_heartbeat_ms = now_ms
 
     @property
@@ -105,7 +109,7 @@ class Replica:
             "view_timeout_seconds": self._context.timeout.duration_ms / 1000,
             "pending_records": len(self._pool.entries),
             "down_validators": sum(map(self._context.is_down, self.validators.peers)),
-            "has_vote_log": self._voter.has_log,
+            "has_vote_log": int(self._voter.has_log),
         }
 
     def handle_events(self, events: Iterable[Event], now_ms: int) -> list[Effect]:
@@ -123,6 +127,9 @@ class Replica:
                     self._pool.add_submitted_record(sender, record)
                 case BarrierRequested(barrier_id):
                     self._begin_barrier(barrier_id)
+                case BatchFetched(batch):
+                    with suppress(IntegrityError):
+                        self._apply_batch(batch)
         self._apply_rules()
         return context.take_effects(self._voter.take_log_effects())
 
@@ -145,6 +152,9 @@ class Replica:
         self._forwarder.forward_new_records(simplex)
         heartbeat = self._create_heartbeat()
         self._synchronizer.request_missing(tree, heartbeat, has_timed_out)
+        for sender, request in self._sync_requests.items():
+            context.send((sender,), create_sync_response(context, tree, request))
+        self._sync_requests.clear()
         self._finish_barriers()
         if context.is_due(self._next_heartbeat_ms) or voter.is_voting != was_voting:
             self._send_heartbeat(heartbeat)
@@ -209,7 +219,7 @@ class Replica:
         # A failed check of a peer's certificate, block or batch has changed nothing that it had not proven.
         with suppress(IntegrityError):
             if isinstance(message, SyncRequest):
-                context.send((sender,), create_sync_response(context, self._simplex.tree, message))
+                self._sync_requests[sender] = message
             elif signer is not None and sender != context.own_key:
                 self._receive_validator_message(sender, signer, message)
             elif isinstance(message, Heartbeat) and message.height < self.ledger.head.header.height:
@@ -260,10 +270,14 @@ class Replica:
             self._next_epoch_messages.setdefault(sender, buffer).append(message)
         return epoch == self.validators.epoch
 
-    def _receive_sync_response(self, response: SyncResponse) -> None:
-        if response.batch and (snapshots := self.ledger.apply_batch(response.batch)):
+    def _apply_batch(self, batch: BlockBatch) -> None:
+        if snapshots := self.ledger.apply_batch(batch):
             self._apply_commit(snapshots)
             self._synchronizer.record_progress()
+
+    def _receive_sync_response(self, response: SyncResponse) -> None:
+        if response.batch:
+            self._apply_batch(response.batch)
         self._simplex.receive_certificates(response.certificates)
         tree = self._simplex.tree
         for block in response.blocks:

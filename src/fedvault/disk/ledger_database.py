@@ -1,8 +1,10 @@
 """The committed ledger in SQLite: an implementation of `LedgerStore`."""
 
 import sqlite3
+import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.blocks import Block, EpochProof
@@ -10,6 +12,7 @@ from fedvault.formats.encoding import decode, encode
 
 FORMAT_VERSION = 1
 BLOCK_PAGE_SIZE = 64
+CHECKSUM_SIZE = 4
 
 _SCHEMA = f"""
 BEGIN;
@@ -23,52 +26,101 @@ COMMIT;
 """
 
 
+class CorruptDatabaseError(Exception):
+    """It is not a FedvaultError, so that no handler mistakes it for an invalid record."""
+
+
+def _add_checksum(key: bytes | int, value: bytes) -> bytes:
+    """SQLite has no checksums, and a flipped bit in a row would change which records are valid."""
+    return zlib.crc32(value, zlib.crc32(encode(key))).to_bytes(CHECKSUM_SIZE) + value
+
+
 class LedgerDatabase:
-    """Reads raise sqlite3.DatabaseError if the file is corrupt."""
+    """Every method raises CorruptDatabaseError if it meets a damaged page or row."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._connection = connection = sqlite3.connect(path, isolation_level=None)
-        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
-        (version,) = connection.execute("PRAGMA user_version").fetchone()
-        if version == 0:
-            connection.executescript(_SCHEMA)
-        elif version != FORMAT_VERSION:
-            raise InvalidInputError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        self._connection = sqlite3.connect(path, isolation_level=None)
+        # A damaged type code must reach the checksum test, and not fail in the text decoder.
+        self._connection.text_factory = bytes
+        try:
+            self._run_query("PRAGMA journal_mode = WAL")
+            self._run_query("PRAGMA synchronous = FULL")
+            ((version,),) = self._run_query("PRAGMA user_version")
+            if version == 0:
+                self._create_schema()
+            elif version != FORMAT_VERSION:
+                raise InvalidInputError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        except BaseException:
+            self.close()
+            raise
+
+    def _create_schema(self) -> None:
+        try:
+            self._connection.executescript(_SCHEMA)
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error
 
     def close(self) -> None:
         self._connection.close()
 
+    def _translate_error(self, error: sqlite3.DatabaseError) -> Exception:
+        # Our statements are constant, so SQLITE_ERROR ("no such table") also means a damaged file.
+        corruption_codes = (
+            sqlite3.SQLITE_CORRUPT,
+            sqlite3.SQLITE_NOTADB,
+            sqlite3.SQLITE_ERROR,
+            sqlite3.SQLITE_CONSTRAINT,
+        )
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in corruption_codes:
+            return CorruptDatabaseError(f"{self.path}: {error}")
+        return DurabilityError(f"cannot access {self.path}: {error}")
+
+    def _run_query(self, query: str, *parameters: object) -> list[Any]:
+        # All rows are fetched, because an abandoned cursor would hold its read transaction open.
+        try:
+            return self._connection.execute(query, parameters).fetchall()
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error
+        except UnicodeDecodeError as error:
+            raise CorruptDatabaseError(f"{self.path}: the schema is not UTF-8") from error
+
+    def _read_rows(self, query: str, *parameters: object) -> list[tuple[Any, bytes]]:
+        """Return the (key, value) rows of `query`, each verified against its checksum."""
+        rows = []
+        for key, data in self._run_query(query, *parameters):
+            if not isinstance(data, bytes) or data != _add_checksum(key, value := data[CHECKSUM_SIZE:]):
+                raise CorruptDatabaseError(f"{self.path}: checksum mismatch in the row with key={key!r}")
+            rows.append((key, value))
+        return rows
+
     def read_value(self, key: bytes) -> bytes | None:
-        row = self._connection.execute("SELECT value FROM history WHERE key = ?", (key,)).fetchone()
-        return row[0] if row else None
+        rows = self._read_rows("SELECT key, value FROM history WHERE key = ?", key)
+        return rows[0][1] if rows else None
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         query = "SELECT key, value FROM history WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        return self._connection.execute(query, (start, end, limit)).fetchall()
+        return self._read_rows(query, start, end, limit)
 
     def read_blocks(self, first_height: int) -> Iterator[bytes]:
-        # Whole pages are fetched, because an abandoned cursor would hold its read transaction open.
-        query, page_size = "SELECT data FROM blocks WHERE height >= ? ORDER BY height LIMIT ?", 1
-        while rows := self._connection.execute(query, (first_height, page_size)).fetchall():
-            yield from (data for (data,) in rows)
+        query, page_size = "SELECT height, data FROM blocks WHERE height >= ? ORDER BY height LIMIT ?", 1
+        while rows := self._read_rows(query, first_height, page_size):
+            yield from (data for _, data in rows)
             first_height, page_size = first_height + len(rows), min(2 * page_size, BLOCK_PAGE_SIZE)
 
     def find_height(self, ledger_index: int) -> int:
         query = (
             "SELECT height FROM blocks WHERE first_index <= ? ORDER BY first_index DESC, height DESC LIMIT 1"
         )
-        return int(self._connection.execute(query, (ledger_index,)).fetchone()[0])
+        return int(self._run_query(query, ledger_index)[0][0])
 
     def read_epoch_proofs(self, first_epoch: int) -> list[EpochProof]:
-        rows = self._connection.execute(
-            "SELECT proof FROM epochs WHERE epoch >= ? ORDER BY epoch", (first_epoch,)
-        )
-        return [decode(proof, EpochProof) for (proof,) in rows]
+        rows = self._read_rows("SELECT epoch, proof FROM epochs WHERE epoch >= ? ORDER BY epoch", first_epoch)
+        return [decode(proof, EpochProof) for _, proof in rows]
 
     def read_checkpoint(self) -> bytes | None:
-        row = self._connection.execute("SELECT data FROM checkpoint").fetchone()
-        return row[0] if row else None
+        rows = self._read_rows("SELECT id, data FROM checkpoint")
+        return rows[0][1] if rows else None
 
     def append(
         self,
@@ -78,14 +130,23 @@ class LedgerDatabase:
         checkpoint: bytes,
     ) -> None:
         connection = self._connection
-        block_rows = [(block.header.height, block.header.first_index, encode(block)) for block in blocks]
-        epoch_rows = [(proof.commit.header.epoch, encode(proof)) for proof in epoch_proofs]
+        block_rows = [
+            (block.header.height, block.header.first_index, _add_checksum(block.header.height, encode(block)))
+            for block in blocks
+        ]
+        history_rows = [(key, _add_checksum(key, value)) for key, value in writes.items()]
+        epoch_rows = [
+            (proof.commit.header.epoch, _add_checksum(proof.commit.header.epoch, encode(proof)))
+            for proof in epoch_proofs
+        ]
         try:
             connection.execute("BEGIN")
             connection.executemany("INSERT INTO blocks VALUES (?, ?, ?)", block_rows)
-            connection.executemany("INSERT OR REPLACE INTO history VALUES (?, ?)", writes.items())
+            connection.executemany("INSERT OR REPLACE INTO history VALUES (?, ?)", history_rows)
             connection.executemany("INSERT OR REPLACE INTO epochs VALUES (?, ?)", epoch_rows)
-            connection.execute("INSERT OR REPLACE INTO checkpoint VALUES (0, ?)", (checkpoint,))
+            connection.execute(
+                "INSERT OR REPLACE INTO checkpoint VALUES (0, ?)", (_add_checksum(0, checkpoint),)
+            )
             connection.execute("COMMIT")
-        except sqlite3.OperationalError as error:
-            raise DurabilityError(f"cannot commit to {self.path}: {error}") from error
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error

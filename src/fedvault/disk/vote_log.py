@@ -15,7 +15,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from fedvault.consensus.log_entries import LogEntry, compact_entries
-from fedvault.disk.files import create_directory, sync_directory, write_file
+from fedvault.disk.files import sync_directory, write_file
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
 from fedvault.formats.encoding import decode_union, encode
 
@@ -87,16 +87,6 @@ def _decode_log(data: bytes) -> list[LogEntry]:
     return entries
 
 
-def create_vote_log(data_directory: Path) -> None:
-    """Create the first log of a validator whose key has never voted. Never call it to replace a lost log."""
-    log = VoteLog(data_directory)
-    if log.path.exists():
-        raise InvalidInputError(f"{log.path} already exists")
-    create_directory(data_directory)
-    log.replace([])
-    log.close()
-
-
 class VoteLog:
     """The log in `data_directory`. Every method that writes raises DurabilityError if the write fails."""
 
@@ -139,7 +129,7 @@ class VoteLog:
         self._next_sector += len(frame) // SECTOR_SIZE
 
     def replace(self, entries: Sequence[LogEntry]) -> None:
-        """Atomically create or replace the log with those `entries` that their floor has not made obsolete."""
+        """Atomically create or replace the log with the `entries` that their floor has not made obsolete."""
         self.close()
         self._entries = compact_entries(entries)
         payload = encode(self._entries)

@@ -1,0 +1,1 @@
+"""The validator process: it executes a replica's effects and answers clients."""

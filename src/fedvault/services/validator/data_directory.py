@@ -1,0 +1,73 @@
+"""A validator's data directory: the ledger database, the vote log and the operators' recovery order."""
+
+import fcntl
+import logging
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from fedvault.consensus.log_entries import LogEntry
+from fedvault.disk.files import create_directory, sync_directory
+from fedvault.disk.home import read_json_file, write_json_file
+from fedvault.disk.vote_log import VoteLog
+from fedvault.errors import IntegrityError, InvalidInputError
+
+DATABASE_NAME = "ledger.sqlite"
+RECOVERY_ORDER_NAME = "recovery.json"
+
+logger = logging.getLogger(__name__)
+
+
+@contextmanager
+def lock_directory(data_directory: Path) -> Iterator[None]:
+    """A second process would replace the vote log under the first, whose later votes would then be lost."""
+    create_directory(data_directory)
+    descriptor = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InvalidInputError(f"a running validator is using {data_directory}") from None
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def load_vote_log(log: VoteLog) -> list[LogEntry] | None:
+    """Return the entries of `log`, or None if it is missing or corrupt."""
+    try:
+        return log.load()
+    except IntegrityError as error:
+        logger.error("discarding %s, so this validator must recover before it votes: %s", log.path, error)
+        log.discard()
+        return None
+
+
+def discard_database(data_directory: Path) -> None:
+    """Rename a corrupt database, so that it is kept for inspection and the chain is fetched again."""
+    for suffix in ("-shm", "-wal", ""):
+        path = data_directory / f"{DATABASE_NAME}{suffix}"
+        if path.exists():
+            path.replace(path.with_name(f"corrupt-{path.name}"))
+    sync_directory(data_directory)
+
+
+def order_recovery(data_directory: Path, absent_members: Iterable[str] = ()) -> None:
+    """Let the stopped validator create a vote log at its next start, without a quorum that can vote.
+
+    This is for the loss of more than f logs only. It waits for every validator but `absent_members`.
+    """
+    with lock_directory(data_directory):
+        write_json_file(data_directory / RECOVERY_ORDER_NAME, sorted(absent_members))
+
+
+def read_recovery_order(data_directory: Path) -> frozenset[str] | None:
+    path = data_directory / RECOVERY_ORDER_NAME
+    return frozenset(read_json_file(path, list[str])) if path.exists() else None
+
+
+def remove_recovery_order(data_directory: Path) -> None:
+    """An order is used at most once: it must not apply to a later loss."""
+    (data_directory / RECOVERY_ORDER_NAME).unlink(missing_ok=True)
+    sync_directory(data_directory)

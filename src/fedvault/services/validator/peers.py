@@ -1,0 +1,60 @@
+"""A validator's outgoing connections to the other validators."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import groupby
+
+from fedvault.consensus.effects import Send
+from fedvault.consensus.messages import Envelope, PendingRecords, SyncResponse
+from fedvault.consensus.settings import MAX_MESSAGES_PER_ENVELOPE
+from fedvault.errors import FedvaultError
+from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.encoding import encode
+from fedvault.formats.signatures import SigningKey
+from fedvault.network.pool import ConnectionPool
+
+
+class Peers:
+    def __init__(self, signing_key: SigningKey) -> None:
+        self._own_key = signing_key.public_key
+        self._pool = ConnectionPool(signing_key)
+        self._endpoints: dict[bytes, Endpoint] = {}
+        self._connect_tasks: dict[bytes, asyncio.Task[None]] = {}
+
+    def set_config(self, config: Config) -> None:
+        endpoints = (member.validator for member in config.validators)
+        self._endpoints = {item.public_key: item for item in endpoints if item.public_key != self._own_key}
+
+    def get_disconnected_keys(self) -> list[bytes]:
+        return [key for key, endpoint in self._endpoints.items() if self._pool.is_down(endpoint)]
+
+    def reconnect_peer(self, key: bytes) -> None:
+        """`key` has just sent a message, so skip the reconnection backoff, which would drop the reply."""
+        endpoint = self._endpoints.get(key)
+        if endpoint and key not in self._connect_tasks and self._pool.is_down(endpoint):
+            self._connect_tasks[key] = asyncio.create_task(self._connect(endpoint))
+
+    async def _connect(self, endpoint: Endpoint) -> None:
+        try:
+            with suppress(FedvaultError):
+                await self._pool.connect(endpoint)
+        finally:
+            del self._connect_tasks[endpoint.public_key]
+
+    def send_messages(self, sends: Sequence[Send]) -> None:
+        """Consecutive messages to the same recipients share an envelope, which is encoded once."""
+        for recipients, group in groupby(sends, lambda send: send.recipients):
+            messages = tuple(send.message for send in group)
+            # Several large messages together could exceed the limit of a frame.
+            has_large_message = any(isinstance(item, SyncResponse | PendingRecords) for item in messages)
+            count = 1 if has_large_message else MAX_MESSAGES_PER_ENVELOPE
+            for start in range(0, len(messages), count):
+                payload = encode(Envelope(messages[start : start + count]))
+                for key in recipients:
+                    if endpoint := self._endpoints.get(key):
+                        self._pool.notify(endpoint, payload)
+
+    async def close(self) -> None:
+        await self._pool.close()
+        await asyncio.gather(*self._connect_tasks.values(), return_exceptions=True)

@@ -1,0 +1,198 @@
+"""The validator process."""
+
+import asyncio
+import logging
+import os
+import secrets
+import time
+from collections.abc import Awaitable
+from contextlib import AsyncExitStack, closing
+from pathlib import Path
+
+from fedvault.consensus.events import MessageReceived
+from fedvault.consensus.messages import Envelope
+from fedvault.consensus.replica import Replica
+from fedvault.consensus.settings import Settings
+from fedvault.disk.home import Home
+from fedvault.disk.ledger_database import CorruptDatabaseError, LedgerDatabase
+from fedvault.disk.vote_log import VoteLog
+from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats import requests
+from fedvault.formats.signatures import SigningKey
+from fedvault.ledger import prover
+from fedvault.ledger.chain import Ledger
+from fedvault.network.loop import stop_process
+from fedvault.network.server import Call, Server
+from fedvault.services.runtime import ServiceOptions
+from fedvault.services.validator import data_directory as files
+from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
+from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
+from fedvault.services.validator.peers import Peers
+from fedvault.services.validator.queries import QUERY_WAIT_MS, LedgerQueries
+
+VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
+
+ClientRequest = requests.SubmitRecord | requests.ReadBarrier | requests.LedgerRead
+
+logger = logging.getLogger(__name__)
+
+
+def initialize_validator(home: Home, data_directory: Path) -> None:
+    """Create the first vote log of a validator whose key has never voted. Never use it for a lost log."""
+    with files.lock_directory(data_directory), closing(VoteLog(data_directory)) as log:
+        if log.path.exists():
+            raise InvalidInputError(f"the validator of {home.name!r} already has the vote log {log.path}")
+        log.replace([])
+
+
+async def run_validator(options: ServiceOptions, settings: Settings | None = None) -> None:
+    """Run until cancelled. A new key or address, or a corrupt database, restarts the replica."""
+    settings = settings or Settings(votes_through_leader=os.environ.get(VOTES_THROUGH_LEADER_VARIABLE) == "1")
+    with files.lock_directory(options.data_directory):
+        while True:
+            try:
+                with (
+                    closing(LedgerDatabase(options.data_directory / files.DATABASE_NAME)) as database,
+                    closing(VoteLog(options.data_directory)) as log,
+                ):
+                    await Validator(options, settings, _open_ledger(options.home, database), log).run()
+            except CorruptDatabaseError as error:
+                logger.error("discarding the ledger database and fetching the chain again: %s", error)
+                files.discard_database(options.data_directory)
+            except DurabilityError as error:
+                stop_process(error)
+
+
+def _open_ledger(home: Home, database: LedgerDatabase) -> Ledger:
+    try:
+        return Ledger(home.genesis, database)
+    except IntegrityError as error:
+        raise CorruptDatabaseError(f"{database.path}: {error}") from error
+
+
+class Validator:
+    """One replica with its server and connections."""
+
+    def __init__(self, options: ServiceOptions, settings: Settings, ledger: Ledger, log: VoteLog) -> None:
+        self._options, self._ledger = options, ledger
+        self._signing_key, self._address = self._select_identity()
+        log_entries = files.load_vote_log(log)
+        if log_entries is not None:
+            files.remove_recovery_order(options.data_directory)
+        absentees = files.read_recovery_order(options.data_directory)
+        self._replica = Replica(
+            ledger,
+            self._signing_key,
+            log_entries,
+            secrets.token_bytes(32),
+            get_time_ms(),
+            settings,
+            absentees,
+        )
+        self._config = self._identity_config = ledger.head.config
+        self._peers = Peers(self._signing_key)
+        self._peers.set_config(self._config)
+        self._queries = LedgerQueries(ledger)
+        self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
+        self._stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def _select_identity(self) -> tuple[SigningKey, str | None]:
+        """Return the key and the address. One that has yet to join may have no address, and only follows."""
+        options = self._options
+        member = self._ledger.head.config.members_by_name.get(options.home.name)
+        key = options.home.load_signing_key(options.key_name, member.validator.public_key if member else None)
+        return key, options.listen_address or (member.validator.address if member else None)
+
+    def _load_keys(self) -> list[SigningKey]:
+        return [SigningKey(seed) for seed in self._options.home.load_secrets(self._options.key_name)]
+
+    async def run(self) -> None:
+        """Return when the key or the address has changed."""
+        server = Server(
+            self._signing_key,
+            self._handle_call,
+            Envelope | requests.GetStatus | ClientRequest,
+            is_authorized=lambda key: key in self._ledger.head.config.identities,
+        )
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(self._peers.close)
+            stack.push_async_callback(server.close)
+            if self._address:
+                await server.start(self._address)
+            tasks = [
+                self._stopped,
+                asyncio.create_task(self._driver.run()),
+                asyncio.create_task(
+                    fetch_blocks_when_stalled(self._replica, self._load_keys, self._driver.add_event)
+                ),
+            ]
+            try:
+                finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+            for task in finished:
+                task.result()
+
+    def _handle_commit(self) -> None:
+        self._queries.notify_commit()
+        config = self._ledger.head.config
+        if config is not self._config:
+            self._config = config
+            self._peers.set_config(config)
+        if config is not self._identity_config and not self._ledger.is_catching_up:
+            self._identity_config = config
+            key, address = self._select_identity()
+            is_changed = (key.public_key, address) != (self._signing_key.public_key, self._address)
+            if is_changed and not self._stopped.done():
+                logger.info("restarting with public_key=%s, address=%s", key.public_key.hex(), address)
+                self._stopped.set_result(None)
+
+    def _handle_call(self, call: Call) -> requests.Status | Awaitable[object] | None:
+        request, sender = call.request, call.peer_key
+        if isinstance(request, Envelope):
+            if sender not in self._replica.validators.indexes:
+                raise RefusedError("only a validator may send consensus messages", "unauthorized")
+            self._peers.reconnect_peer(sender)
+            for message in request.messages:
+                self._driver.add_event(MessageReceived(sender, message))
+            return None
+        if isinstance(request, requests.GetStatus):
+            return self._get_status()
+        if not self._replica.is_ready:
+            raise UnavailableError(f"the validator of {self._options.home.name!r} is recovering")
+        return self._answer_request(sender, request)
+
+    def _get_status(self) -> requests.Status:
+        replica, head, now = self._replica, self._ledger.head, time.time()
+        deadline_ms = replica.deadline_ms
+        return requests.Status(
+            "ready" if replica.is_ready else "recovering",
+            head.header.height,
+            head.state.round.number,
+            now,
+            None if deadline_ms is None else now + (deadline_ms - get_time_ms()) / 1000,
+            replica.get_gauges(),
+        )
+
+    async def _answer_request(self, sender: bytes, request: ClientRequest) -> object:
+        ledger = self._ledger
+        try:
+            match request:
+                case requests.SubmitRecord(record, epoch, min_height):
+                    if not await self._queries.wait_until(
+                        lambda: ledger.head.header.height >= min_height, QUERY_WAIT_MS
+                    ):
+                        raise UnavailableError(f"the validator has not reached min_height={min_height}")
+                    ledger_index = await self._driver.submit_record(sender, record)
+                    return prover.create_record_proof(ledger, ledger_index, epoch)
+                case requests.ReadBarrier(epoch):
+                    await self._driver.wait_for_barrier()
+                    return prover.create_head_proof(ledger, epoch)
+                case _:
+                    return await self._queries.answer(request)
+        except CorruptDatabaseError as error:
+            if not self._stopped.done():
+                self._stopped.set_exception(error)
+            raise UnavailableError("the validator's database is corrupt") from error
