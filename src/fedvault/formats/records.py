@@ -3,6 +3,7 @@
 from typing import TypeAlias
 
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.governance import GovernanceRecord
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
@@ -27,6 +28,7 @@ Record: TypeAlias = (
     | NodeStateRecord
     | NodeLossRecord
     | RelocationRecord
+    | GovernanceRecord
 )
 
 

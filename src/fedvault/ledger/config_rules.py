@@ -82,13 +82,11 @@ def get_reader_keys(config: Config, group: Group) -> dict[bytes, str]:
 
 
 def count_slots(members: Iterable[Member], member_cap: int, region_cap: int) -> int:
-    """Return how many shards of one blob the nodes of `members` can hold within the caps.
-
-    Lost and draining nodes count: an outage must not make the changes that repair it invalid.
-    """
+    """Return how many shards of one blob the active nodes of `members` can hold within the caps."""
     slots_by_region: Counter[str] = Counter()
     for member in members:
-        slots_by_region[member.region] += min(len(member.storage_nodes), member_cap)
+        node_count = sum(node.state == "active" for node in member.storage_nodes)
+        slots_by_region[member.region] += min(node_count, member_cap)
     return sum(min(slot_count, region_cap) for slot_count in slots_by_region.values())
 
 
@@ -158,10 +156,17 @@ def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
     _check_range("aggregation.threshold", config.aggregator_threshold, count // 2 + 1, count)
 
 
-def check_config(config: Config) -> None:
+def _count_missing_slots(config: Config) -> int:
+    storage = config.storage
+    slot_count = count_slots(config.members, storage.member_cap, storage.region_cap)
+    return max(storage.code.shard_count - slot_count, 0)
+
+
+def check_config(config: Config, previous: Config | None = None) -> None:
     """Raise InvalidInputError, naming the key and the expected value, unless a consortium can run `config`.
 
-    Whether the group keys reach their readers is not checked: only a reader can tell.
+    Whether the group keys reach their readers is not checked: only a reader can tell. Lost nodes can leave
+    `previous`, which `config` replaces, short of slots; that blocks only a change that adds to the shortage.
     """
     _check_range("the member count", len(config.validators), MIN_VALIDATOR_COUNT, MAX_MEMBER_COUNT)
     _check_names(config)
@@ -176,9 +181,14 @@ def check_config(config: Config) -> None:
     _require(lost_after > 0, "storage.lost_after_seconds", lost_after, "more than 0")
     key = "storage.data_shards + storage.parity_shards"
     shard_count = storage.code.shard_count
-    slot_count = count_slots(config.validators, storage.member_cap, storage.region_cap)
+    slot_count = count_slots(config.members, storage.member_cap, storage.region_cap)
     expected = (
-        f"at most the {slot_count} slots that the storage nodes have with "
+        f"at most the {slot_count} slots that the active storage nodes have with "
         f"{storage.member_cap} per member and {storage.region_cap} per region"
     )
-    _require(shard_count <= slot_count, key, shard_count, expected)
+    _require(
+        shard_count <= slot_count + (_count_missing_slots(previous) if previous else 0),
+        key,
+        shard_count,
+        expected,
+    )

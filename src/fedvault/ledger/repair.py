@@ -20,6 +20,7 @@ from fedvault.formats.repair import (
 )
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.authorization import check_receipt
+from fedvault.ledger.config_rules import check_config
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.tables import Table, build_key
@@ -50,7 +51,11 @@ def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
         raise RefusedError(f"the change has sequence={change.sequence}, expected {owner.sequence}", "replay")
     if owner.state == "removed" and change.state != "lost":
         raise RefusedError(f"{owner.name!r} is removed, so it can only declare its nodes lost")
-    transition.put_config(_replace_node_state(config, change.node_id, change.state, owner.sequence + 1))
+    changed = _replace_node_state(config, change.node_id, change.state, owner.sequence + 1)
+    if change.state != "lost" and config.nodes[change.node_id].state == "lost":
+        # Another process may have taken the lost node's address.
+        check_config(changed, config)
+    transition.put_config(changed)
 
 
 def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:

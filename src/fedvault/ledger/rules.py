@@ -10,7 +10,7 @@ from fedvault.formats import round_records
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
-from fedvault.ledger import evidence, repair, rounds
+from fedvault.ledger import evidence, governance, repair, rounds
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.transition import Transition
 
@@ -35,6 +35,7 @@ RULES: dict[type, Callable[[Transition, Any], None]] = {
     NodeStateRecord: repair.apply_node_state,
     NodeLossRecord: repair.apply_node_loss,
     RelocationRecord: repair.apply_relocation,
+    **governance.RULES,
 }
 
 

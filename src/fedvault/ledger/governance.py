@@ -1,0 +1,196 @@
+"""Rules for proposals, and for the edits that an organization signs alone."""
+
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import replace as replace_dataclass
+from typing import Any
+
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats import governance as formats
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.config import Config, Member
+from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, State
+from fedvault.ledger import governance_keys
+from fedvault.ledger.config_rules import check_config
+from fedvault.ledger.governance_changes import apply_change, apply_edits, get_organization
+from fedvault.ledger.governance_limits import (
+    MAX_OPEN_PROPOSALS_PER_MEMBER,
+    MAX_PROPOSAL_ROUNDS,
+    count_signed_record,
+)
+from fedvault.ledger.rounds import revoke_update
+from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.transition import DuplicateRecordError, Transition
+
+DISABLE_SUBMIT_KEY = (formats.SetKey("submit", None),)
+
+
+def get_open_proposals(state: State) -> list[OpenProposal]:
+    """Return the proposals that have not expired. The next governance record deletes the others."""
+    return [item for item in state.proposals if item.expiry_round > state.round.number]
+
+
+def get_counted_approvers(config: Config, proposal: OpenProposal) -> list[str]:
+    return [name for name in proposal.approvers if name in config.active_members]
+
+
+def _put_proposals(transition: Transition, proposals: Iterable[OpenProposal]) -> None:
+    transition.state = replace(transition.state, proposals=tuple(proposals))
+
+
+def _get_open_proposal(transition: Transition, digest: bytes) -> OpenProposal:
+    for item in get_open_proposals(transition.state):
+        if item.digest == digest:
+            return item
+    raise RefusedError(f"proposal {digest.hex()} is not open", "not_found")
+
+
+def _close_proposal(transition: Transition, digest: bytes, outcome: str) -> None:
+    transition.claim_unique(0, f"{outcome}/{digest.hex()}")
+    _put_proposals(
+        transition, (item for item in get_open_proposals(transition.state) if item.digest != digest)
+    )
+
+
+def _put_config(transition: Transition, config: Config) -> None:
+    """Check and adopt `config`. What a removed member or a replaced admin key signed no longer counts."""
+    check_config(config, transition.config)
+    previous = transition.config.members_by_name
+    invalidated = {
+        member.name
+        for member in config.members
+        if member.state == "removed" or member.admin_key != previous.get(member.name, member).admin_key
+    }
+    proposals = [
+        replace(item, approvers=tuple(name for name in item.approvers if name not in invalidated))
+        for item in get_open_proposals(transition.state)
+        if item.approvers[0] not in invalidated
+    ]
+    _put_proposals(transition, proposals)
+    transition.put_config(governance_keys.update_readers(transition, config))
+
+
+def _roll_back(transition: Transition, change: formats.RollBack) -> None:
+    if transition.has_history:
+        entry = transition.tables.get(build_key(Table.BLOB, change.round_number, MODEL_MEMBER), BlobEntry)
+        if entry is None or entry.fingerprint != change.fingerprint:
+            raise RefusedError(f"round {change.round_number} has no such certified model", "not_found")
+    transition.end_round(ModelReference(change.round_number, change.fingerprint))
+
+
+def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> None:
+    """A rollback comes last, so that the round it opens has the proposal's other changes."""
+    config, rollbacks = transition.config, []
+    for change in proposal.changes:
+        if isinstance(change, formats.RollBack):
+            rollbacks.append(change)
+        elif isinstance(change, formats.RevokeUpdate):
+            # The sender may have revoked the update since the proposal was made.
+            with suppress(DuplicateRecordError):
+                revoke_update(transition, change.round_number, change.member, change.fingerprint)
+        else:
+            config = apply_change(config, change)
+    if len(rollbacks) > 1:
+        raise InvalidInputError(f"the proposal has {len(rollbacks)} rollbacks, expected at most 1")
+    if config is not transition.config:
+        _put_config(transition, config)
+    if rollbacks:
+        _roll_back(transition, rollbacks[0])
+
+
+def _execute_if_approved(transition: Transition, entry: OpenProposal, proposal: formats.Proposal) -> bool:
+    if len(get_counted_approvers(transition.config, entry)) < transition.config.governance_threshold:
+        return False
+    _close_proposal(transition, entry.digest, "executed")
+    _execute_proposal(transition, proposal)
+    return True
+
+
+def apply_proposal(transition: Transition, record: formats.ProposalRecord) -> None:
+    proposal, round_number = record.proposal, transition.state.round.number
+    digest, proposals = proposal.compute_digest(), get_open_proposals(transition.state)
+    transition.claim_unique(0, f"proposal/{digest.hex()}")
+    proposer = transition.config.get_active_member(proposal.proposer)
+    transition.check_signature([proposer.admin_key], Tag.PROPOSAL, proposal, record.signature)
+    if not round_number < proposal.expiry_round <= round_number + MAX_PROPOSAL_ROUNDS:
+        raise InvalidInputError(
+            f"expiry_round={proposal.expiry_round} is not within {MAX_PROPOSAL_ROUNDS} rounds "
+            f"after the current round, {round_number}"
+        )
+    if sum(item.approvers[0] == proposer.name for item in proposals) >= MAX_OPEN_PROPOSALS_PER_MEMBER:
+        raise RefusedError(
+            f"{proposer.name!r} has {MAX_OPEN_PROPOSALS_PER_MEMBER} open proposals; withdraw one first"
+        )
+    count_signed_record(transition, f"admin/{proposer.name}")
+    entry = OpenProposal(digest, transition.ledger_index, proposal.expiry_round, (proposer.name,))
+    _put_proposals(transition, (*proposals, entry))
+    if not _execute_if_approved(transition, entry, proposal):
+        # A dry run refuses an inapplicable proposal before anyone is asked to approve it.
+        _execute_proposal(
+            replace_dataclass(transition, tables=Tables(transition.tables.read_value)), proposal
+        )
+
+
+def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> None:
+    proposal, digest = record.proposal, record.proposal.compute_digest()
+    transition.check_unique(0, f"executed/{digest.hex()}")
+    member = transition.config.get_active_member(record.member)
+    transition.check_signature([member.admin_key], Tag.APPROVAL, proposal, record.signature)
+    entry = _get_open_proposal(transition, digest)
+    if member.name in entry.approvers:
+        # A reinstated approver or a lower threshold may have completed the approvals since.
+        if not _execute_if_approved(transition, entry, proposal):
+            raise DuplicateRecordError(entry.ledger_index)
+        return
+    approved = replace(entry, approvers=(*entry.approvers, member.name))
+    proposals = get_open_proposals(transition.state)
+    _put_proposals(transition, (approved if item is entry else item for item in proposals))
+    _execute_if_approved(transition, approved, proposal)
+
+
+def apply_withdrawal(transition: Transition, record: formats.WithdrawalRecord) -> None:
+    digest = record.proposal_digest
+    transition.check_unique(0, f"withdrawn/{digest.hex()}")
+    if _get_open_proposal(transition, digest).approvers[0] != record.member:
+        raise RefusedError(f"{record.member!r} did not make proposal {digest.hex()}")
+    admin_key = transition.config.members_by_name[record.member].admin_key
+    transition.check_signature([admin_key], Tag.WITHDRAWAL, digest, record.signature)
+    _close_proposal(transition, digest, "withdrawn")
+
+
+def apply_edit(transition: Transition, record: formats.EditRecord) -> None:
+    """A suspension also stops a stolen admin key, so only an active organization may edit its entry."""
+    name, value = record.member, (record.member, record.sequence, record.edits)
+    transition.claim_unique(0, f"edit/{compute_digest(Tag.EDIT, value).hex()}")
+    organization = get_organization(transition.config, name)
+    transition.check_signature([organization.admin_key], Tag.EDIT, value, record.signature)
+    if record.sequence != organization.sequence:
+        raise RefusedError(f"sequence={record.sequence}, expected {organization.sequence}", "replay")
+    # Neither a suspension nor the record limit delays disabling a stolen submit key.
+    if not (
+        record.edits == DISABLE_SUBMIT_KEY and isinstance(organization, Member) and organization.submit_key
+    ):
+        if organization.state != "active":
+            raise RefusedError(f"{name!r} is {organization.state}, so only a proposal can change its entry")
+        count_signed_record(transition, f"admin/{name}")
+    config = apply_edits(transition.config, name, record.edits)
+    if config.validator_keys != transition.config.validator_keys:
+        # Every client verifies every epoch, so one member must not be able to start them at will.
+        opening = transition.round_config.members_by_name.get(name)
+        if not opening or opening.validator.public_key not in transition.config.validator_keys:
+            raise RefusedError(f"the validator key of {name!r} is new in this round; retry in the next round")
+    _put_config(transition, config)
+
+
+RULES: dict[type, Callable[[Transition, Any], None]] = {
+    formats.ProposalRecord: apply_proposal,
+    formats.ApprovalRecord: apply_approval,
+    formats.WithdrawalRecord: apply_withdrawal,
+    formats.EditRecord: apply_edit,
+    formats.GroupKeyRecord: governance_keys.apply_group_key,
+    formats.ShareRecord: governance_keys.apply_shares,
+    formats.ShareRejectionRecord: governance_keys.apply_share_rejection,
+}

@@ -1,0 +1,204 @@
+"""The config that a governance change yields. A change that does not apply raises FedvaultError."""
+
+from collections.abc import Iterable
+from typing import TypeAlias, TypeVar
+
+from msgspec.structs import asdict, replace
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats import governance as formats
+from fedvault.formats.config import Auditor, Config, Document, Endpoint, Group, Member, StorageNode
+
+Organization: TypeAlias = Member | Auditor
+D = TypeVar("D", bound=Document)
+
+MAX_NODES_PER_MEMBER = 64
+AGGREGATOR_DECRYPTION_KEY_NAME = "aggregator-decryption"
+
+_KEY_FIELDS = {name: f"{name}_key" for name in ("admin", "submit", "client", "decryption")}
+
+
+def get_organization(config: Config, name: str) -> Organization:
+    """Return the member or auditor `name`, in any state."""
+    organizations: list[Organization] = [*config.members, *config.auditors]
+    for organization in organizations:
+        if organization.name == name:
+            return organization
+    raise RefusedError(f"{name!r} is neither a member nor an auditor", "not_found")
+
+
+def put_organization(config: Config, organization: Organization) -> Config:
+    name = organization.name
+    if isinstance(organization, Member):
+        return replace(config, members=tuple(organization if m.name == name else m for m in config.members))
+    return replace(config, auditors=tuple(organization if a.name == name else a for a in config.auditors))
+
+
+def get_endpoints(organization: Organization) -> dict[str, Endpoint]:
+    """Return the servers by process, which is also the name of the process's key."""
+    if not isinstance(organization, Member):
+        return {}
+    endpoints = {"validator": organization.validator}
+    if organization.aggregator:
+        endpoints["aggregator"] = organization.aggregator.endpoint
+    for node in organization.storage_nodes:
+        endpoints[node.name.removeprefix(f"{organization.name}-")] = node.endpoint
+    return endpoints
+
+
+def get_public_keys(organization: Organization) -> dict[str, bytes | None]:
+    """Return every key by the name of its file in a home. A disabled submit key is None."""
+    keys = {
+        key_name: getattr(organization, field)
+        for key_name, field in _KEY_FIELDS.items()
+        if hasattr(organization, field)
+    }
+    keys |= {process: endpoint.public_key for process, endpoint in get_endpoints(organization).items()}
+    if isinstance(organization, Member) and organization.aggregator:
+        keys[AGGREGATOR_DECRYPTION_KEY_NAME] = organization.aggregator.decryption_key
+    return keys
+
+
+def _edit_endpoint(member: Organization, process: str, **fields: object) -> Member:
+    endpoints = get_endpoints(member)
+    if not isinstance(member, Member) or process not in endpoints:
+        raise RefusedError(f"{member.name!r} has no process {process!r}", "not_found")
+    endpoint = replace(endpoints[process], **fields)
+    if process == "validator":
+        return replace(member, validator=endpoint)
+    if process == "aggregator" and member.aggregator:
+        return replace(member, aggregator=replace(member.aggregator, endpoint=endpoint))
+    name = f"{member.name}-{process}"
+    nodes = [replace(node, endpoint=endpoint) if node.name == name else node for node in member.storage_nodes]
+    return replace(member, storage_nodes=tuple(nodes))
+
+
+def _set_key(organization: Organization, key_name: str, public_key: bytes | None) -> Organization:
+    keys = get_public_keys(organization)
+    if key_name not in keys:
+        raise RefusedError(f"{organization.name!r} has no key {key_name!r}", "not_found")
+    if public_key is None and key_name != "submit":
+        raise InvalidInputError(f"only the submit key can be disabled, not {key_name!r}")
+    if key_name in _KEY_FIELDS:
+        return replace(organization, **{_KEY_FIELDS[key_name]: public_key})
+    if key_name == AGGREGATOR_DECRYPTION_KEY_NAME and isinstance(organization, Member):
+        aggregator = organization.aggregator and replace(organization.aggregator, decryption_key=public_key)
+        return replace(organization, aggregator=aggregator)
+    return _edit_endpoint(organization, key_name, public_key=public_key)
+
+
+def _check_node_count(member: Member) -> Member:
+    if sum(node.state != "lost" for node in member.storage_nodes) > MAX_NODES_PER_MEMBER:
+        raise InvalidInputError(f"{member.name!r} would have over {MAX_NODES_PER_MEMBER} storage nodes")
+    return member
+
+
+def _get_next_node_id(config: Config) -> int:
+    return max(config.nodes, default=-1) + 1
+
+
+def _apply_edit(config: Config, organization: Organization, edit: formats.Edit) -> Organization:
+    if isinstance(edit, formats.SetKey):
+        return _set_key(organization, edit.key_name, edit.public_key)
+    if isinstance(edit, formats.SetAddress):
+        return _edit_endpoint(organization, edit.process, address=edit.address)
+    if not isinstance(organization, Member) or organization.state == "removed":
+        raise RefusedError(f"{organization.name!r} is not a member, so it cannot add a process")
+    if isinstance(edit, formats.RegisterAggregator):
+        return replace(organization, aggregator=edit.aggregator)
+    name = f"{organization.name}-storage-{edit.node_index}"
+    if any(node.name == name for node in config.nodes.values()):
+        raise InvalidInputError(f"the storage node {name} already exists")
+    node = StorageNode(_get_next_node_id(config), name, edit.endpoint)
+    return _check_node_count(replace(organization, storage_nodes=(*organization.storage_nodes, node)))
+
+
+def apply_edits(config: Config, name: str, edits: Iterable[formats.Edit]) -> Config:
+    """Also increment the organization's `sequence`, which invalidates the edits that it has signed so far."""
+    for edit in edits:
+        config = put_organization(config, _apply_edit(config, get_organization(config, name), edit))
+    organization = get_organization(config, name)
+    return put_organization(config, replace(organization, sequence=organization.sequence + 1))
+
+
+def _add_organization(config: Config, organization: Organization) -> Config:
+    if organization.name in (*config.members_by_name, *(auditor.name for auditor in config.auditors)):
+        raise InvalidInputError(f"the name {organization.name!r} is already registered")
+    organization = replace(organization, state="active", sequence=0)
+    if isinstance(organization, Auditor):
+        return replace(config, auditors=(*config.auditors, organization))
+    nodes = tuple(
+        replace(node, node_id=node_id, state="active")
+        for node_id, node in enumerate(organization.storage_nodes, _get_next_node_id(config))
+    )
+    member = _check_node_count(replace(organization, storage_nodes=nodes))
+    return replace(config, members=(*config.members, member))
+
+
+def _set_state(config: Config, change: formats.SetState) -> Config:
+    organization = get_organization(config, change.organization)
+    if organization.state in ("removed", change.state):
+        raise InvalidInputError(f"{organization.name!r} is already {organization.state}")
+    organization = replace(organization, state=change.state)
+    if isinstance(organization, Member) and change.state == "removed":
+        nodes = [
+            replace(n, state="draining") if n.state == "active" else n for n in organization.storage_nodes
+        ]
+        organization = replace(organization, storage_nodes=tuple(nodes))
+    if change.state != "active":
+        config = replace(config, aggregators=tuple(n for n in config.aggregators if n != organization.name))
+    return put_organization(config, organization)
+
+
+def _set_aggregators(config: Config, change: formats.SetAggregators) -> Config:
+    for name in change.removed:
+        if name not in config.aggregators:
+            raise InvalidInputError(f"{name!r} is not an aggregator")
+    names = [name for name in config.aggregators if name not in change.removed]
+    for name in change.added:
+        if name in names:
+            raise InvalidInputError(f"{name!r} is already an aggregator")
+        if config.get_active_member(name).aggregator is None:
+            raise InvalidInputError(f"{name!r} has not registered an aggregator")
+        names.append(name)
+    return replace(config, aggregators=tuple(names))
+
+
+def _replace_fields(document: D, change: formats.SetParameters) -> D:
+    values = {
+        field: value
+        for field, value in asdict(change).items()
+        if value is not None and field in document.__struct_fields__
+    }
+    return replace(document, **values)
+
+
+def request_rotation(config: Config, group: Group) -> Config:
+    """Mark the generation in force as one that its readers must replace."""
+    current = config.get_group_key(group)
+    keys = [replace(key, needs_rotation=True) if key is current else key for key in config.group_keys]
+    return replace(config, group_keys=tuple(keys))
+
+
+def apply_change(config: Config, change: formats.ConfigChange) -> Config:
+    match change:
+        case formats.AddMember():
+            return _add_organization(config, change.member)
+        case formats.AddAuditor():
+            return _add_organization(config, change.auditor)
+        case formats.SetState():
+            return _set_state(config, change)
+        case formats.SetAggregators():
+            return _set_aggregators(config, change)
+        case formats.SetWeight():
+            if change.member not in config.members_by_name:
+                raise RefusedError(f"{change.member!r} is not a member", "not_found")
+            member = config.members_by_name[change.member]
+            return put_organization(config, replace(member, weight=change.weight))
+        case formats.SetParameters():
+            rounds, storage = _replace_fields(config.rounds, change), _replace_fields(config.storage, change)
+            return replace(_replace_fields(config, change), rounds=rounds, storage=storage)
+        case formats.EditOrganization():
+            return apply_edits(config, change.organization, change.edits)
+        case formats.RotateGroupKey():
+            return request_rotation(config, change.group)

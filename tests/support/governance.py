@@ -1,0 +1,101 @@
+"""Builders of valid governance records for a `Consortium`. `snapshot` is the state that they follow."""
+
+from fedvault.formats import governance as formats
+from fedvault.formats.config import Auditor, GroupKey, WrappedSecret
+from fedvault.formats.encoding import Tag
+from fedvault.ledger.config_rules import get_reader_keys
+from fedvault.ledger.governance_changes import get_organization
+from tests.support.consortium import create_digest, create_encryption_key, get_key
+
+
+def create_auditor(name):
+    keys = [get_key(name, key_name).public_key for key_name in ("admin", "client")]
+    return Auditor(name, *keys, create_encryption_key(name, "decryption"))
+
+
+def _sign_as_admin(consortium, snapshot, name, tag, value):
+    return consortium.sign(get_organization(snapshot.config, name).admin_key, tag, value)
+
+
+def create_proposal(consortium, snapshot, *changes, proposer=None, round_count=100, variant=0):
+    proposer = proposer or next(iter(snapshot.config.active_members))
+    nonce = create_digest(snapshot.state.record_count, variant)
+    proposal = formats.Proposal(proposer, nonce, snapshot.state.round.number + round_count, "test", changes)
+    return formats.ProposalRecord(
+        proposal, _sign_as_admin(consortium, snapshot, proposer, Tag.PROPOSAL, proposal)
+    )
+
+
+def create_approval(consortium, snapshot, proposal_record, member):
+    proposal = proposal_record.proposal
+    signature = _sign_as_admin(consortium, snapshot, member, Tag.APPROVAL, proposal)
+    return formats.ApprovalRecord(proposal, member, signature)
+
+
+def create_withdrawal(consortium, snapshot, proposal_record, member=None):
+    member, digest = member or proposal_record.member, proposal_record.proposal.compute_digest()
+    signature = _sign_as_admin(consortium, snapshot, member, Tag.WITHDRAWAL, digest)
+    return formats.WithdrawalRecord(digest, member, signature)
+
+
+def create_approved_proposal(consortium, snapshot, *changes):
+    """Return a proposal and exactly the approvals that execute it. The proposal must commit first.
+
+    `AddMember(create_member(index))` and `SetState(name, "removed")` change the validator set. A removal may
+    need `SetParameters` for the thresholds.
+    """
+    proposal = create_proposal(consortium, snapshot, *changes)
+    approvers = list(snapshot.config.active_members)[1 : snapshot.config.governance_threshold]
+    return (proposal, *(create_approval(consortium, snapshot, proposal, name) for name in approvers))
+
+
+def commit_changes(consortium, ledger, *changes):
+    return consortium.commit(ledger, *create_approved_proposal(consortium, ledger.head, *changes))
+
+
+def create_edit(consortium, snapshot, name, *edits):
+    value = (name, get_organization(snapshot.config, name).sequence, edits)
+    return formats.EditRecord(*value, _sign_as_admin(consortium, snapshot, name, Tag.EDIT, value))
+
+
+def create_key_rotation(consortium, snapshot, name, key_name):
+    """Return an edit to the key `get_key(name, f"{key_name}/{sequence}")`. "validator" ends the epoch."""
+    parts = name, f"{key_name}/{get_organization(snapshot.config, name).sequence}"
+    key = create_encryption_key(*parts) if key_name.endswith("decryption") else get_key(*parts).public_key
+    return create_edit(consortium, snapshot, name, formats.SetKey(key_name, key))
+
+
+def _get_signer_key(snapshot, signer):
+    return next(key for key, identity in snapshot.config.identities.items() if identity.name == signer)
+
+
+def create_group_key(snapshot, group, variant=0):
+    """Return the next generation, with placeholder ciphertexts."""
+    generation = snapshot.config.get_group_key(group).generation + 1
+    wrapped_secrets = tuple(WrappedSecret(key, bytes(80)) for key in get_reader_keys(snapshot.config, group))
+    return GroupKey(group, generation, create_encryption_key(group, generation, variant), wrapped_secrets)
+
+
+def create_confirmation(consortium, snapshot, key, signer):
+    """`signer` is an identity's name, such as "member-00-aggregator" or "auditor-0"."""
+    signer_key = _get_signer_key(snapshot, signer)
+    return formats.GroupKeyRecord(key, signer_key, consortium.sign(signer_key, Tag.GROUP_KEY, key))
+
+
+def commit_group_key(consortium, ledger, group):
+    head, config = ledger.head, ledger.head.config
+    signers = [f"{name}-aggregator" for name in config.aggregators[: config.aggregator_threshold]]
+    signers += [auditor.name for auditor in config.auditors if auditor.state == "active"][:1]
+    key = create_group_key(head, group)
+    return consortium.commit(ledger, *(create_confirmation(consortium, head, key, name) for name in signers))
+
+
+def create_shares(consortium, snapshot, signer, *shares):
+    signer_key = _get_signer_key(snapshot, signer)
+    return formats.ShareRecord(shares, signer_key, consortium.sign(signer_key, Tag.KEY_SHARE, shares))
+
+
+def create_share_rejection(consortium, snapshot, signer, share):
+    signer_key = _get_signer_key(snapshot, signer)
+    signature = consortium.sign(signer_key, Tag.KEY_SHARE_REJECTION, share)
+    return formats.ShareRejectionRecord(share, signer_key, signature)
