@@ -21,7 +21,7 @@ from fedvault.audit.verify import derive_rounds
 from fedvault.client import blob_reads, ledger_reads
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.blocks import CommitProof
+from fedvault.formats.blocks import CommitProof, RecordProof
 
 MAX_CONCURRENT_READS = 6
 MAX_CONCURRENT_READ_BYTES = 2**28
@@ -80,7 +80,7 @@ def _read_payloads(
     reads = (partial(read_payload, fingerprint) for fingerprint in keys_by_fingerprint)
     with closing(cluster.run_ahead(reads, window_size)) as results:
         for count, result in enumerate(results, 1):
-            cluster.report_progress(f"read {count} of {len(keys_by_fingerprint)} payloads")
+            cluster.report_progress(count, len(keys_by_fingerprint))
             yield result
 
 
@@ -102,7 +102,6 @@ def replay_rounds(
     """Run every check of a bundle. One round's plaintext at a time is in a private temporary directory."""
     genesis, reports = cluster.genesis, []
     with (
-        writer.report_write_errors(Path(tempfile.gettempdir())),
         tempfile.TemporaryDirectory(prefix="fedvault-replay-") as name,
         Workers(worker_count) as workers,
     ):
@@ -114,7 +113,6 @@ def replay_rounds(
             with closing(_read_payloads(cluster, list_payloads(genesis, ended))) as results:
                 for fingerprint, payload in results:
                     (directory / bundle.get_payload_name(fingerprint)).write_bytes(payload)
-            cluster.report_progress(f"recomputing round {ended.state.number}")
             reports.append(verifier.verify_round(ended))
             shutil.rmtree(directory / bundle.PAYLOAD_DIRECTORY_NAME)
     return create_rounds_report(genesis, proof.anchor, reports)
@@ -137,16 +135,20 @@ def export_ledger(cluster: LiveCluster, output_directory: Path) -> int:
     return commit.header.height
 
 
-def export_certificate(
-    cluster: LiveCluster, round_number: int, member: str | None, output_file: Path
-) -> None:
+def _write_record(cluster: LiveCluster, proof: RecordProof, output_file: Path) -> int:
+    """Return the record's ledger index."""
+    writer.write_record_file(output_file, cluster.genesis, cluster.ledger.verifier.epoch_proofs, proof)
+    return proof.ledger_index
+
+
+def export_certificate(cluster: LiveCluster, round_number: int, member: str | None, output_file: Path) -> int:
     """Write the certificate of a member's update or, without `member`, of the round's model."""
     subject = MODEL_MEMBER if member is None else member
     found = cluster.run(blob_reads.find_certified(cluster.ledger, round_number, subject))
-    writer.write_record_file(output_file, cluster.genesis, cluster.ledger.verifier.epoch_proofs, found.proof)
+    return _write_record(cluster, found.proof, output_file)
 
 
-def export_record(cluster: LiveCluster, ledger_index: int, output_file: Path) -> None:
+def export_record(cluster: LiveCluster, ledger_index: int, output_file: Path) -> int:
     """Write any committed record with its proof."""
     if ledger_index >= cluster.run(cluster.ledger.wait_for_head()).state.record_count:
         record_count = cluster.run(cluster.ledger.read_barrier()).state.record_count
@@ -155,10 +157,10 @@ def export_record(cluster: LiveCluster, ledger_index: int, output_file: Path) ->
                 f"no record has index {ledger_index}; the ledger has {record_count}", "not_found"
             )
     proof = cluster.run(cluster.ledger.get_record(ledger_index))
-    writer.write_record_file(output_file, cluster.genesis, cluster.ledger.verifier.epoch_proofs, proof)
+    return _write_record(cluster, proof, output_file)
 
 
-def export_evidence(cluster: LiveCluster, round_number: int, member: str, output_file: Path) -> None:
+def export_evidence(cluster: LiveCluster, round_number: int, member: str, output_file: Path) -> int:
     """Write the first piece of evidence against `member` in that round."""
     for entry in cluster.run(ledger_reads.list_evidence(cluster.ledger)):
         if (entry.round_number, entry.member) == (round_number, member):

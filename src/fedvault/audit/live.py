@@ -23,29 +23,29 @@ T = TypeVar("T")
 
 
 class LiveCluster:
-    """`timeout` bounds all reads together. Without it, each read has the client's default timeout.
+    """`total_timeout` bounds all reads together. Without it, `read_timeout` bounds each one.
 
     The caller's thread does all computation and file output, so an interruption leaves no writer running.
     """
 
     def __init__(
-        self, client: Client, timeout: float | None = None, on_progress: Callable[[str], None] | None = None
+        self,
+        client: Client,
+        read_timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        total_timeout: float | None = None,
+        on_progress: Callable[[int, int], None] = lambda completed, total: None,
     ) -> None:
-        self._client, self._on_progress = client, on_progress
-        self._deadline = None if timeout is None else time.monotonic() + timeout
+        self._client, self._read_timeout, self.report_progress = client, read_timeout, on_progress
+        self._deadline = None if total_timeout is None else time.monotonic() + total_timeout
         self.session, self.ledger, self.genesis = (
             client.session,
             client.session.ledger,
             client.session.genesis,
         )
 
-    def report_progress(self, description: str) -> None:
-        if self._on_progress:
-            self._on_progress(description)
-
     def _get_timeout(self) -> float:
         if self._deadline is None:
-            return DEFAULT_TIMEOUT_SECONDS
+            return self._read_timeout
         return round(max(self._deadline - time.monotonic(), 0.0), 1)
 
     def run(self, operation: Coroutine[Any, Any, T]) -> T:
@@ -118,7 +118,7 @@ class LiveCluster:
 
     def iterate_batches(self, first_height: int, last_height: int) -> Iterator[BlockBatch]:
         while first_height <= last_height:
-            self.report_progress(f"reading block {first_height} of {last_height}")
+            self.report_progress(first_height, last_height)
             batch = self.run(self.ledger.fetch_batch(first_height, last_height))
             first_height += len(batch.blocks)
             yield batch

@@ -57,7 +57,7 @@ def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> Impa
     reads = (partial(_fetch_manifest, ledger, head, number) for number in range(round_number, current.number))
     with closing(cluster.run_ahead(reads, MAX_CONCURRENT_QUERIES)) as manifests:
         for number, manifest in enumerate(manifests, round_number):
-            cluster.report_progress(f"reading round {number} of {current.number - 1}")
+            cluster.report_progress(number - round_number, current.number - round_number)
             if manifest is None or manifest.model is None:
                 continue
             # After a round without a model or a rollback, the member may certify the same update again.

@@ -41,22 +41,13 @@ The payloads are plaintext and confidential. The name of each is its BLAKE3 hash
 
 
 @contextmanager
-def report_write_errors(output: Path) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise InvalidInputError(f"cannot write {output}: {error}") from error
-
-
-@contextmanager
 def stage_bundle(output_directory: Path) -> Iterator[Path]:
     """Yield a private directory that becomes `output_directory`, which must be absent or empty."""
-    with report_write_errors(output_directory):
-        if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
-            raise InvalidInputError(f"{output_directory} exists and is not an empty directory")
-        with stage_directory(output_directory.resolve()) as directory:
-            directory.chmod(DIRECTORY_MODE)
-            yield directory
+    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
+        raise InvalidInputError(f"{output_directory} exists and is not an empty directory")
+    with stage_directory(output_directory.resolve()) as directory:
+        directory.chmod(DIRECTORY_MODE)
+        yield directory
 
 
 @contextmanager
@@ -109,8 +100,7 @@ def write_record_file(
     """`epoch_proofs` start at genesis. `output_file` must not exist."""
     anchor = create_canonical_anchor(genesis, epoch_proofs, proof.anchor.commit)
     data = encode(bundle.RecordFile(genesis.consortium_id, replace(proof, anchor=anchor)))
-    with report_write_errors(output_file):
-        if output_file.exists():
-            raise InvalidInputError(f"{output_file} exists")
-        create_directory(output_file.parent)
-        write_file(output_file, bundle.RECORD_MAGIC + data, mode=FILE_MODE, overwrite=False)
+    if output_file.exists():
+        raise InvalidInputError(f"{output_file} exists")
+    create_directory(output_file.parent)
+    write_file(output_file, bundle.RECORD_MAGIC + data, mode=FILE_MODE, overwrite=False)

@@ -13,6 +13,7 @@ from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, U
 
 # Command name: "module:attribute" in fedvault.cli.commands. `--help` imports every such module.
 COMMANDS = {
+    "audit": "audit:audit",
     "cluster": "cluster:cluster",
     "found": "founding:found",
     "serve": "serve:serve",

@@ -201,7 +201,7 @@ def test_export_is_private(consortium, directory, tmp_path):
 
 def test_failed_export_leaves_nothing(tmp_path):
     with (
-        pytest.raises(InvalidInputError, match="No space"),
+        pytest.raises(OSError, match="No space"),
         writer.stage_bundle(tmp_path / "bundle") as staged,
     ):
         writer.write_payload(staged, bytes(32), b"plaintext")

@@ -1,0 +1,229 @@
+"""`fedvault audit`: replay, exports, offline verification and incident queries."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from fedvault.cli.options import (
+    INPUT_FILE,
+    PATH,
+    ROUND_NUMBER,
+    client_options,
+    format_examples,
+    offline_options,
+)
+from fedvault.cli.output import format_records, print_result, show_progress
+
+if TYPE_CHECKING:
+    from fedvault.audit.live import LiveCluster
+    from fedvault.audit.reports import Report
+
+READ_TIMEOUT_SECONDS = 300.0
+
+_live_options = client_options(READ_TIMEOUT_SECONDS)
+_round_option = click.option("--round", "round_number", type=ROUND_NUMBER, metavar="N", required=True)
+_last_round_option = click.option(
+    "--last-round", type=ROUND_NUMBER, metavar="N", help="Cover every round from --round to this one."
+)
+_member_option = click.option("--member", metavar="NAME", required=True)
+_output_directory_option = click.option(
+    "--output", type=PATH, metavar="BUNDLE_DIR", required=True, help="A new or empty directory."
+)
+_output_file_option = click.option("--output", type=PATH, metavar="FILE", required=True, help="A new file.")
+_workers_option = click.option(
+    "--workers", type=click.IntRange(1, 256), metavar="N", help="Cores to use.  [default: all, up to 16]"
+)
+
+
+@contextmanager
+def _connect(home: Path, timeout: float, description: str) -> "Iterator[LiveCluster]":
+    """An explicit --timeout bounds the command. The default bounds each read, as an audit can take hours."""
+    from fedvault.audit.live import LiveCluster
+    from fedvault.client.api import Client
+
+    source = click.get_current_context().get_parameter_source("timeout")
+    total_timeout = None if source == click.core.ParameterSource.DEFAULT else timeout
+    with Client(home) as client, show_progress(description) as on_progress:
+        yield LiveCluster(client, timeout, total_timeout, on_progress)
+
+
+def _print_report(report: "Report") -> None:
+    import msgspec
+
+    from fedvault.cli.audit_text import format_report
+
+    print_result(msgspec.to_builtins(report), format_report(report))
+
+
+@click.group(
+    epilog=format_examples(
+        "audit replay --round 7 --home ~/auditor",
+        "audit export --round 7 --output round-7 --home ~/auditor",
+        "audit verify round-7 --genesis genesis.json",
+    )
+)
+def audit() -> None:
+    """Recompute models, export proofs, and verify them offline."""
+
+
+@audit.command(epilog=format_examples("audit replay --round 7 --home ~/auditor"))
+@_round_option
+@_last_round_option
+@_workers_option
+@_live_options
+def replay(
+    round_number: int, last_round: int | None, workers: int | None, home: Path, timeout: float
+) -> None:
+    """Recompute a round's model from the running cluster."""
+    from fedvault.audit.export import replay_rounds
+
+    with _connect(home, timeout, "Replaying") as cluster:
+        report = replay_rounds(
+            cluster, round_number, round_number if last_round is None else last_round, workers
+        )
+    _print_report(report)
+
+
+@audit.command(
+    epilog=format_examples("audit export --round 5 --last-round 7 --output rounds --home ~/auditor")
+)
+@_round_option
+@_last_round_option
+@_output_directory_option
+@_live_options
+def export(round_number: int, last_round: int | None, output: Path, home: Path, timeout: float) -> None:
+    """Write a bundle of rounds. It has the members' updates in plaintext."""
+    from fedvault.audit.export import export_rounds
+
+    last_round = round_number if last_round is None else last_round
+    with _connect(home, timeout, "Exporting") as cluster:
+        export_rounds(cluster, round_number, last_round, output)
+    subject = (
+        f"round {last_round}" if last_round == round_number else f"rounds {round_number} to {last_round}"
+    )
+    result = {"round": round_number, "last_round": last_round, "output": str(output)}
+    print_result(result, f"Exported {subject} to {output}")
+
+
+@audit.command("export-ledger", epilog=format_examples("audit export-ledger --output ledger --home ~/north"))
+@_output_directory_option
+@_live_options
+def export_ledger(output: Path, home: Path, timeout: float) -> None:
+    """Write every block since genesis. It has no plaintext."""
+    from fedvault.audit import export
+
+    with _connect(home, timeout, "Exporting") as cluster:
+        height = export.export_ledger(cluster, output)
+    print_result({"height": height, "output": str(output)}, f"Exported {height} blocks to {output}")
+
+
+@audit.command(
+    "export-certificate",
+    epilog=format_examples(
+        "audit export-certificate --round 7 --member north --output north-7.proof --home ~/north"
+    ),
+)
+@_round_option
+@click.option("--member", metavar="NAME", help="The update's sender. Without it: the round's model.")
+@_output_file_option
+@_live_options
+def export_certificate(
+    round_number: int, member: str | None, output: Path, home: Path, timeout: float
+) -> None:
+    """Write the certificate of an update or a model as one small file."""
+    from fedvault.audit import export
+
+    with _connect(home, timeout, "Exporting") as cluster:
+        ledger_index = export.export_certificate(cluster, round_number, member, output)
+    _print_record_export(ledger_index, output)
+
+
+@audit.command(
+    "export-evidence",
+    epilog=format_examples(
+        "audit export-evidence --round 7 --member south --output south-7.proof --home ~/north"
+    ),
+)
+@_round_option
+@_member_option
+@_output_file_option
+@_live_options
+def export_evidence(round_number: int, member: str, output: Path, home: Path, timeout: float) -> None:
+    """Write the evidence against a member as one small file."""
+    from fedvault.audit import export
+
+    with _connect(home, timeout, "Exporting") as cluster:
+        ledger_index = export.export_evidence(cluster, round_number, member, output)
+    _print_record_export(ledger_index, output)
+
+
+@audit.command(
+    "export-record",
+    epilog=format_examples("audit export-record --index 310 --output 310.proof --home ~/north"),
+)
+@click.option("--index", type=ROUND_NUMBER, metavar="N", required=True, help="The record's ledger index.")
+@_output_file_option
+@_live_options
+def export_record(index: int, output: Path, home: Path, timeout: float) -> None:
+    """Write any record of the ledger as one small file."""
+    from fedvault.audit import export
+
+    with _connect(home, timeout, "Exporting") as cluster:
+        ledger_index = export.export_record(cluster, index, output)
+    _print_record_export(ledger_index, output)
+
+
+def _print_record_export(ledger_index: int, output: Path) -> None:
+    result = {"ledger_index": ledger_index, "output": str(output)}
+    print_result(result, f"Exported record {ledger_index} to {output}")
+
+
+@audit.command(epilog=format_examples("audit verify round-7 --genesis genesis.json"))
+@click.argument("export_path", metavar="EXPORT", type=PATH)
+@click.option(
+    "--genesis", type=INPUT_FILE, required=True, help="A genesis file that did not come with the export."
+)
+@_workers_option
+@offline_options
+def verify(export_path: Path, genesis: Path, workers: int | None) -> None:
+    """Verify a bundle, a ledger or a record file. Needs no network, home or key."""
+    from fedvault.audit.verify import verify_export
+    from fedvault.disk.home import read_genesis
+
+    _print_report(verify_export(export_path, read_genesis(genesis), workers))
+
+
+@audit.command(epilog=format_examples("audit impact --round 7 --member south --home ~/north"))
+@_round_option
+@_member_option
+@_live_options
+def impact(round_number: int, member: str, home: Path, timeout: float) -> None:
+    """List every model that descends from an update."""
+    import msgspec
+
+    from fedvault.audit.queries import compute_impact
+    from fedvault.cli.audit_text import format_impact
+
+    with _connect(home, timeout, "Reading rounds") as cluster:
+        report = compute_impact(cluster, round_number, member)
+    print_result(msgspec.to_builtins(report), format_impact(report))
+
+
+@audit.command(epilog=format_examples("audit signatures --member north --first-round 120 --home ~/north"))
+@_member_option
+@click.option(
+    "--first-round", type=ROUND_NUMBER, metavar="N", default=0, help="Start where this round opened."
+)
+@_live_options
+def signatures(member: str, first_round: int, home: Path, timeout: float) -> None:
+    """List what a member's submit keys signed, for example after a theft."""
+    import msgspec
+
+    from fedvault.audit.queries import list_signatures
+
+    with _connect(home, timeout, "Reading blocks") as cluster:
+        entries = msgspec.to_builtins(list_signatures(cluster, member, first_round))
+    print_result(entries, format_records(entries, ["ledger_index", "kind", "round", "fingerprint", "key"]))
