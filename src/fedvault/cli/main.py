@@ -15,8 +15,17 @@ from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, U
 COMMANDS = {
     "audit": "audit:audit",
     "cluster": "cluster:cluster",
+    "completion": "completion:completion",
+    "demo": "demo:demo",
+    "evidence": "ledger:evidence",
     "found": "founding:found",
+    "ledger": "ledger:ledger",
+    "model": "updates:model",
+    "revoke": "updates:revoke",
+    "round": "ledger:rounds",
     "serve": "serve:serve",
+    "submit": "updates:submit",
+    "update": "updates:update",
 }
 
 INTERRUPTED_EXIT_STATUS = 130

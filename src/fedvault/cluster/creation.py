@@ -2,9 +2,8 @@
 
 from pathlib import Path
 
-from fedvault.cluster.directory import ClusterDirectory, Process
+from fedvault.cluster.directory import CLUSTER_FILE_NAME, ClusterDirectory, Process
 from fedvault.cluster.ports import HOST, MAX_PORT_COUNT
-from fedvault.disk.files import stage_directory
 from fedvault.disk.home import Home, write_json_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Member
@@ -12,7 +11,7 @@ from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.spec import AdapterSpec
 from fedvault.founding import ceremony
-from fedvault.founding.identity import create_auditor_home, create_member_home, require_empty_directory
+from fedvault.founding.identity import create_auditor_home, create_member_home, populate_directory
 from fedvault.founding.settings import MemberSettings, Settings
 from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
 
@@ -68,8 +67,7 @@ def create_cluster(
     last_base_port = 2**16 - count_ports(settings)
     if not 0 < base_port <= last_base_port:
         raise InvalidInputError(f"the base port is {base_port}, expected a value from 1 to {last_base_port}")
-    require_empty_directory(directory)
-    with stage_directory(directory) as staged:
+    with populate_directory(directory, CLUSTER_FILE_NAME) as staged:
         cluster = ClusterDirectory(staged)
         members, port = [], base_port
         for index, entry in enumerate(settings.members):

@@ -1,10 +1,12 @@
 """An organization's home and keys, and the public file that it gives to the others."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Literal
 
-from fedvault.disk.files import stage_directory
+from fedvault.disk.files import stage_directory, sync_directory
 from fedvault.disk.home import IDENTITY_FILE_NAME, Home, HomeIdentity, read_json_file, write_json_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Aggregator, Auditor, Document, Endpoint, Member, StorageNode
@@ -56,6 +58,24 @@ def require_empty_directory(directory: Path) -> None:
         raise InvalidInputError(f"{directory} already exists, expected a new or empty directory")
 
 
+@contextmanager
+def populate_directory(directory: Path, marker_name: str) -> Iterator[Path]:
+    """Yield a temporary directory whose entries become those of `directory`, which must be absent or empty.
+
+    An existing directory is kept, as it may be a mount point. The entry `marker_name` then appears last.
+    """
+    require_empty_directory(directory)
+    if not directory.exists():
+        with stage_directory(directory) as staged:
+            yield staged
+        return
+    with TemporaryDirectory(prefix=".", suffix=".tmp", dir=directory) as name:
+        yield Path(name)
+        for path in sorted(Path(name).iterdir(), key=lambda path: path.name == marker_name):
+            path.rename(directory / path.name)
+    sync_directory(directory)
+
+
 def _create_signing_key(home: Home, key_name: str) -> bytes:
     return SigningKey(home.create_secret(key_name)).public_key
 
@@ -88,8 +108,7 @@ def create_member_home(
     check_name(name)
     for address in (validator_address, aggregator_address, *storage_addresses):
         check_address(address)
-    require_empty_directory(directory)
-    with stage_directory(directory) as staged:
+    with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
         write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "member"))
         home = Home(staged)
 
@@ -121,8 +140,7 @@ def create_member_home(
 def create_auditor_home(directory: Path, name: str) -> Auditor:
     """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty."""
     check_name(name)
-    require_empty_directory(directory)
-    with stage_directory(directory) as staged:
+    with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
         write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "auditor"))
         home = Home(staged)
         auditor = Auditor(

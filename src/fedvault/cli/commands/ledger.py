@@ -1,0 +1,104 @@
+"""`fedvault round show`, `evidence list` and `ledger log`."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from fedvault.cli.client import open_client
+from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.output import format_records, format_table, print_result
+
+if TYPE_CHECKING:
+    from fedvault.client.results import Round
+
+SHORT_DIGEST_LENGTH = 16
+
+
+def _format_round(value: "Round") -> Iterator[str]:
+    yield f"Round {value.round_number}: {value.state}, {len(value.updates)} certified update(s)"
+    if value.deadline_at is not None:
+        remaining = value.deadline_at - time.time()
+        yield (
+            f"Deadline: in {remaining:.0f} s"
+            if remaining > 0
+            else "Deadline: passed; waiting for enough updates"
+        )
+    if value.model:
+        yield f"Model: {value.model.fingerprint} ({value.model.rule} of {len(value.model.inputs)} inputs)"
+    elif value.state == "ended":
+        yield "Model: none"
+    inputs = {item.member: item for item in value.model.inputs} if value.model else {}
+    exclusions = {item.member: item.reason for item in value.excluded}
+    rows = []
+    for entry in value.updates:
+        outcomes = []
+        if item := inputs.get(entry.member):
+            outcomes.append(f"input with weight {item.weight}")
+            if item.clip_factor < 1:
+                outcomes.append(f"clipped by {item.clip_factor:.3g}")
+        if entry.member in exclusions:
+            outcomes.append(f"excluded: {exclusions[entry.member]}")
+        if entry.revoked_index is not None:
+            outcomes.append(f"revoked at index {entry.revoked_index}")
+        fingerprint = entry.fingerprint[:SHORT_DIGEST_LENGTH]
+        rows.append((entry.member, fingerprint, entry.ledger_index, ", ".join(outcomes) or "saved"))
+    if rows:
+        yield ""
+        yield from format_table(["member", "fingerprint", "ledger index", "outcome"], rows)
+
+
+@click.group("round")
+def rounds() -> None:
+    """Inspect rounds."""
+
+
+@rounds.command(
+    "show", epilog=format_examples("round show --home ~/north", "round show 7 --home ~/north --json")
+)
+@click.argument("round_number", metavar="[N]", type=ROUND_NUMBER, required=False)
+@client_options()
+def show_round(round_number: int | None, home: Path, timeout: float) -> None:
+    """Show round N, by default the current one."""
+    with open_client(home) as client:
+        result = client.get_round(round_number, timeout=timeout)
+    print_result(result.to_json(), _format_round(result))
+
+
+@click.group()
+def evidence() -> None:
+    """Inspect the evidence of misbehavior."""
+
+
+@evidence.command("list", epilog=format_examples("evidence list --home ~/audit"))
+@client_options()
+def list_evidence(home: Path, timeout: float) -> None:
+    """List the conflicting signatures that the ledger has recorded."""
+    with open_client(home) as client:
+        entries = [entry.to_json() for entry in client.list_evidence(timeout=timeout)]
+    keys = ["kind", "member", "round", "ledger_index"]
+    print_result(entries, format_records(entries, keys) if entries else "No evidence")
+
+
+@click.group()
+def ledger() -> None:
+    """Inspect the ledger."""
+
+
+@ledger.command(
+    "log",
+    epilog=format_examples(
+        "ledger log --from-index 5000 --home ~/audit", "ledger log --validator north --json"
+    ),
+)
+@click.option("--validator", metavar="MEMBER", help="List the prefix that this member's validator has.")
+@click.option("--from-index", type=click.IntRange(0, 2**53), default=0, help="Skip the earlier records.")
+@client_options(300)
+def show_log(validator: str | None, from_index: int, home: Path, timeout: float) -> None:
+    """List the records in commit order."""
+    with open_client(home) as client:
+        records = client.list_records(validator, first_index=from_index, timeout=timeout)
+    entries = [record.to_json() for record in records]
+    print_result(entries, format_records(entries, ["index", "kind", "round", "member", "digest"]))

@@ -1,0 +1,134 @@
+"""`fedvault submit`, `revoke`, `update get` and `model get`."""
+
+from pathlib import Path
+
+import click
+
+from fedvault.cli.client import open_client
+from fedvault.cli.options import DIRECTORY, OUTPUT_FILE, PATH, ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.output import print_result
+
+TRANSFER_TIMEOUT_SECONDS = 300
+WAIT_TIMEOUT_SECONDS = 3600
+
+
+@click.command(
+    epilog=format_examples(
+        "submit ./adapter --round 7 --home ~/north", "submit ./adapter --parent ./global --home ~/north"
+    )
+)
+@click.argument("adapter", type=PATH)
+@click.option("--round", "round_number", type=ROUND_NUMBER, help="The round to submit to.")
+@click.option(
+    "--parent",
+    type=PATH,
+    metavar="MODEL_DIR",
+    help="The model that ADAPTER was trained from, instead of --round.",
+)
+@click.option(
+    "--skip-checks",
+    is_flag=True,
+    help="Sign and send what the client would refuse. A second update for a round becomes evidence against you.",
+)
+@client_options(TRANSFER_TIMEOUT_SECONDS)
+def submit(
+    adapter: Path,
+    round_number: int | None,
+    parent: Path | None,
+    skip_checks: bool,
+    home: Path,
+    timeout: float,
+) -> None:
+    """Submit a PEFT adapter and wait until it is saved.
+
+    Repeating the command with the same adapter is safe, and prints the same certificate.
+    """
+    if (round_number is None) == (parent is None):
+        raise click.UsageError("expected exactly one of --round and --parent")
+    with open_client(home) as client:
+        certificate = client.submit_update(
+            adapter, round_number, parent=parent, timeout=timeout, skip_checks=skip_checks
+        )
+    print_result(
+        certificate.to_json(),
+        f"Saved update {certificate.fingerprint} of {certificate.member} in round {certificate.round_number} "
+        f"at ledger index {certificate.ledger_index}",
+    )
+
+
+@click.command(epilog=format_examples('revoke --round 7 --reason "wrong data set" --home ~/north'))
+@click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="The round of the update.")
+@click.option("--reason", required=True, help="Goes on the ledger, where every member can read it.")
+@client_options()
+def revoke(round_number: int, reason: str, home: Path, timeout: float) -> None:
+    """Withdraw your update from a round.
+
+    After the round's close, a revocation is recorded but changes no model.
+    """
+    with open_client(home) as client:
+        revocation = client.revoke_update(round_number, reason, timeout=timeout)
+    print_result(
+        revocation.to_json(),
+        f"Revoked the update of {revocation.member} in round {round_number} "
+        f"at ledger index {revocation.ledger_index}",
+    )
+
+
+@click.group()
+def update() -> None:
+    """Read certified updates."""
+
+
+@update.command(
+    "get",
+    epilog=format_examples("update get --round 7 --member north --output north.safetensors --home ~/audit"),
+)
+@click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="The round of the update.")
+@click.option("--member", required=True, help="Its sender.")
+@click.option("--output", type=OUTPUT_FILE, required=True, help="The safetensors file to write.")
+@client_options(TRANSFER_TIMEOUT_SECONDS)
+def get_update(round_number: int, member: str, output: Path, home: Path, timeout: float) -> None:
+    """Write an update's payload, whose BLAKE3 is its fingerprint."""
+    with open_client(home) as client:
+        result = client.get_update(round_number, member, timeout=timeout)
+        result.save(output)
+    print_result(result.to_json(), f"Wrote update {result.fingerprint} to {output}")
+
+
+@click.group()
+def model() -> None:
+    """Read global models."""
+
+
+@model.command(
+    "get",
+    epilog=format_examples(
+        "model get --output ./global --home ~/north",
+        "model get --round 7 --wait --output ./global --home ~/north",
+    ),
+)
+@click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the latest model.")
+@click.option("--wait", is_flag=True, help="Wait until that round has ended.")
+@click.option("--output", type=DIRECTORY, required=True, help="The PEFT adapter directory to write.")
+@client_options(WAIT_TIMEOUT_SECONDS)
+def get_model(round_number: int | None, wait: bool, output: Path, home: Path, timeout: float) -> None:
+    """Write a verified global model as a PEFT adapter.
+
+    Without --wait, the default timeout is 300 seconds.
+    """
+    source = click.get_current_context().get_parameter_source("timeout")
+    if not wait and source is click.core.ParameterSource.DEFAULT:
+        timeout = TRANSFER_TIMEOUT_SECONDS
+    with open_client(home) as client:
+        if wait and round_number is not None:
+            result = client.wait_for_model(round_number, timeout)
+        else:
+            result = client.get_model(round_number, timeout=timeout)
+        result.save(output)
+    print_result(
+        result.to_json(),
+        [
+            f"Wrote model {result.fingerprint} of round {result.round_number} to {output}",
+            f"Submit what you train from it to round {result.next_round}",
+        ],
+    )

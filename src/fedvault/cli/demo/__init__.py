@@ -1,0 +1,1 @@
+"""The demonstration that `fedvault demo` runs."""

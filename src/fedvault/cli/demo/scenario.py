@@ -1,0 +1,261 @@
+"""Rounds on a temporary cluster, followed by a conflict, a revocation, node failures and an offline audit."""
+
+import multiprocessing
+import os
+import signal
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from multiprocessing.pool import Pool
+from pathlib import Path
+from typing import Any
+
+import click
+
+from fedvault.adapters.synthetic import generate_update, load_layout
+from fedvault.audit.export import export_rounds
+from fedvault.audit.live import LiveCluster
+from fedvault.audit.reports import RoundsReport
+from fedvault.audit.verify import verify_export
+from fedvault.cli.demo import reference
+from fedvault.cli.demo.resources import check_resources
+from fedvault.cli.output import escape_text, format_bytes, is_json_mode, show_progress
+from fedvault.client.api import Client
+from fedvault.client.blob_reads import locate_blob
+from fedvault.client.results import Model
+from fedvault.cluster import control
+from fedvault.cluster.creation import count_ports, create_cluster, create_default_settings
+from fedvault.cluster.directory import ClusterDirectory
+from fedvault.cluster.ports import reserve_ports
+from fedvault.cluster.temporary import guard_cluster
+from fedvault.disk.home import read_genesis
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
+from fedvault.formats.genesis import Genesis
+from fedvault.founding.identity import require_empty_directory
+
+MAX_WORKER_COUNT = 8
+CONFLICTING_INDEX, REVOKING_INDEX = 0, 1
+
+
+@dataclass(frozen=True)
+class DemoOptions:
+    member_count: int
+    round_count: int
+    layout: Path | None
+    directory: Path | None
+    keep_running: bool
+    timeout: float
+
+
+def _print_line(text: str = "") -> None:
+    click.echo(escape_text(text), err=is_json_mode())
+
+
+def _require(condition: bool, expectation: str) -> None:
+    if not condition:
+        raise IntegrityError(f"the demo expected that {expectation}")
+
+
+def _run_member(round_number: int, timeout: float, member: tuple[int, Path]) -> None:
+    """Take one member's steps in a round, with generated noise in place of training."""
+    member_index, home = member
+    with Client(home) as client:
+        parent = client.get_model(round_number - 1, timeout=timeout)
+        update = generate_update(parent.spec, parent.tensors, member_index, round_number)
+        client.submit_update(update, round_number, timeout=timeout)
+
+
+def _initialize_worker() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+class _Scenario:
+    def __init__(self, cluster: ClusterDirectory, auditor: Client, workers: Pool, timeout: float) -> None:
+        self.cluster, self.auditor, self.workers, self.timeout = cluster, auditor, workers, timeout
+        self.genesis = auditor.home.genesis
+        self.members = [member.name for member in self.genesis.config.members]
+
+    def _generate_update(self, parent: Model, member: str, seed_offset: int = 0) -> reference.Tensors:
+        member_index = self.members.index(member) + seed_offset
+        return generate_update(self.genesis.spec, parent.tensors, member_index, parent.next_round)
+
+    def _submit_conflict(self, parent: Model) -> None:
+        member, round_number = self.members[CONFLICTING_INDEX], parent.next_round
+        with Client(self.cluster.get_member_home(member)) as client:
+            client.submit_update(self._generate_update(parent, member), round_number, timeout=self.timeout)
+            second_update = self._generate_update(parent, member, seed_offset=len(self.members))
+            try:
+                client.submit_update(second_update, round_number, timeout=self.timeout, skip_checks=True)
+            except RefusedError as error:
+                _require(error.code == "conflict", f"the refusal is a conflict, not: {error}")
+            else:
+                _require(False, f"the second update of {member} is refused")
+
+    def _submit_and_revoke(self, parent: Model) -> None:
+        member, round_number = self.members[REVOKING_INDEX], parent.next_round
+        with Client(self.cluster.get_member_home(member)) as client:
+            client.submit_update(self._generate_update(parent, member), round_number, timeout=self.timeout)
+            client.revoke_update(round_number, "trained on the wrong data set", timeout=self.timeout)
+
+    def run_round(self, parent: Model, has_incidents: bool) -> Model:
+        round_number, start_time = parent.next_round, time.monotonic()
+        homes = dict(enumerate(map(self.cluster.get_member_home, self.members)))
+        weights = {member.name: member.weight for member in self.genesis.config.members}
+        with show_progress(f"Round {round_number}: saved updates") as report:
+            if has_incidents:
+                self._submit_conflict(parent)
+                self._submit_and_revoke(parent)
+                del homes[CONFLICTING_INDEX], homes[REVOKING_INDEX], weights[self.members[REVOKING_INDEX]]
+            results = self.workers.imap_unordered(
+                partial(_run_member, round_number, self.timeout), homes.items()
+            )
+            for saved_count in range(len(self.members) - len(homes), len(self.members)):
+                report(saved_count, len(self.members))
+                try:
+                    results.next(2 * self.timeout + 30)
+                except multiprocessing.TimeoutError:
+                    raise UnavailableError("a submitting process has died or stalled", "timeout") from None
+        saved_time = time.monotonic()
+        model = self.auditor.wait_for_model(round_number, self.timeout)
+        _print_line(
+            f"Round {round_number}: {len(self.members)} updates saved in {saved_time - start_time:.1f} s; "
+            f"model {model.fingerprint[:16]} certified and read {time.monotonic() - saved_time:.1f} s later"
+        )
+        inputs = [item.member for item in model.manifest.inputs]
+        _require(inputs == sorted(weights), f"the inputs are {sorted(weights)}, not {inputs}")
+        expected = reference.compute_clipped_mean(
+            parent.tensors, weights, partial(self._generate_update, parent)
+        )
+        reference.check_model(model.tensors, expected)
+        _print_line(
+            f"  It equals a float64 computation over its {len(inputs)} inputs, within float32 rounding"
+        )
+        return model
+
+    def show_incidents(self, model: Model) -> None:
+        sender, revoker = self.members[CONFLICTING_INDEX], self.members[REVOKING_INDEX]
+        evidence = self.auditor.list_evidence(timeout=self.timeout)
+        found = [(item.kind, item.member, item.round_number) for item in evidence]
+        _require(
+            found == [("conflicting_updates", sender, model.round_number)], f"only {sender} has evidence"
+        )
+        _print_line(
+            f"Conflict: {sender} signed a second update for round {model.round_number}. It was refused, "
+            f"and the evidence is at ledger index {evidence[0].ledger_index}"
+        )
+        updates = self.auditor.get_round(model.round_number, timeout=self.timeout).updates
+        revoked = {item.member: item.revoked_index for item in updates if item.revoked_index is not None}
+        _require(list(revoked) == [revoker], f"only {revoker} has a revocation")
+        _print_line(
+            f"Revocation: {revoker} revoked its update at ledger index {revoked[revoker]}, "
+            "and the model leaves it out"
+        )
+
+    def read_without_holders(self, parent: Model) -> list[str]:
+        """Kill the holders of an update's first data shards, so that the read must decode. Return them."""
+        member, config = self.members[-1], self.genesis.config
+        location = locate_blob(self.auditor.session.ledger, parent.next_round, member)
+        holders = self.auditor.run(location, self.timeout)[1].holders
+        killed = [config.nodes[node_id].name for node_id in holders[: config.storage.code.parity_shards]]
+        control.stop_processes(self.cluster, killed, grace_seconds=0)
+        update = self.auditor.get_update(parent.next_round, member, timeout=self.timeout)
+        sent = self._generate_update(parent, member)
+        is_equal = all(update.tensors[name].tobytes() == tensor.tobytes() for name, tensor in sent.items())
+        _require(is_equal, f"the update of {member} is read as it was sent")
+        _print_line(
+            f"Node loss: with {len(killed)} of its {len(holders)} holders killed, the update of {member} "
+            "reads back bit for bit"
+        )
+        return killed
+
+
+def _verify_offline(cluster: ClusterDirectory, bundle: Path, model: Model, is_stopped: bool) -> None:
+    report = verify_export(bundle, read_genesis(cluster.genesis_path))
+    is_equal = isinstance(report, RoundsReport) and report.fingerprint == model.fingerprint
+    _require(is_equal, "the audit reproduces the model's fingerprint")
+    _print_line(
+        f"Audit: {'with the cluster stopped, ' if is_stopped else ''}round {model.round_number} was verified "
+        f"offline from its bundle and genesis.json, and model {model.fingerprint[:16]} recomputed bit for bit"
+    )
+
+
+@contextmanager
+def _create_directory(directory: Path | None, keep_running: bool) -> Iterator[Path]:
+    if directory is None:
+        # /tmp is often in memory, where fsync does nothing and the shards would not fit.
+        directory = Path(
+            tempfile.mkdtemp(prefix="fedvault-demo-", dir=os.environ.get("TMPDIR") or "/var/tmp")
+        )
+        is_new = True
+    else:
+        require_empty_directory(directory)
+        is_new = not directory.exists()
+        directory.mkdir(parents=True, exist_ok=True)
+    with guard_cluster(directory, keep_empty_directory=not is_new) as release:
+        yield directory
+        if keep_running:
+            release()
+
+
+def _start_cluster(directory: Path, options: DemoOptions, worker_count: int) -> Genesis:
+    settings, start_time = create_default_settings(options.member_count), time.monotonic()
+    with reserve_ports(count_ports(settings)) as base_port, show_progress("Ready processes") as report:
+        genesis = create_cluster(directory, settings, *load_layout(options.layout), base_port)
+        check_resources(genesis, directory, options.round_count, worker_count)
+        control.start_processes(ClusterDirectory(directory), timeout=options.timeout, report_progress=report)
+    config, code = genesis.config, genesis.config.storage.code
+    _print_line(
+        f"Started {len(config.members)} validators, {len(config.nodes)} storage nodes and "
+        f"{len(config.aggregators)} aggregators in {time.monotonic() - start_time:.1f} s"
+    )
+    _print_line(
+        f"Each update has {format_bytes(genesis.update_length)}, and is encrypted and coded into "
+        f"{code.data_shards}+{code.parity_shards} shards; {worker_count} members submit at a time"
+    )
+    return genesis
+
+
+def run_demo(options: DemoOptions) -> dict[str, Any]:
+    """Return the demo's JSON result. Raise IntegrityError if any promise does not hold."""
+    worker_count = min(len(os.sched_getaffinity(0)), options.member_count, MAX_WORKER_COUNT)
+    with ExitStack() as stack:
+        # The workers fork before this process has threads or the guard's pipe, and end before the cleanup.
+        workers = stack.enter_context(
+            multiprocessing.get_context("fork").Pool(worker_count, _initialize_worker)
+        )
+        directory = stack.enter_context(_create_directory(options.directory, options.keep_running))
+        stack.callback(workers.terminate)
+        _print_line(f"Founding a consortium of {options.member_count} members in {directory}")
+        _start_cluster(directory, options, worker_count)
+        cluster, bundle, manifests = ClusterDirectory(directory), directory / "bundle", []
+        with Client(cluster.auditor_home) as auditor:
+            scenario = _Scenario(cluster, auditor, workers, options.timeout)
+            parent = model = auditor.get_model(0, timeout=options.timeout)
+            _print_line()
+            for round_number in range(1, options.round_count + 1):
+                parent, model = model, scenario.run_round(model, round_number == options.round_count)
+                manifests.append(model.manifest.to_json())
+            _print_line()
+            scenario.show_incidents(model)
+            killed = scenario.read_without_holders(parent)
+            with show_progress("Exporting the audit bundle"):
+                export_rounds(
+                    LiveCluster(auditor, options.timeout), model.round_number, model.round_number, bundle
+                )
+        if options.keep_running:
+            control.start_processes(cluster, killed, timeout=options.timeout)
+        else:
+            control.stop_processes(cluster)
+        with show_progress("Verifying the audit bundle"):
+            _verify_offline(cluster, bundle, model, is_stopped=not options.keep_running)
+    _print_line()
+    if options.keep_running:
+        _print_line(f"The cluster is running. Try: fedvault round show 1 --home {cluster.auditor_home}")
+        _print_line(f"To end it: fedvault cluster stop {directory}")
+    else:
+        _print_line("Every check passed. The processes and their data are removed.")
+    return {"models": manifests, "directory": str(cluster.directory) if options.keep_running else None}
