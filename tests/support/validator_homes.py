@@ -32,7 +32,7 @@ def create_validator_home(directory, genesis, name):
     return options
 
 
-def create_validator_homes(stack: ExitStack, directory, member_count, **genesis_options):
+def create_validator_homes(stack: ExitStack, directory, member_count, code=None, **genesis_options):
     """Return the consortium and each validator's ServiceOptions."""
     consortium = Consortium(member_count, **genesis_options)
     config = consortium.genesis.config
@@ -40,6 +40,7 @@ def create_validator_homes(stack: ExitStack, directory, member_count, **genesis_
         replace(member, validator=replace(member.validator, address=reserve_address(stack)))
         for member in config.members
     )
-    consortium.genesis = replace(consortium.genesis, config=replace(config, members=members))
+    storage = replace(config.storage, code=code, region_cap=code.parity_shards) if code else config.storage
+    consortium.genesis = replace(consortium.genesis, config=replace(config, members=members, storage=storage))
     consortium.consortium_id = consortium.genesis.consortium_id
     return consortium, [create_validator_home(directory, consortium.genesis, item.name) for item in members]

@@ -3,33 +3,25 @@
 import asyncio
 import shutil
 from contextlib import ExitStack, suppress
+from itertools import cycle
 
 import pytest
 
 from fedvault.consensus.settings import Settings
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.blocks import BlockBatch, RecordProof
 from fedvault.formats.round_records import EvidenceRecord
-from fedvault.ledger.chain import Ledger
-from fedvault.ledger.store import MemoryStore
 from fedvault.network.loop import run_event_loop
-from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.data_directory import DATABASE_NAME, order_recovery
 from fedvault.services.validator.service import run_validator
-from tests.support.consortium import get_key
+from tests.support.validator_client import ValidatorClient
 from tests.support.validator_homes import create_validator_homes
 
 
-class Cluster:
-    """`ledger` is the client's verified copy of the chain."""
-
+class Cluster(ValidatorClient):
     def __init__(self, consortium, options, settings):
-        self.consortium, self.options, self.settings = consortium, options, settings
-        self.endpoints = [member.validator for member in consortium.genesis.config.members]
-        self.pool = ConnectionPool(get_key("auditor-0", "client"))
-        self.ledger = Ledger(consortium.genesis, MemoryStore())
-        self.tasks = {}
+        super().__init__(consortium)
+        self.options, self.settings, self.tasks = options, settings, {}
 
     def start(self, *indexes):
         for index in indexes:
@@ -43,41 +35,18 @@ class Cluster:
             with suppress(asyncio.CancelledError):
                 await task
 
-    async def call(self, index, request, reply_type):
-        return await self.pool.call(self.endpoints[index], request, reply_type, timeout=120)
-
-    async def wait_for_state(self, state, *indexes):
-        for index in indexes:
-            while True:
-                for task in self.tasks.values():
-                    assert not task.done(), task.result()
-                with suppress(UnavailableError):
-                    if (await self.call(index, requests.GetStatus(), requests.Status)).state == state:
-                        break
-                await asyncio.sleep(0.02)
-
-    async def follow(self, index, wait_ms=0):
-        request = requests.GetBlocks(self.ledger.head.header.height + 1, self.ledger.verifier.epoch, wait_ms)
-        if batch := await self.call(index, request, BlockBatch | None):
-            self.ledger.apply_batch(batch)
-
-    async def submit(self, index, record):
-        request = requests.SubmitRecord(record, self.ledger.verifier.epoch, self.ledger.head.header.height)
-        proof = await self.call(index, request, RecordProof)
-        self.ledger.verifier.verify_record(proof)
-        await self.follow(index)
-        return proof
+    async def is_ready(self, index):
+        for task in self.tasks.values():
+            assert not task.done(), task.result()
+        return await super().is_ready(index)
 
     async def run_round(self, *indexes):
         head = self.ledger.head
         updates = [self.consortium.create_update(head, name) for name in head.round_config.active_members]
-        await asyncio.gather(
-            *(self.submit(indexes[i % len(indexes)], item) for i, item in enumerate(updates))
-        )
-        while self.ledger.head.state.round.phase == "open":
-            await self.follow(indexes[0], 1000)
+        await asyncio.gather(*map(self.request_commit, cycle(indexes), updates))
+        await self.wait_for_close(indexes[0])
         assert len(self.ledger.head.state.round.get_input_set()) == len(updates)
-        await self.submit(indexes[-1], self.consortium.create_model(self.ledger.head))
+        await self.submit_record(indexes[-1], self.consortium.create_model(self.ledger.head))
         assert self.ledger.head.state.round.number == head.state.round.number + 1
 
 
@@ -86,8 +55,8 @@ def run_scenario(directory, scenario, settings=None):
         try:
             async with asyncio.timeout(240):
                 cluster.start(0, 1, 2, 3)
-                await cluster.wait_for_state("ready", 0, 1, 2, 3)
-                await cluster.submit(0, cluster.consortium.create_model(cluster.ledger.head))
+                await cluster.wait_until_ready(0, 1, 2, 3)
+                await cluster.submit_record(0, cluster.consortium.create_model(cluster.ledger.head))
                 await scenario(cluster)
         finally:
             await cluster.pool.close()
@@ -105,7 +74,7 @@ def test_rounds_continue_without_one_validator_and_after_a_full_restart(tmp_path
         await cluster.run_round(0, 2, 3)
         await cluster.stop(0, 2, 3)
         cluster.start(1, 2, 3)
-        await cluster.wait_for_state("ready", 1, 2, 3)
+        await cluster.wait_until_ready(1, 2, 3)
         await cluster.run_round(1, 2, 3)
         head = await cluster.call(1, requests.ReadBarrier(0), requests.HeadProof)
         assert head.anchor.commit.header.height >= 9
@@ -116,12 +85,12 @@ def test_rounds_continue_without_one_validator_and_after_a_full_restart(tmp_path
 def test_conflict_is_refused_only_with_committed_evidence(tmp_path):
     async def scenario(cluster):
         updates = [cluster.consortium.create_update(cluster.ledger.head, "member-01", i) for i in (0, 1)]
-        first = await cluster.submit(0, updates[0])
-        assert (await cluster.submit(1, updates[0])).ledger_index == first.ledger_index
+        first = await cluster.submit_record(0, updates[0])
+        assert (await cluster.submit_record(1, updates[0])).ledger_index == first.ledger_index
         with pytest.raises(RefusedError) as refusal:
-            await cluster.submit(2, updates[1])
+            await cluster.submit_record(2, updates[1])
         assert refusal.value.code == "conflict"
-        await cluster.follow(2)
+        await cluster.fetch_blocks(2)
         records = [record for block in cluster.ledger.store.blocks for record in block.records]
         assert sum(isinstance(record, EvidenceRecord) for record in records) == 1
 
@@ -149,7 +118,7 @@ def test_validator_with_a_damaged_disk_recovers_and_votes(tmp_path, damage):
         await cluster.stop(3)
         DAMAGE[damage](cluster.options[3].data_directory)
         cluster.start(3)
-        await cluster.wait_for_state("ready", 3)
+        await cluster.wait_until_ready(3)
         await cluster.stop(0)
         await cluster.run_round(3, 1, 2)
 
@@ -169,7 +138,7 @@ def test_two_lost_logs_of_four_halt_the_ledger_until_the_operators_order_recover
         await cluster.stop(2)
         order_recovery(cluster.options[2].data_directory)
         cluster.start(2)
-        await cluster.wait_for_state("ready", 2, 3)
+        await cluster.wait_until_ready(2, 3)
         assert not (cluster.options[2].data_directory / "recovery.json").exists()
         await cluster.run_round(0, 1, 2, 3)
 
