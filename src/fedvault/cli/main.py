@@ -19,6 +19,8 @@ COMMANDS = {
     "demo": "demo:demo",
     "evidence": "ledger:evidence",
     "found": "founding:found",
+    "governance": "governance:governance",
+    "keys": "keys:keys",
     "ledger": "ledger:ledger",
     "model": "updates:model",
     "revoke": "updates:revoke",

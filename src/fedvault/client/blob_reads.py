@@ -91,9 +91,8 @@ async def read_payload(
 
 
 async def _get_model_key(session: Session, model: StoredModel) -> bytes:
-    with suppress(RefusedError):
-        return session.keyring.get_model_key(session.ledger.head.config, model)
-    return session.keyring.get_model_key((await session.ledger.read_barrier()).config, model)
+    config = await session.wait_for_group_key("models", model.key_generation, model.blob.header.round_number)
+    return session.keyring.get_model_key(config, model)
 
 
 async def get_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
@@ -132,7 +131,8 @@ async def _get_update_keys(session: Session, statement: Statement) -> list[bytes
     with suppress(RefusedError):
         return [session.keyring.get_update_key(session.ledger.head.config, statement)]
     if statement.member != session.home.name:
-        return [session.keyring.get_update_key((await session.ledger.read_barrier()).config, statement)]
+        config = await session.wait_for_group_key("updates", statement.key_generation, statement.round_number)
+        return [session.keyring.get_update_key(config, statement)]
     context = (
         session.genesis.consortium_id,
         statement.blob.header,

@@ -5,11 +5,12 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 from fedvault.client.tasks import set_stage
-from fedvault.client.validators import RETRY_SECONDS, ValidatorSet
+from fedvault.client.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorSet
 from fedvault.disk.files import create_directory, write_file
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
@@ -22,7 +23,7 @@ from fedvault.formats.records import Record, get_record_kind, get_record_subject
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import State
 from fedvault.ledger import proofs
-from fedvault.network.pool import ConnectionPool
+from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 
 T = TypeVar("T")
 
@@ -75,7 +76,7 @@ class LedgerClient:
         self.head = Head(
             proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis), config, config
         )
-        self.validators = ValidatorSet(pool, organization, config)
+        self.validators = ValidatorSet(pool, organization, config, self._refresh_config)
         self._configs = {config.digest: config}
         if cache_path:
             with suppress(OSError, FedvaultError, KeyError):
@@ -109,6 +110,23 @@ class LedgerClient:
                     write_file(self._cache_path, encode((requests.HeadProof(anchor, proof.state), configs)))
             self._set_head(header, proof.state)
         return self.head
+
+    async def _refresh_config(self, address: str) -> None:
+        """Adopt the head of whichever server has `address`. Every known validator key may be outdated."""
+        call = partial(
+            self.validators.pool.call, Endpoint(address, ANY_SERVER_KEY), timeout=REPLY_TIMEOUT_SECONDS
+        )
+        # The server is not authenticated, so its refusals mean nothing.
+        with suppress(FedvaultError):
+            proof = await call(requests.GetHead(self.verifier.epoch), requests.HeadProof)
+            if proof.anchor.commit.header.height <= self.head.header.height:
+                return
+            self._verify_head(proof)
+            for digest in {proof.state.config_digest, proof.state.round.config_digest} - self._configs.keys():
+                config = await call(requests.GetConfig(digest), Config)
+                _require(config.digest == digest)
+                self._configs[digest] = config
+            await self._adopt_head(proof)
 
     async def _fetch(
         self,

@@ -1,13 +1,17 @@
 """The connections, keys and buffers that one home's operations share on one event loop."""
 
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
 from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import LedgerClient
 from fedvault.client.shard_reader import ShardReader
+from fedvault.client.tasks import set_stage
 from fedvault.disk.home import Home
 from fedvault.disk.shard_buffers import BufferPool
+from fedvault.errors import RefusedError
+from fedvault.formats.config import Config, Group
+from fedvault.ledger.governance_keys import find_missing_readers
 from fedvault.network.pool import ConnectionPool
 
 if TYPE_CHECKING:
@@ -20,7 +24,9 @@ IDLE_BUFFER_PAYLOADS = 5
 class Session:
     def __init__(self, home: Home) -> None:
         self.home, self.genesis = home, home.genesis
-        self.pool = ConnectionPool(home.load_signing_key("client"))
+        self.pool = ConnectionPool(
+            home.load_signing_key("client"), load_keys=partial(home.load_signing_keys, "client")
+        )
         self.ledger = LedgerClient(self.genesis, self.pool, home.name, home.directory / "cache" / "head")
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
         self.reader = ShardReader(self.pool, self.genesis.consortium_id, self.buffers)
@@ -31,6 +37,28 @@ class Session:
         from fedvault.adapters.payload import PayloadLayout
 
         return PayloadLayout(self.genesis.spec, "float32")
+
+    async def wait_for_group_key(self, group: Group, generation: int, round_number: int) -> Config:
+        """Return a config with which `keyring` opens that generation, which a blob of `round_number` has.
+
+        A new reader waits until another has shared it. Raise RefusedError if this home may not have it.
+        """
+        head, is_current = self.ledger.head, False
+        while True:
+            try:
+                self.keyring.get_group_secret(head.config, group, generation)
+                return head.config
+            except RefusedError:
+                if not is_current:
+                    head, is_current = await self.ledger.read_barrier(), True
+                    continue
+                parent, key = head.state.round.parent, head.config.get_group_key(group, generation)
+                parent_generation = generation if parent and parent.round_number == round_number else None
+                missing = find_missing_readers(head.config, head.round_config, parent_generation, key)
+                if not any(map(self.keyring.has_key, missing)):
+                    raise
+            set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
+            head = await self.ledger.wait_for_head(head.header.height + 1)
 
     async def close(self) -> None:
         await self.pool.close()

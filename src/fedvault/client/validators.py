@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from fedvault.client.tasks import cancel_tasks, start_tasks
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.config import Config, Endpoint, compute_fault_limit
-from fedvault.network.pool import ConnectionPool
+from fedvault.network.pool import ConnectionPool, UnexpectedServerKeyError
 
 T = TypeVar("T")
 
@@ -36,15 +36,27 @@ class Refusals:
 
 
 class ValidatorSet:
-    """`organization`'s own validator is asked first, until another one answers sooner."""
+    """`organization`'s own validator is asked first, until another one answers sooner.
 
-    def __init__(self, pool: ConnectionPool, organization: str, config: Config) -> None:
-        self.pool, self._organization = pool, organization
+    `refresh_config(address)` is awaited when the server at a validator's address has another key.
+    """
+
+    def __init__(
+        self,
+        pool: ConnectionPool,
+        organization: str,
+        config: Config,
+        refresh_config: Callable[[str], Awaitable[None]],
+    ) -> None:
+        self.pool, self._organization, self._refresh_config = pool, organization, refresh_config
+        self._owners: dict[Endpoint, str] = {}
         self.endpoints: list[Endpoint] = []
         self.set_config(config)
 
     def set_config(self, config: Config) -> None:
-        names = [member.name for member in config.validators]
+        self._current = {member.name: member.validator for member in config.validators}
+        self._owners |= {endpoint: name for name, endpoint in self._current.items()}
+        names = list(self._current)
         is_member = self._organization in names
         start = names.index(self._organization) if is_member else zlib.crc32(self._organization.encode())
         endpoints = [config.validators[(start + step) % len(names)].validator for step in range(len(names))]
@@ -99,9 +111,15 @@ class ValidatorSet:
             await cancel_tasks(pending)
 
     async def call(self, endpoint: Endpoint, request: Any, response_type: Any, wait_ms: int = 0) -> Any:
-        return await self.pool.call(
-            endpoint, request, response_type, timeout=REPLY_TIMEOUT_SECONDS + wait_ms / 1000
-        )
+        """Call the validator that has, or had, `endpoint`."""
+        endpoint = self._current.get(self._owners.get(endpoint, ""), endpoint)
+        try:
+            return await self.pool.call(
+                endpoint, request, response_type, timeout=REPLY_TIMEOUT_SECONDS + wait_ms / 1000
+            )
+        except UnexpectedServerKeyError:
+            await self._refresh_config(endpoint.address)
+            raise
 
     async def ask_all(self, request: Any, response_type: Any) -> AsyncGenerator[Any, None]:
         """Yield one unverified reply from each validator, as they arrive. Use `contextlib.aclosing`."""

@@ -73,9 +73,12 @@ class Home:
             raise InvalidInputError(f"{path} must have 64 hex digits on each line")
         return values
 
+    def load_signing_keys(self, key_name: str) -> list[SigningKey]:
+        return [SigningKey(seed) for seed in self.load_secrets(key_name)]
+
     def load_signing_key(self, key_name: str, public_key: bytes | None = None) -> SigningKey:
         """Return the key with `public_key` if the home has it, and otherwise the current one."""
-        keys = [SigningKey(seed) for seed in self.load_secrets(key_name)]
+        keys = self.load_signing_keys(key_name)
         return next((key for key in keys if key.public_key == public_key), keys[-1])
 
     def save_secrets(self, key_name: str, values: list[bytes]) -> None:

@@ -1,8 +1,19 @@
 """The fingerprint that a home has signed for each round, so that a user's mistake never becomes evidence."""
 
+from pathlib import Path
+
 from fedvault.disk.files import create_directory, write_file
 from fedvault.disk.home import Home
 from fedvault.errors import DurabilityError, InvalidInputError
+
+
+def _get_path(home: Home, round_number: int) -> Path:
+    return home.directory / "signed" / home.genesis.consortium_id.hex()[:16] / str(round_number)
+
+
+def read_reserved_fingerprint(home: Home, round_number: int) -> str | None:
+    path = _get_path(home, round_number)
+    return path.read_text().strip() if path.exists() else None
 
 
 def reserve_round(home: Home, round_number: int, fingerprint: bytes) -> str:
@@ -10,7 +21,7 @@ def reserve_round(home: Home, round_number: int, fingerprint: bytes) -> str:
 
     Processes that share the home agree on the result.
     """
-    path = home.directory / "signed" / home.genesis.consortium_id.hex()[:16] / str(round_number)
+    path = _get_path(home, round_number)
     try:
         create_directory(path.parent)
         write_file(path, fingerprint.hex().encode(), overwrite=False)

@@ -142,7 +142,13 @@ class FingerprintQuery(Struct, frozen=True, tag="fingerprint"):
     fingerprint: Digest
 
 
-Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery | FingerprintQuery
+class ProposalQuery(Struct, frozen=True, tag="proposal"):
+    """Answer: the ledger index of the record that executed the proposal, or None."""
+
+    digest: Digest
+
+
+Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery | FingerprintQuery | ProposalQuery
 
 
 class RunQuery(Struct, frozen=True, tag="run_query"):

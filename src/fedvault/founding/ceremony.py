@@ -1,6 +1,5 @@
 """The steps from public files to a genesis that every member has checked and signed."""
 
-import secrets
 from collections.abc import Sequence
 from itertools import count
 from pathlib import Path
@@ -22,6 +21,7 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.founding.identity import PUBLIC_FILE_NAME, list_decryption_keys, read_public_file
 from fedvault.founding.planning import choose_aggregators, choose_storage
 from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.governance.generations import create_group_key
 from fedvault.ledger.config_rules import GROUPS, check_config, check_unique, get_reader_keys
 from fedvault.shards import keys
 
@@ -121,15 +121,7 @@ def add_group_keys(draft: Genesis, home: Home) -> Genesis:
         raise InvalidInputError(f"{home.name} is a member; expected an auditor, who may read every update")
     if draft.config.group_keys:
         raise InvalidInputError("the draft already has group keys")
-    group_keys = []
-    for group in GROUPS:
-        secret = secrets.token_bytes(keys.KEY_BYTES)
-        public_key = keys.derive_encryption_public_key(secret)
-        wrapped_secrets = tuple(
-            formats.WrappedSecret(reader_key, keys.wrap_group_secret(secret, reader_key, public_key))
-            for reader_key in get_reader_keys(draft.config, group)
-        )
-        group_keys.append(formats.GroupKey(group, 0, public_key, wrapped_secrets))
+    group_keys = [create_group_key(draft.config, group, 0) for group in GROUPS]
     return replace(draft, config=replace(draft.config, group_keys=tuple(group_keys)))
 
 

@@ -13,6 +13,7 @@ from fedvault.formats.config import Aggregator, Auditor, Document, Endpoint, Mem
 from fedvault.formats.encoding import ZERO_DIGEST, Name, Signature, Tag
 from fedvault.formats.signatures import SigningKey, is_signature_valid
 from fedvault.ledger.config_rules import check_address, check_name
+from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.shards.keys import derive_encryption_public_key
 
 PUBLIC_FILE_NAME = "public.json"
@@ -32,25 +33,15 @@ class PublicFile(Document, frozen=True):
 
 
 def list_signing_keys(organization: Member | Auditor) -> dict[str, bytes]:
-    """Return the organization's Ed25519 public keys, by their key names in a new home."""
-    keys = {"admin": organization.admin_key, "client": organization.client_key}
-    if isinstance(organization, Member):
-        keys["validator"] = organization.validator.public_key
-        for node in organization.storage_nodes:
-            keys[node.name.removeprefix(f"{organization.name}-")] = node.endpoint.public_key
-        if organization.submit_key:
-            keys["submit"] = organization.submit_key
-        if organization.aggregator:
-            keys["aggregator"] = organization.aggregator.endpoint.public_key
-    return keys
+    """Return the organization's Ed25519 public keys, by key name."""
+    keys = get_public_keys(organization)
+    return {name: key for name, key in keys.items() if key and not name.endswith("decryption")}
 
 
 def list_decryption_keys(organization: Member | Auditor) -> dict[str, bytes]:
     """Return the organization's X25519 public keys, by key name."""
-    keys = {"decryption": organization.decryption_key}
-    if isinstance(organization, Member) and organization.aggregator:
-        keys["aggregator-decryption"] = organization.aggregator.decryption_key
-    return keys
+    keys = get_public_keys(organization)
+    return {name: key for name, key in keys.items() if key and name.endswith("decryption")}
 
 
 def require_empty_directory(directory: Path) -> None:

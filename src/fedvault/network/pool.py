@@ -1,7 +1,9 @@
 """The client side: calls and notifications, multiplexed on one kept connection per endpoint."""
 
 import asyncio
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar, overload
 
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
@@ -14,12 +16,16 @@ from fedvault.network.limits import DEFAULT_LIMITS, Limits
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 
-__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "Endpoint", "Progress"]
+__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "Endpoint", "Progress", "UnexpectedServerKeyError"]
 
 T = TypeVar("T")
 
 # As an endpoint's public_key, accepts any server. Only for replies that verify themselves (epoch proofs).
 ANY_SERVER_KEY = b"any server key"
+
+
+class UnexpectedServerKeyError(UnavailableError):
+    """The server at the endpoint's address has another key, which may be newer than the caller's config."""
 
 
 class Endpoint(Protocol):
@@ -34,6 +40,8 @@ class Endpoint(Protocol):
 class _Peer:
     address: str
     public_key: bytes
+    client_key: SigningKey
+    refused_keys: set[bytes] = field(default_factory=set)
     connection: "_ClientConnection | None" = None
     is_down: bool = False
     backoff: float = 0.0
@@ -56,8 +64,11 @@ class _PendingCall(asyncio.Future[bytes]):
 
 
 class _ClientConnection(Connection):
-    def __init__(self, context: TlsContext, limits: Limits, peer: _Peer) -> None:
+    def __init__(
+        self, context: TlsContext, limits: Limits, peer: _Peer, switch_key: Callable[[_Peer], bool]
+    ) -> None:
         super().__init__(context, limits)
+        self._switch_key = switch_key
         self.call_slots = asyncio.Semaphore(limits.max_client_calls)
         self.handshake_ended = asyncio.Event()
         self.close_error: FedvaultError | None = None
@@ -78,7 +89,9 @@ class _ClientConnection(Connection):
     def handle_handshake(self, peer_key: bytes) -> None:
         expected = self._peer.public_key
         if expected not in (peer_key, ANY_SERVER_KEY):
-            raise UnavailableError(f"the server has public_key={peer_key.hex()}, expected {expected.hex()}")
+            raise UnexpectedServerKeyError(
+                f"the server has public_key={peer_key.hex()}, expected {expected.hex()}"
+            )
         self._peer.is_down = False
         self.handshake_ended.set()
 
@@ -92,6 +105,8 @@ class _ClientConnection(Connection):
             peer.backoff = 0.0
         peer.backoff = min(max(2 * peer.backoff, limits.min_reconnect_backoff), limits.max_reconnect_backoff)
         peer.connection, peer.is_down, peer.reconnect_time = None, True, now + peer.backoff
+        if error.code == "unauthorized" and self._switch_key(peer):
+            error, peer.reconnect_time = UnavailableError(f"{error}; the next call uses another key"), now
         self.close_error = error
         self.connect_task.cancel()
         self.handshake_ended.set()
@@ -145,6 +160,7 @@ class _ClientConnection(Connection):
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:
         call = self._calls.get(call_id)
         if kind == frames.REPLY:
+            self._peer.refused_keys.clear()
             if call is not None:
                 self._handle_reply(call, payload, body_length)
         elif kind == frames.ACCEPT_BODY:
@@ -186,16 +202,22 @@ def _create_timeout_error(address: str, timeout: float | None) -> UnavailableErr
 
 
 class ConnectionPool:
-    """Connections of the identity `key`. It may be created anywhere, and then belongs to one event loop."""
+    """Connections of the identity `key`. It may be created anywhere, and then belongs to one event loop.
+
+    `load_keys` returns all of the identity's keys, oldest first. During a rotation only a server knows which
+    one it accepts, so its refusal is `unauthorized` only once it has refused them all.
+    """
 
     def __init__(
         self,
         key: SigningKey,
         *,
+        load_keys: Callable[[], Sequence[SigningKey]] = tuple,
         limits: Limits = DEFAULT_LIMITS,
         versions: tuple[bytes, ...] = PROTOCOL_VERSIONS,
     ) -> None:
-        self._context = TlsContext(key, is_server=False, versions=versions)
+        self._key, self._load_keys, self._versions = key, load_keys, versions
+        self._contexts = {key.public_key: TlsContext(key, is_server=False, versions=versions)}
         self._limits = limits
         self._peers: dict[tuple[str, bytes], _Peer] = {}
         self._is_closed = False
@@ -204,15 +226,32 @@ class ConnectionPool:
         identity = (endpoint.address, endpoint.public_key)
         peer = self._peers.get(identity)
         if peer is None:
-            peer = self._peers[identity] = _Peer(*identity)
+            peer = self._peers[identity] = _Peer(*identity, self._key)
         return peer
 
     def _get_connection(self, peer: _Peer) -> _ClientConnection:
         if peer.connection is None:
             if self._is_closed:
                 raise UnavailableError("the connection pool is closed")
-            peer.connection = _ClientConnection(self._context, self._limits, peer)
+            key = peer.client_key
+            if key.public_key not in self._contexts:
+                self._contexts[key.public_key] = TlsContext(key, is_server=False, versions=self._versions)
+            peer.connection = _ClientConnection(
+                self._contexts[key.public_key], self._limits, peer, self._switch_key
+            )
         return peer.connection
+
+    def _switch_key(self, peer: _Peer) -> bool:
+        """`peer` has refused its `client_key`. Select the next, and return whether it is untried."""
+        keys = [self._key]
+        with suppress(InvalidInputError):
+            keys = [*self._load_keys()] or keys
+        peer.refused_keys.add(peer.client_key.public_key)
+        untried = [key for key in keys if key.public_key not in peer.refused_keys]
+        self._key, peer.client_key = keys[-1], (untried or keys)[-1]
+        if not untried:
+            peer.refused_keys.clear()
+        return bool(untried)
 
     def _reconnect_after_backoff(self, peer: _Peer) -> _ClientConnection | None:
         if self._is_closed or asyncio.get_running_loop().time() < peer.reconnect_time:

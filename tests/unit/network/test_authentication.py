@@ -65,7 +65,7 @@ async def test_certificate_without_its_private_key_is_rejected(side):
         peer,
         server,
     ):
-        context = pool._context if side == "client" else server.context
+        context = next(iter(pool._contexts.values())) if side == "client" else server.context
         other_key = tls._load_private_key(OTHER_KEY)
         certificate = tls._create_certificate(OTHER_KEY, other_key)
         assert tls._lib.SSL_CTX_use_certificate(context.handle, certificate) == 1

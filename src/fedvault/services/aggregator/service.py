@@ -3,12 +3,17 @@
 import asyncio
 import logging
 import time
+from functools import partial
 
 from fedvault.client.hedging import NodeHealth
 from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.client.tasks import start_tasks
 from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.config import Config
 from fedvault.formats.requests import GetStatus, Status
+from fedvault.formats.signatures import SigningKey
+from fedvault.governance.group_keys import GroupKeyMaintainer
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
 from fedvault.services.aggregator import commands
@@ -34,12 +39,23 @@ class _RoundEndedError(Exception):
     """Cancels the tasks of a round's task group."""
 
 
+async def _wait_for_head(ledger: LedgerClient, min_height: int | None) -> Head:
+    """Return a head with `min_height`, or after a read barrier. Waits while governance omits this key."""
+    while True:
+        try:
+            return await (ledger.read_barrier() if min_height is None else ledger.wait_for_head(min_height))
+        except FedvaultError as error:
+            logger.warning("the validators refuse this aggregator: %s", error)
+            await asyncio.sleep(5 * RETRY_SECONDS)
+
+
 class Aggregator:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._attestations, self._relay = Attestations(context), Relay(context)
         self._runner: RoundRunner | None = None
         self._is_ready = False
+        self._head_changed = asyncio.Event()
 
     def is_authorized(self, peer_key: bytes) -> bool:
         return peer_key in self._context.ledger.head.config.identities
@@ -66,16 +82,14 @@ class Aggregator:
         return None
 
     async def wait_for_head(self, min_height: int | None) -> Head:
-        """Return a head with `min_height`, or after a read barrier. Waits while governance omits this key."""
-        ledger = self._context.ledger
-        while True:
-            try:
-                return await (
-                    ledger.read_barrier() if min_height is None else ledger.wait_for_head(min_height)
-                )
-            except FedvaultError as error:
-                logger.warning("the validators refuse this aggregator: %s", error)
-                await asyncio.sleep(5 * RETRY_SECONDS)
+        head = await _wait_for_head(self._context.ledger, min_height)
+        self._head_changed.set()
+        self._head_changed.clear()
+        return head
+
+    async def wait_for_change(self) -> None:
+        """Return with the next result of `wait_for_head`."""
+        await self._head_changed.wait()
 
     async def _run_round(self, workers: WorkerPool, models: dict[int, bytes]) -> None:
         context, head = self._context, self._context.ledger.head
@@ -116,24 +130,58 @@ class Aggregator:
             await asyncio.sleep(RETRY_SECONDS)
 
 
-async def run_aggregator(options: ServiceOptions) -> None:
-    home, key = options.home, options.home.load_signing_key(options.key_name)
-    pool = ConnectionPool(key)
-    ledger = LedgerClient(home.genesis, pool, home.name, options.data_directory / "head")
-    aggregator = Aggregator(
-        Context(home, key, pool, ledger, Keyring(home, "aggregator-decryption"), NodeHealth())
-    )
+def _select_identity(options: ServiceOptions, config: Config) -> tuple[SigningKey, str | None]:
+    """Return the key and the address that `config` gives this process."""
+    member = config.members_by_name.get(options.home.name)
+    endpoint = member.aggregator.endpoint if member and member.aggregator else None
+    key = options.home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
+    return key, options.listen_address or (endpoint.address if endpoint else None)
+
+
+async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerClient) -> None:
+    """Return when the ledger names another key or address."""
+    home, config = options.home, ledger.head.config
+    key, address = _select_identity(options, config)
+    keyring = Keyring(home, "aggregator-decryption")
+    aggregator = Aggregator(Context(home, key, pool, ledger, keyring, NodeHealth()))
     server = Server(key, aggregator.handle_call, AggregatorRequest, is_authorized=aggregator.is_authorized)
+
+    async def wait_for_other_identity() -> None:
+        examined = config
+        while True:
+            await aggregator.wait_for_change()
+            if ledger.head.config is not examined:
+                examined = ledger.head.config
+                next_key, next_address = _select_identity(options, examined)
+                if (next_key.public_key, next_address) != (key.public_key, address):
+                    return
+
+    maintainer = GroupKeyMaintainer(ledger, keyring, lambda: [key])
+    rank = config.aggregators.index(home.name) if home.name in config.aggregators else len(config.aggregators)
     try:
-        address = options.listen_address
-        while address is None:
-            member = ledger.head.config.members_by_name.get(home.name)
-            if member and member.aggregator and member.aggregator.endpoint.public_key == key.public_key:
-                address = member.aggregator.endpoint.address
-            else:
-                await aggregator.wait_for_head(ledger.head.header.height + 1)
-        await server.start(address)
-        await aggregator.run()
+        if address:
+            await server.start(address)
+        async with start_tasks(
+            wait_for_other_identity(), maintainer.run(aggregator.wait_for_change, rank), aggregator.run()
+        ) as tasks:
+            finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finished.pop().result()
     finally:
         await server.close()
+
+
+async def run_aggregator(options: ServiceOptions) -> None:
+    home, key_name = options.home, options.key_name
+    pool = ConnectionPool(
+        home.load_signing_key(key_name), load_keys=partial(home.load_signing_keys, key_name)
+    )
+    ledger = LedgerClient(home.genesis, pool, home.name, options.data_directory / "head")
+    try:
+        if options.listen_address is None:
+            # The address in the genesis or the cache may now belong to another machine.
+            await _wait_for_head(ledger, None)
+        while True:
+            await _serve(options, pool, ledger)
+            logger.info("starting again with the key and address that the ledger names")
+    finally:
         await pool.close()

@@ -114,6 +114,9 @@ class LedgerQueries:
                 return entry if entry and entry.ledger_index < record_count else None
             case requests.FingerprintQuery(member, fingerprint):
                 return tables.get(build_key(Table.FINGERPRINT, fingerprint, member), FingerprintEntry)
+            case requests.ProposalQuery(digest):
+                index = tables.get(build_key(Table.UNIQUE, 0, f"executed/{digest.hex()}"), int)
+                return index if index is not None and index < record_count else None
             case requests.EvidenceQuery(first_index):
                 start, end = build_key(Table.EVIDENCE, first_index), build_key(Table.EVIDENCE, record_count)
                 rows = self.ledger.store.scan_values(start, end, EVIDENCE_PAGE_SIZE)

@@ -1,0 +1,223 @@
+"""`fedvault governance`."""
+
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import click
+
+from fedvault.cli.options import INPUT_FILE, ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.output import format_records, print_result
+
+if TYPE_CHECKING:
+    from fedvault.client.session import Session
+    from fedvault.governance.proposals import ProposalStatus
+
+T = TypeVar("T")
+
+
+def parse_public_key(text: str) -> bytes:
+    """The type of an option whose value is the output of `fedvault keys create`."""
+    if len(public_key := bytes.fromhex(text)) != 32:
+        raise ValueError(f"a public key has 64 hex digits, not {2 * len(public_key)}")
+    return public_key
+
+
+def run_operation(home: Path, timeout: float | None, operation: "Callable[[Session], Awaitable[T]]") -> T:
+    from fedvault.client.api import Client
+
+    with Client(home) as client:
+
+        async def run() -> T:
+            return await operation(client.session)
+
+        return client.run(run(), timeout)
+
+
+def _format_status(status: "ProposalStatus") -> Iterator[str]:
+    from fedvault.governance.descriptions import describe_change
+
+    proposal = status.proposal
+    yield f"Proposal {status.number} by {proposal.proposer}: {proposal.reason}"
+    for change in proposal.changes:
+        first, *details = describe_change(change)
+        yield f"  - {first}"
+        yield from (f"      {line}" for line in details)
+    if status.state == "open":
+        yield f"Approved by {len(status.approvers)} of {status.threshold}: {', '.join(status.approvers)}"
+        yield f"Until round {proposal.expiry_round} opens: fedvault governance approve {status.number}"
+    elif status.state == "executed":
+        yield f"Executed at ledger index {status.executed_index}."
+    else:
+        yield "Withdrawn or expired."
+    if status.due_groups:
+        yield f"Group keys that await rotation: {', '.join(status.due_groups)}."
+        yield "An auditor completes it with: fedvault keys sync"
+
+
+def _print_status(status: "ProposalStatus") -> None:
+    print_result(status.to_json(), _format_status(status))
+
+
+@click.group()
+def governance() -> None:
+    """Change the members, the parameters and your own servers."""
+
+
+@governance.command(
+    epilog=format_examples(
+        "governance propose --add east-public.json --weight east 5200 --reason 'East joins'",
+        "governance propose --remove-aggregator north --add-aggregator east --reason 'North is down'",
+        "governance propose --revoke 412 west --rollback 411 --reason 'Poisoned update'",
+        "governance propose --set rule trimmed_mean --set deadline_seconds 900 --reason 'Review'",
+    )
+)
+@click.option("--reason", required=True, help="Shown to the approvers, and kept on the ledger.")
+@click.option("--add", "public_files", type=INPUT_FILE, multiple=True, help="A newcomer's public file.")
+@click.option("--suspend", "suspended", metavar="NAME", multiple=True, help="Stop its updates and reads.")
+@click.option("--reinstate", "reinstated", metavar="NAME", multiple=True, help="End a suspension.")
+@click.option("--remove", "removed", metavar="NAME", multiple=True, help="Remove it permanently.")
+@click.option("--add-aggregator", "added_aggregators", metavar="MEMBER", multiple=True)
+@click.option("--remove-aggregator", "removed_aggregators", metavar="MEMBER", multiple=True)
+@click.option("--weight", "weights", type=(str, int), metavar="MEMBER WEIGHT", multiple=True)
+@click.option(
+    "--set",
+    "parameters",
+    type=(str, str),
+    metavar="PARAMETER VALUE",
+    multiple=True,
+    help="A parameter of `governance status`.",
+)
+@click.option(
+    "--replace-key",
+    "replaced_keys",
+    type=(str, str, parse_public_key),
+    metavar="NAME KEY PUBLIC_KEY",
+    multiple=True,
+    help="For an organization that cannot sign, such as one without its admin key.",
+)
+@click.option("--rotate-group-key", "rotated_groups", type=click.Choice(["updates", "models"]), multiple=True)
+@click.option("--revoke", "revoked", type=(ROUND_NUMBER, str), metavar="ROUND MEMBER", multiple=True)
+@click.option("--rollback", "rollback_round", type=ROUND_NUMBER, help="Continue from this round's model.")
+@click.option(
+    "--expire-after", type=click.IntRange(1, 10_000), metavar="ROUNDS", help="Default: 14 days' worth."
+)
+@client_options()
+def propose(home: Path, timeout: float, reason: str, expire_after: int | None, **options: Any) -> None:
+    """Propose changes that take effect together. This counts as your approval."""
+    from fedvault.governance.drafts import Draft, resolve_changes
+    from fedvault.governance.proposals import submit_proposal
+
+    async def submit(session: "Session") -> "ProposalStatus":
+        changes = await resolve_changes(session.ledger, Draft(**options))
+        return await submit_proposal(session, changes, reason, expire_after)
+
+    _print_status(run_operation(home, timeout, submit))
+
+
+@governance.command(epilog=format_examples("governance approve 1204"))
+@click.argument("number", type=ROUND_NUMBER)
+@client_options()
+def approve(number: int, home: Path, timeout: float) -> None:
+    """Approve a proposal. The approval that reaches the threshold executes it."""
+    from fedvault.governance.proposals import approve_proposal
+
+    _print_status(run_operation(home, timeout, lambda session: approve_proposal(session, number)))
+
+
+@governance.command(epilog=format_examples("governance withdraw 1204"))
+@click.argument("number", type=ROUND_NUMBER)
+@client_options()
+def withdraw(number: int, home: Path, timeout: float) -> None:
+    """Withdraw one of your open proposals."""
+    from fedvault.governance.proposals import withdraw_proposal
+
+    _print_status(run_operation(home, timeout, lambda session: withdraw_proposal(session, number)))
+
+
+@governance.command(epilog=format_examples("governance show 1204"))
+@click.argument("number", type=ROUND_NUMBER)
+@client_options()
+def show(number: int, home: Path, timeout: float) -> None:
+    """Show any proposal, open or not."""
+    from fedvault.governance.proposals import get_proposal
+
+    _print_status(run_operation(home, timeout, lambda session: get_proposal(session.ledger, number)))
+
+
+@governance.command("list", epilog=format_examples("governance list"))
+@client_options()
+def list_open_proposals(home: Path, timeout: float) -> None:
+    """Show the open proposals."""
+    from fedvault.governance.proposals import list_proposals
+
+    statuses = run_operation(home, timeout, lambda session: list_proposals(session.ledger))
+    lines = [line for status in statuses for line in (*_format_status(status), "")]
+    print_result([status.to_json() for status in statuses], lines[:-1] or "No proposal is open.")
+
+
+@governance.command("status", epilog=format_examples("governance status --json"))
+@client_options()
+def show_status(home: Path, timeout: float) -> None:
+    """Show the members, auditors, parameters and group keys in force."""
+    from fedvault.governance.descriptions import describe_consortium
+
+    value = describe_consortium(run_operation(home, timeout, lambda session: session.ledger.read_barrier()))
+    lines = [
+        *format_records(
+            value["members"], ["name", "state", "region", "weight", "is_aggregator", "validator"]
+        ),
+        "",
+        *format_records(value["auditors"], ["name", "state"]),
+        "",
+        *format_records(value["group_keys"], ["group", "generation", "needs_rotation"]),
+        "",
+        *(f"{name} = {parameter}" for name, parameter in value["parameters"].items()),
+    ]
+    print_result(value, lines)
+
+
+@governance.command("add-node", epilog=format_examples("governance add-node store5.north.example:7406"))
+@click.argument("address")
+@click.option("--index", type=click.IntRange(0, 9999), help="The N of storage-N. Default: the next one.")
+@click.option("--public-key", type=parse_public_key, metavar="HEX", help="From `keys create storage-N`.")
+@client_options()
+def add_node(address: str, index: int | None, public_key: bytes | None, home: Path, timeout: float) -> None:
+    """Add a storage node of your own. It needs no approval."""
+    from fedvault.disk.home import Home
+    from fedvault.governance.own_keys import add_storage_node
+
+    key_name, ledger_index = run_operation(
+        home, timeout, lambda session: add_storage_node(session, address, index, public_key)
+    )
+    name = f"{Home(home).name}-{key_name}"
+    text = f"Added {name}. Start it with: fedvault serve {key_name}"
+    print_result({"node": name, "ledger_index": ledger_index}, text)
+
+
+@governance.command(
+    "set-address", epilog=format_examples("governance set-address storage-2 store9.north.example:7404")
+)
+@click.argument("process")
+@click.argument("address")
+@client_options()
+def change_address(process: str, address: str, home: Path, timeout: float) -> None:
+    """Change the address of your validator, aggregator or storage-N. It needs no approval."""
+    from fedvault.governance.own_keys import set_address
+
+    ledger_index = run_operation(home, timeout, lambda session: set_address(session, process, address))
+    print_result({"ledger_index": ledger_index}, f"The address of {process} is {address}.")
+
+
+@governance.command(
+    "register-aggregator", epilog=format_examples("governance register-aggregator gpu.north.example:7401")
+)
+@click.argument("address")
+@client_options()
+def add_own_aggregator(address: str, home: Path, timeout: float) -> None:
+    """Create the keys of your aggregator, if you joined without one. A proposal then appoints it."""
+    from fedvault.governance.own_keys import register_aggregator
+
+    ledger_index = run_operation(home, timeout, lambda session: register_aggregator(session, address))
+    text = "Registered. It aggregates after: fedvault governance propose --add-aggregator"
+    print_result({"ledger_index": ledger_index}, text)

@@ -1,0 +1,109 @@
+"""`fedvault keys`."""
+
+from dataclasses import asdict
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from fedvault.cli.commands.governance import parse_public_key, run_operation
+from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples, home_option, offline_options
+from fedvault.cli.output import format_records, print_progress, print_result
+
+if TYPE_CHECKING:
+    from fedvault.client.session import Session
+
+
+@click.group()
+def keys() -> None:
+    """Rotate your keys, respond to a stolen one, and maintain the group keys."""
+
+
+@keys.command("list", epilog=format_examples("keys list"))
+@client_options()
+def list_own_keys(home: Path, timeout: float) -> None:
+    """Show your keys on the ledger, and which of them this home has."""
+    from fedvault.governance.own_keys import list_keys
+
+    records = [asdict(status) for status in run_operation(home, timeout, list_keys)]
+    print_result(records, format_records(records, ["name", "public_key", "is_in_home"]))
+
+
+@keys.command(epilog=format_examples("keys create validator"))
+@click.argument("name")
+@home_option
+@offline_options
+def create(name: str, home: Path) -> None:
+    """Create a secret in this home and print its public key. Nothing uses it until the ledger names it."""
+    from fedvault.disk.home import Home
+    from fedvault.governance.own_keys import create_key
+
+    public_key = create_key(Home(home), name).hex()
+    print_result({"name": name, "public_key": public_key}, public_key)
+
+
+@keys.command(epilog=format_examples("keys rotate submit client", "keys rotate validator --public-key HEX"))
+@click.argument("names", nargs=-1, required=True)
+@click.option("--public-key", type=parse_public_key, metavar="HEX", help="From `keys create` on the server.")
+@client_options()
+def rotate(names: tuple[str, ...], public_key: bytes | None, home: Path, timeout: float) -> None:
+    """Replace the named keys of `keys list`. Running servers and clients switch by themselves."""
+    from fedvault.governance.own_keys import rotate_keys
+
+    if public_key and len(names) > 1:
+        raise click.UsageError(f"--public-key replaces one key, but {len(names)} are named")
+    public_keys = dict.fromkeys(names, public_key)
+    ledger_index = run_operation(home, timeout, lambda session: rotate_keys(session, public_keys))
+    lines = [f"Rotated {', '.join(public_keys)} at ledger index {ledger_index}."]
+    if any(name.endswith("decryption") for name in names):
+        lines.append("The group keys that the old key opened rotate once an auditor runs: fedvault keys sync")
+    print_result({"keys": list(public_keys), "ledger_index": ledger_index}, lines)
+
+
+@keys.command("disable-submit", epilog=format_examples("keys disable-submit"))
+@client_options()
+def disable_submit(home: Path, timeout: float) -> None:
+    """Disable your submit key at once. `keys rotate submit` enables a new one."""
+    from fedvault.governance.own_keys import disable_submit_key
+
+    ledger_index = run_operation(home, timeout, disable_submit_key)
+    text = "The submit key is disabled. See what it signed with: fedvault keys signed"
+    print_result({"ledger_index": ledger_index}, text)
+
+
+@keys.command(epilog=format_examples("keys signed --from-round 400"))
+@click.option("--from-round", type=ROUND_NUMBER, default=1, show_default=True)
+@client_options(3600)
+def signed(from_round: int, home: Path, timeout: float) -> None:
+    """List the updates and revocations in your name, and which updates this home signed."""
+    from fedvault.governance.signed_records import list_signed_items
+
+    items = run_operation(home, timeout, lambda session: list_signed_items(session, from_round))
+    records = [asdict(item) for item in items]
+    print_result(
+        records, format_records(records, ["round", "kind", "fingerprint", "ledger_index", "is_from_home"])
+    )
+
+
+@keys.command(epilog=format_examples("keys sync", "keys sync --watch"))
+@click.option("--watch", is_flag=True, help="Keep running, and act whenever it is due.")
+@client_options()
+def sync(watch: bool, home: Path, timeout: float) -> None:
+    """Confirm new group keys, and share old ones with new readers. Aggregators do this by themselves."""
+    from fedvault.governance.group_keys import GroupKeyMaintainer
+
+    async def synchronize(session: "Session") -> list[str]:
+        ledger, actions = session.ledger, list[str]()
+        maintainer = GroupKeyMaintainer(
+            ledger,
+            session.keyring,
+            lambda: session.home.load_signing_keys("client"),
+            print_progress if watch else actions.append,
+        )
+        await maintainer.synchronize()
+        if watch:
+            await maintainer.run(lambda: ledger.wait_for_head(ledger.head.header.height + 1))
+        return actions
+
+    actions = run_operation(home, None if watch else timeout, synchronize)
+    print_result({"actions": actions}, actions or "Nothing is due from this home.")

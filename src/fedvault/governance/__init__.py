@@ -1,0 +1,1 @@
+"""The client side of governance: proposals, own keys and addresses, and group keys."""

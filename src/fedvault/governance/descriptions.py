@@ -1,0 +1,108 @@
+"""The config and proposed changes as people read them. An approver sees every value that it signs."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from msgspec.structs import asdict
+
+from fedvault.client.ledger_client import Head
+from fedvault.formats import governance as formats
+from fedvault.formats.config import Config
+from fedvault.ledger.config_rules import GROUPS
+from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
+
+_STATE_VERBS = {"active": "reinstate", "suspended": "suspend", "removed": "remove"}
+
+
+def _flatten_parameters(values: dict[str, Any]) -> dict[str, Any]:
+    """Select the fields of SetParameters, with the code as its own fields."""
+    selected = {name: values[name] for name in formats.SetParameters.__struct_fields__}
+    code = selected.pop("code")
+    return selected | (asdict(code) if code else {})
+
+
+def get_parameters(config: Config) -> dict[str, Any]:
+    return _flatten_parameters(asdict(config) | asdict(config.rounds) | asdict(config.storage))
+
+
+def describe_consortium(head: Head) -> dict[str, Any]:
+    config = head.config
+    return {
+        "epoch": head.state.epoch,
+        "round": head.state.round.number,
+        "members": [
+            {
+                "name": member.name,
+                "state": member.state,
+                "region": member.region,
+                "weight": member.weight,
+                "is_aggregator": member.name in config.aggregators,
+                "validator": member.validator.address,
+                "storage_nodes": [
+                    {"name": node.name, "address": node.endpoint.address, "state": node.state}
+                    for node in member.storage_nodes
+                ],
+            }
+            for member in config.members
+        ],
+        "auditors": [{"name": auditor.name, "state": auditor.state} for auditor in config.auditors],
+        "group_keys": [
+            {"group": key.group, "generation": key.generation, "needs_rotation": key.needs_rotation}
+            for key in map(config.get_group_key, GROUPS)
+        ],
+        "parameters": get_parameters(config),
+    }
+
+
+def _describe_keys(organization: Organization) -> Iterator[str]:
+    endpoints = get_endpoints(organization)
+    for name, key in get_public_keys(organization).items():
+        address = f" at {endpoints[name].address}" if name in endpoints else ""
+        yield f"{name} key {key.hex() if key else 'disabled'}{address}"
+
+
+def _describe_edit(edit: formats.Edit) -> str:
+    match edit:
+        case formats.SetKey(name, key):
+            return f"set the {name} key to {key.hex()}" if key else f"disable the {name} key"
+        case formats.SetAddress(process, address):
+            return f"move {process} to {address}"
+        case formats.AddStorageNode(index, endpoint):
+            return f"add storage-{index} at {endpoint.address} with key {endpoint.public_key.hex()}"
+        case formats.RegisterAggregator(aggregator):
+            endpoint = aggregator.endpoint
+            return (
+                f"register an aggregator at {endpoint.address} with key {endpoint.public_key.hex()} "
+                f"and decryption key {aggregator.decryption_key.hex()}"
+            )
+
+
+def describe_change(change: formats.Change) -> list[str]:
+    """Return a summary, followed by any details."""
+    match change:
+        case formats.AddMember(member):
+            summary = f"add the member {member.name} in region {member.region} with weight {member.weight}"
+            return [summary, *_describe_keys(member)]
+        case formats.AddAuditor(auditor):
+            summary = f"add the auditor {auditor.name}, who can then read every past and future update"
+            return [summary, *_describe_keys(auditor)]
+        case formats.SetState(name, state):
+            return [f"{_STATE_VERBS[state]} {name}"]
+        case formats.SetAggregators(added, removed):
+            details = [*(f"add {name}" for name in added), *(f"remove {name}" for name in removed)]
+            return ["change the aggregators, which read updates in plaintext", *details]
+        case formats.SetWeight(name, weight):
+            return [f"set the weight of {name} to {weight}"]
+        case formats.SetParameters():
+            values = _flatten_parameters(asdict(change))
+            return [
+                "set " + ", ".join(f"{name} = {value}" for name, value in values.items() if value is not None)
+            ]
+        case formats.EditOrganization(name, edits):
+            return [f"on behalf of {name}", *map(_describe_edit, edits)]
+        case formats.RotateGroupKey(group):
+            return [f"rotate the {group} key"]
+        case formats.RevokeUpdate(round_number, name, fingerprint):
+            return [f"revoke update {fingerprint.hex()} of {name} in round {round_number}"]
+        case formats.RollBack(round_number, fingerprint):
+            return [f"end the current round, and continue from model {round_number}, {fingerprint.hex()}"]

@@ -1,0 +1,84 @@
+"""From what an operator asks for to the changes of a proposal."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fedvault.client.blob_reads import locate_blob
+from fedvault.client.ledger_client import LedgerClient
+from fedvault.errors import InvalidInputError
+from fedvault.formats import governance as formats
+from fedvault.formats.blobs import MODEL_MEMBER, Code
+from fedvault.formats.config import Config, Group, Member
+from fedvault.founding.identity import read_public_file
+from fedvault.governance.descriptions import get_parameters
+from fedvault.ledger.config_rules import check_name, check_unique
+
+
+@dataclass(frozen=True)
+class Draft:
+    """The options of `fedvault governance propose`."""
+
+    public_files: Sequence[Path] = ()
+    suspended: Sequence[str] = ()
+    reinstated: Sequence[str] = ()
+    removed: Sequence[str] = ()
+    added_aggregators: Sequence[str] = ()
+    removed_aggregators: Sequence[str] = ()
+    weights: Sequence[tuple[str, int]] = ()
+    parameters: Sequence[tuple[str, str]] = ()
+    replaced_keys: Sequence[tuple[str, str, bytes]] = ()
+    rotated_groups: Sequence[Group] = ()
+    revoked: Sequence[tuple[int, str]] = ()
+    rollback_round: int | None = None
+
+
+def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> formats.SetParameters:
+    """Convert (name, text) pairs. A field of the code that is not named keeps its value in `config`."""
+    current = get_parameters(config)
+    check_unique("name", ((f"{name}={text}", name) for name, text in assignments))
+    values: dict[str, object] = dict(assignments)
+    if unknown := sorted(values.keys() - current.keys()):
+        raise InvalidInputError(f"there is no parameter {unknown[0]!r}, expected one of {', '.join(current)}")
+    try:
+        if not values.keys().isdisjoint(Code.__struct_fields__):
+            values["code"] = [values.pop(name, current[name]) for name in Code.__struct_fields__]
+        return msgspec.convert(values, formats.SetParameters, strict=False)
+    except msgspec.ValidationError as error:
+        text = ", ".join(f"{name}={text}" for name, text in assignments)
+        raise InvalidInputError(f"invalid parameters {text}: {error}") from error
+
+
+async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Change]:
+    """Return the changes in an order in which each can rely on the earlier ones."""
+    changes: list[formats.Change] = [
+        formats.AddMember(item) if isinstance(item, Member) else formats.AddAuditor(item)
+        for item in map(read_public_file, draft.public_files)
+    ]
+    changes += [formats.SetState(name, "active") for name in draft.reinstated]
+    if draft.added_aggregators or draft.removed_aggregators:
+        changes.append(
+            formats.SetAggregators(tuple(draft.added_aggregators), tuple(draft.removed_aggregators))
+        )
+    changes += [formats.SetState(name, "suspended") for name in draft.suspended]
+    changes += [formats.SetState(name, "removed") for name in draft.removed]
+    changes += [formats.SetWeight(name, weight) for name, weight in draft.weights]
+    changes += [
+        formats.EditOrganization(name, (formats.SetKey(key_name, public_key),))
+        for name, key_name, public_key in draft.replaced_keys
+    ]
+    changes += [formats.RotateGroupKey(group) for group in draft.rotated_groups]
+    if draft.parameters:
+        changes.append(parse_parameters((await ledger.read_barrier()).config, draft.parameters))
+    for round_number, member in draft.revoked:
+        check_name(member, "the member of a revoked update")
+        _, entry = await locate_blob(ledger, round_number, member)
+        changes.append(formats.RevokeUpdate(round_number, member, entry.fingerprint))
+    if draft.rollback_round is not None:
+        _, entry = await locate_blob(ledger, draft.rollback_round, MODEL_MEMBER)
+        changes.append(formats.RollBack(draft.rollback_round, entry.fingerprint))
+    if not changes:
+        raise InvalidInputError("the proposal has no change; see `fedvault governance propose --help`")
+    return changes

@@ -1,0 +1,187 @@
+"""An organization's own keys: the secrets in its home, and the edits that it signs alone.
+
+A new secret is durable in the home before the ledger hears of it, and no secret is ever deleted. Whenever a
+rotation is interrupted, the home therefore still has the key that the ledger names.
+"""
+
+import fcntl
+import os
+import secrets
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from fedvault.client.session import Session
+from fedvault.disk.home import Home
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats import governance as formats
+from fedvault.formats.config import Aggregator, Config, Endpoint, Member
+from fedvault.formats.encoding import Tag, decode_union, encode
+from fedvault.formats.signatures import SigningKey
+from fedvault.ledger.config_rules import check_address, check_name
+from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
+from fedvault.ledger.governance_changes import (
+    AGGREGATOR_DECRYPTION_KEY_NAME,
+    Organization,
+    get_endpoints,
+    get_organization,
+    get_public_keys,
+)
+from fedvault.shards.keys import KEY_BYTES, derive_encryption_public_key
+
+
+@dataclass(frozen=True)
+class KeyStatus:
+    """`public_key` is the ledger's, in hex, or None while the key is disabled."""
+
+    name: str
+    public_key: str | None
+    is_in_home: bool
+
+
+def _derive_public_key(key_name: str, secret: bytes) -> bytes:
+    is_decryption_key = key_name.endswith("decryption")
+    return derive_encryption_public_key(secret) if is_decryption_key else SigningKey(secret).public_key
+
+
+def _load_secrets(home: Home, key_name: str) -> list[bytes]:
+    return home.load_secrets(key_name) if home.get_key_path(key_name).exists() else []
+
+
+def _has_secret(home: Home, key_name: str, public_key: bytes | None) -> bool:
+    return any(_derive_public_key(key_name, secret) == public_key for secret in _load_secrets(home, key_name))
+
+
+@contextmanager
+def _edit_secrets(home: Home, key_name: str) -> Iterator[list[bytes]]:
+    """Save the changes to the yielded list. The lock keeps concurrent commands from losing a secret."""
+    try:
+        descriptor = os.open(home.directory, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            values = _load_secrets(home, key_name)
+            yield values
+            home.save_secrets(key_name, values)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot write the key file {home.get_key_path(key_name)}: {error}"
+        ) from error
+
+
+def create_key(home: Home, key_name: str) -> bytes:
+    """Add a secret to the key's file, behind the current one, and return its public key."""
+    check_name(key_name, "the key name")
+    secret = secrets.token_bytes(KEY_BYTES)
+    with _edit_secrets(home, key_name) as values:
+        values.insert(-1, secret)
+    return _derive_public_key(key_name, secret)
+
+
+def _promote_key(home: Home, key_name: str, public_key: bytes | None) -> None:
+    if _has_secret(home, key_name, public_key):
+        with _edit_secrets(home, key_name) as values:
+            values.sort(key=lambda secret: _derive_public_key(key_name, secret) == public_key)
+
+
+def load_admin_key(home: Home, config: Config) -> SigningKey:
+    """Raise RefusedError unless the home has the admin key that `config` names."""
+    public_key = get_organization(config, home.name).admin_key
+    key = home.load_signing_key("admin", public_key)
+    if key.public_key != public_key:
+        raise RefusedError(f"{home.get_key_path('admin')} lacks the admin key in force, {public_key.hex()}")
+    return key
+
+
+async def _read_own_entry(session: Session) -> Organization:
+    """Also check the admin key, so that a command that must fail creates no secret."""
+    config = (await session.ledger.read_barrier()).config
+    load_admin_key(session.home, config)
+    return get_organization(config, session.home.name)
+
+
+async def _submit_edits(session: Session, entry: Organization, edits: Sequence[formats.Edit]) -> int:
+    value = (entry.name, entry.sequence, decode_union(encode(edits), formats.Edits))
+    key = session.home.load_signing_key("admin", entry.admin_key)
+    record = formats.EditRecord(*value, key.sign(Tag.EDIT, session.genesis.consortium_id, value))
+    return (await session.ledger.submit_record(record)).ledger_index
+
+
+async def list_keys(session: Session) -> list[KeyStatus]:
+    config, home = (await session.ledger.read_barrier()).config, session.home
+    return [
+        KeyStatus(name, None if key is None else key.hex(), _has_secret(home, name, key))
+        for name, key in get_public_keys(get_organization(config, home.name)).items()
+    ]
+
+
+async def rotate_keys(session: Session, public_keys: Mapping[str, bytes | None]) -> int:
+    """Replace the named keys in one record, and return its ledger index.
+
+    For None, the new secret is created in this home. A public key comes from `create_key` on another machine.
+    """
+    home, entry = session.home, await _read_own_entry(session)
+    known = get_public_keys(entry)
+    for key_name, public_key in public_keys.items():
+        if key_name not in known:
+            raise InvalidInputError(f"{home.name!r} has no key {key_name!r}, expected one of {list(known)}")
+        if public_key is None and not home.get_key_path(key_name).exists():
+            raise InvalidInputError(
+                f"this home has no {key_name} key: run `fedvault keys create {key_name}` on the machine that "
+                "uses the key, and pass its output as --public-key"
+            )
+    edits = [formats.SetKey(name, key or create_key(home, name)) for name, key in public_keys.items()]
+    ledger_index = await _submit_edits(session, entry, edits)
+    for edit in edits:
+        _promote_key(home, edit.key_name, edit.public_key)
+    return ledger_index
+
+
+async def disable_submit_key(session: Session) -> int | None:
+    """Return the ledger index of the edit, or None if the key was already disabled."""
+    entry = await _read_own_entry(session)
+    if not isinstance(entry, Member):
+        raise InvalidInputError(f"{entry.name!r} is an auditor, and only a member has a submit key")
+    return None if entry.submit_key is None else await _submit_edits(session, entry, DISABLE_SUBMIT_KEY)
+
+
+async def set_address(session: Session, process: str, address: str) -> int:
+    """`process` is validator, aggregator or storage-N, with or without the member's name as a prefix."""
+    check_address(address)
+    entry = await _read_own_entry(session)
+    if process not in get_endpoints(entry):
+        process = process.removeprefix(f"{entry.name}-")
+    return await _submit_edits(session, entry, [formats.SetAddress(process, address)])
+
+
+async def add_storage_node(
+    session: Session, address: str, index: int | None = None, public_key: bytes | None = None
+) -> tuple[str, int]:
+    """Return the new node's key name and the record's ledger index. `index` defaults to the next one."""
+    check_address(address)
+    entry = await _read_own_entry(session)
+    if not isinstance(entry, Member):
+        raise InvalidInputError(f"{entry.name!r} is an auditor, and only a member has storage nodes")
+    index = len(entry.storage_nodes) if index is None else index
+    key_name = f"storage-{index}"
+    if key_name in get_endpoints(entry):
+        raise InvalidInputError(f"the storage node {entry.name}-{key_name} already exists")
+    endpoint = Endpoint(address, public_key or create_key(session.home, key_name))
+    ledger_index = await _submit_edits(session, entry, [formats.AddStorageNode(index, endpoint)])
+    _promote_key(session.home, key_name, endpoint.public_key)
+    return key_name, ledger_index
+
+
+async def register_aggregator(session: Session, address: str) -> int:
+    """Create the keys of an aggregator for a member that joined without one."""
+    check_address(address)
+    entry = await _read_own_entry(session)
+    if not isinstance(entry, Member) or entry.aggregator:
+        raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered an aggregator")
+    keys = {name: create_key(session.home, name) for name in ("aggregator", AGGREGATOR_DECRYPTION_KEY_NAME)}
+    aggregator = Aggregator(Endpoint(address, keys["aggregator"]), keys[AGGREGATOR_DECRYPTION_KEY_NAME])
+    ledger_index = await _submit_edits(session, entry, [formats.RegisterAggregator(aggregator)])
+    for key_name, public_key in keys.items():
+        _promote_key(session.home, key_name, public_key)
+    return ledger_index

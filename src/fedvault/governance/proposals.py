@@ -1,0 +1,198 @@
+"""Making, approving, withdrawing and reading proposals. A proposal's number is its record's ledger index."""
+
+import math
+import secrets
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.client.session import Session
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats import governance as formats
+from fedvault.formats.config import Config, compute_fault_limit, compute_quorum
+from fedvault.formats.encoding import Tag, decode, encode
+from fedvault.formats.records import Record
+from fedvault.formats.requests import ProposalQuery
+from fedvault.governance.own_keys import load_admin_key
+from fedvault.ledger.config_rules import GROUPS
+from fedvault.ledger.governance import get_counted_approvers, get_open_proposals
+from fedvault.ledger.governance_changes import apply_change
+from fedvault.ledger.governance_limits import MAX_PROPOSAL_ROUNDS
+
+DEFAULT_LIFETIME_SECONDS = 14 * 86_400
+
+
+@dataclass(frozen=True)
+class ProposalStatus:
+    """`closed` means withdrawn or expired. `approvers` are those that count, while the proposal is open.
+
+    `due_groups` are the group keys that await rotation, once the proposal is executed.
+    """
+
+    number: int
+    proposal: formats.Proposal
+    state: Literal["open", "executed", "closed"]
+    approvers: list[str]
+    threshold: int
+    executed_index: int | None = None
+    due_groups: tuple[str, ...] = ()
+
+    def to_json(self) -> dict[str, object]:
+        proposal = self.proposal
+        return {
+            "number": self.number,
+            "state": self.state,
+            "proposer": proposal.proposer,
+            "reason": proposal.reason,
+            "expiry_round": proposal.expiry_round,
+            "changes": msgspec.to_builtins(proposal.changes),
+            "approvers": self.approvers,
+            "threshold": self.threshold,
+            "executed_index": self.executed_index,
+        }
+
+
+def _compute_majority(count: int) -> int:
+    return count // 2 + 1
+
+
+def _compute_default_min_updates(count: int) -> int:
+    return 2 * compute_fault_limit(count) + 1
+
+
+def _scale_parameter(
+    value: int, old_count: int, new_count: int, compute_default: Callable[[int], int], minimum: int
+) -> int | None:
+    """Return None if `value` stays. A default follows the count; another value only stays in its range."""
+    scaled = compute_default(new_count) if value == compute_default(old_count) else value
+    scaled = max(min(scaled, new_count), minimum)
+    return None if scaled == value else scaled
+
+
+def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> list[formats.Change]:
+    """Return `changes`, preceded by the thresholds that fit the resulting members and aggregators.
+
+    A SetParameters among `changes` comes later, and so overrides them.
+    """
+    result = config
+    for change in changes:
+        if not isinstance(change, formats.RevokeUpdate | formats.RollBack):
+            result = apply_change(result, change)
+    counts = len(config.active_members), len(result.active_members)
+    aggregator_counts = len(config.aggregators), len(result.aggregators)
+    parameters = formats.SetParameters(
+        aggregator_threshold=_scale_parameter(
+            config.aggregator_threshold,
+            *aggregator_counts,
+            _compute_majority,
+            _compute_majority(aggregator_counts[1]),
+        ),
+        governance_threshold=_scale_parameter(
+            config.governance_threshold, *counts, compute_quorum, _compute_majority(counts[1])
+        ),
+        min_updates=_scale_parameter(config.rounds.min_updates, *counts, _compute_default_min_updates, 1),
+    )
+    for change in changes:
+        if isinstance(change, formats.SetParameters):
+            overridden = [field for field in change.__struct_fields__ if getattr(change, field) is not None]
+            parameters = replace(parameters, **dict.fromkeys(overridden))
+    return [*changes] if parameters == formats.SetParameters() else [parameters, *changes]
+
+
+async def _get_status(ledger: LedgerClient, head: Head, number: int) -> ProposalStatus:
+    record = (await ledger.get_record(number)).record if 0 <= number < head.state.record_count else None
+    if not isinstance(record, formats.ProposalRecord):
+        raise RefusedError(f"the record at ledger index {number} is not a proposal", "not_found")
+    proposal, threshold = record.proposal, head.config.governance_threshold
+    for entry in get_open_proposals(head.state):
+        if entry.ledger_index == number:
+            return ProposalStatus(
+                number, proposal, "open", get_counted_approvers(head.config, entry), threshold
+            )
+    index = await ledger.run_query(ProposalQuery(proposal.compute_digest()), int | None, head)
+    if index is None:
+        return ProposalStatus(number, proposal, "closed", [], threshold)
+    due_groups = tuple(group for group in GROUPS if head.config.get_group_key(group).needs_rotation)
+    return ProposalStatus(number, proposal, "executed", [], threshold, index, due_groups)
+
+
+async def get_proposal(ledger: LedgerClient, number: int) -> ProposalStatus:
+    return await _get_status(ledger, await ledger.read_barrier(), number)
+
+
+async def list_proposals(ledger: LedgerClient) -> list[ProposalStatus]:
+    """Return the open proposals, oldest first."""
+    head = await ledger.read_barrier()
+    return [await _get_status(ledger, head, item.ledger_index) for item in get_open_proposals(head.state)]
+
+
+async def submit_proposal(
+    session: Session, changes: Sequence[formats.Change], reason: str, round_count: int | None = None
+) -> ProposalStatus:
+    """Propose `changes` for `round_count` rounds, by default those of DEFAULT_LIFETIME_SECONDS.
+
+    A retry returns this member's open proposal with the same changes.
+    """
+    ledger, name = session.ledger, session.home.name
+    head = await ledger.read_barrier()
+    head.config.get_active_member(name)
+    if round_count is None:
+        round_count = math.ceil(DEFAULT_LIFETIME_SECONDS / head.config.rounds.deadline_seconds)
+        round_count = min(round_count, MAX_PROPOSAL_ROUNDS)
+    completed = tuple(add_threshold_changes(head.config, changes))
+    draft = formats.Proposal(
+        name, secrets.token_bytes(32), head.state.round.number + round_count, reason, completed
+    )
+    # Decoding checks every bound, and gives each value the type in which validators verify the signature.
+    try:
+        proposal = decode(encode(draft), formats.Proposal)
+    except (InvalidInputError, UnicodeEncodeError, OverflowError) as error:
+        raise InvalidInputError(f"the reason or a value of a change is invalid: {error}") from error
+    for entry in get_open_proposals(head.state):
+        if entry.approvers[0] == name:
+            status = await _get_status(ledger, head, entry.ledger_index)
+            if status.proposal.changes == proposal.changes:
+                return status
+    key = load_admin_key(session.home, head.config)
+    signature = key.sign(Tag.PROPOSAL, session.genesis.consortium_id, proposal)
+    proof = await ledger.submit_record(formats.ProposalRecord(proposal, signature))
+    return await get_proposal(ledger, proof.ledger_index)
+
+
+def _is_same_proposal(submitted: Record, committed: Record) -> bool:
+    return getattr(submitted, "proposal", None) == getattr(committed, "proposal", None)
+
+
+async def approve_proposal(session: Session, number: int) -> ProposalStatus:
+    """Return once the approval counts or the proposal is executed; raise RefusedError if it is closed."""
+    ledger, name = session.ledger, session.home.name
+    while True:
+        status = await get_proposal(ledger, number)
+        if status.state == "closed":
+            raise RefusedError(f"proposal {number} has been withdrawn or has expired", "not_found")
+        if status.state == "executed" or (
+            name in status.approvers and len(status.approvers) < status.threshold
+        ):
+            return status
+        ledger.head.config.get_active_member(name)
+        key = load_admin_key(session.home, ledger.head.config)
+        signature = key.sign(Tag.APPROVAL, session.genesis.consortium_id, status.proposal)
+        # The reply may prove another member's approval, so only the next status shows that this one counts.
+        await ledger.submit_record(
+            formats.ApprovalRecord(status.proposal, name, signature), _is_same_proposal
+        )
+
+
+async def withdraw_proposal(session: Session, number: int) -> ProposalStatus:
+    ledger, status = session.ledger, await get_proposal(session.ledger, number)
+    if status.state == "executed":
+        raise RefusedError(f"proposal {number} is already executed; propose its reversal", "not_found")
+    if status.state == "open":
+        digest, key = status.proposal.compute_digest(), load_admin_key(session.home, ledger.head.config)
+        signature = key.sign(Tag.WITHDRAWAL, session.genesis.consortium_id, digest)
+        await ledger.submit_record(formats.WithdrawalRecord(digest, session.home.name, signature))
+    return await get_proposal(ledger, number)
