@@ -28,6 +28,7 @@ COMMANDS = {
     "serve": "serve:serve",
     "submit": "updates:submit",
     "update": "updates:update",
+    "validator": "validator:validator",
 }
 
 INTERRUPTED_EXIT_STATUS = 130

@@ -147,7 +147,7 @@ def test_two_lost_logs_of_four_halt_the_ledger_until_the_operators_order_recover
 
 def test_second_process_cannot_use_a_data_directory(tmp_path):
     async def scenario(cluster):
-        with pytest.raises(InvalidInputError, match="a running validator"):
+        with pytest.raises(InvalidInputError, match="a running server"):
             await run_validator(cluster.options[0])
         await cluster.run_round(0)
 

@@ -28,7 +28,7 @@ WAIT_TIMEOUT_SECONDS = 3600
 @click.option(
     "--skip-checks",
     is_flag=True,
-    help="Sign and send what the client would refuse. A second update for a round becomes evidence against you.",
+    help="Sign and send what the client would refuse. A conflict becomes evidence against you.",
 )
 @client_options(TRANSFER_TIMEOUT_SECONDS)
 def submit(

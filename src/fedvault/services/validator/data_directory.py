@@ -1,37 +1,20 @@
 """A validator's data directory: the ledger database, the vote log and the operators' recovery order."""
 
-import fcntl
 import logging
-import os
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from pathlib import Path
 
 from fedvault.consensus.log_entries import LogEntry
-from fedvault.disk.files import create_directory, sync_directory
+from fedvault.disk.files import sync_directory
 from fedvault.disk.home import read_json_file, write_json_file
+from fedvault.disk.locks import lock_directory
 from fedvault.disk.vote_log import VoteLog
-from fedvault.errors import IntegrityError, InvalidInputError
+from fedvault.errors import IntegrityError
 
 DATABASE_NAME = "ledger.sqlite"
 RECOVERY_ORDER_NAME = "recovery.json"
 
 logger = logging.getLogger(__name__)
-
-
-@contextmanager
-def lock_directory(data_directory: Path) -> Iterator[None]:
-    """A second process would replace the vote log under the first, whose later votes would then be lost."""
-    create_directory(data_directory)
-    descriptor = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InvalidInputError(f"a running validator is using {data_directory}") from None
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def load_vote_log(log: VoteLog) -> list[LogEntry] | None:

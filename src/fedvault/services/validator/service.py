@@ -15,6 +15,7 @@ from fedvault.consensus.replica import Replica
 from fedvault.consensus.settings import Settings
 from fedvault.disk.home import Home
 from fedvault.disk.ledger_database import CorruptDatabaseError, LedgerDatabase
+from fedvault.disk.locks import lock_directory
 from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -39,7 +40,7 @@ logger = logging.getLogger(__name__)
 
 def initialize_validator(home: Home, data_directory: Path) -> None:
     """Create the first vote log of a validator whose key has never voted. Never use it for a lost log."""
-    with files.lock_directory(data_directory), closing(VoteLog(data_directory)) as log:
+    with lock_directory(data_directory), closing(VoteLog(data_directory)) as log:
         if log.path.exists():
             raise InvalidInputError(f"the validator of {home.name!r} already has the vote log {log.path}")
         log.replace([])
@@ -48,7 +49,7 @@ def initialize_validator(home: Home, data_directory: Path) -> None:
 async def run_validator(options: ServiceOptions, settings: Settings | None = None) -> None:
     """Run until cancelled. A new key or address, or a corrupt database, restarts the replica."""
     settings = settings or Settings(votes_through_leader=os.environ.get(VOTES_THROUGH_LEADER_VARIABLE) == "1")
-    with files.lock_directory(options.data_directory):
+    with lock_directory(options.data_directory):
         while True:
             try:
                 with (

@@ -1,0 +1,41 @@
+"""`fedvault validator`."""
+
+from pathlib import Path
+
+import click
+
+from fedvault.cli.options import format_examples, offline_options
+from fedvault.cli.output import print_result
+
+
+@click.group()
+def validator() -> None:
+    """Maintain a stopped validator."""
+
+
+@validator.command(
+    "recover", epilog=format_examples("validator recover --data-directory /var/lib/fedvault/validator")
+)
+@click.option(
+    "--data-directory",
+    type=click.Path(path_type=Path, exists=True, file_okay=False),
+    required=True,
+    help="That of a validator that lost its vote log.",
+)
+@click.option(
+    "--absent", multiple=True, metavar="MEMBER", help="A validator that is gone for good. Repeatable."
+)
+@offline_options
+def recover_validator(data_directory: Path, absent: tuple[str, ...]) -> None:
+    """Resume after more than f validators lost their vote logs.
+
+    At its next start, the validator waits for every other validator, takes the longest committed chain, and
+    creates a new vote log. A smaller loss needs no command. Blocks that only --absent validators have are lost.
+    """
+    from fedvault.ledger.config_rules import check_name
+    from fedvault.services.validator.data_directory import order_recovery
+
+    for name in absent:
+        check_name(name, "--absent")
+    order_recovery(data_directory, absent)
+    print_result({"absent": sorted(absent)}, "The validator will recover at its next start")
