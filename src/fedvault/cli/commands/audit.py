@@ -223,7 +223,15 @@ def signatures(member: str, first_round: int, home: Path, timeout: float) -> Non
     import msgspec
 
     from fedvault.audit.queries import list_signatures
+    from fedvault.disk.signing_log import read_reserved_fingerprint
 
     with _connect(home, timeout, "Reading blocks") as cluster:
         entries = msgspec.to_builtins(list_signatures(cluster, member, first_round))
-    print_result(entries, format_records(entries, ["ledger_index", "kind", "round", "fingerprint", "key"]))
+    own_home = cluster.session.home
+    for entry in entries:
+        # A home logs the updates that it signs, but not its revocations.
+        is_known = member == own_home.name and entry["kind"] != "revocation"
+        is_logged = read_reserved_fingerprint(own_home, entry["round"]) == entry["fingerprint"]
+        entry["is_from_home"] = is_logged if is_known else None
+    columns = ["ledger_index", "kind", "round", "fingerprint", "is_from_home", "key"]
+    print_result(entries, format_records(entries, columns))

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.commands.governance import parse_public_key, run_operation
-from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples, home_option, offline_options
+from fedvault.cli.options import client_options, format_examples, home_option, offline_options
 from fedvault.cli.output import format_records, print_progress, print_result
 
 if TYPE_CHECKING:
@@ -67,22 +67,8 @@ def disable_submit(home: Path, timeout: float) -> None:
     from fedvault.governance.own_keys import disable_submit_key
 
     ledger_index = run_operation(home, timeout, disable_submit_key)
-    text = "The submit key is disabled. See what it signed with: fedvault keys signed"
+    text = "The submit key is disabled. See what it signed with: fedvault audit signatures"
     print_result({"ledger_index": ledger_index}, text)
-
-
-@keys.command(epilog=format_examples("keys signed --from-round 400"))
-@click.option("--from-round", type=ROUND_NUMBER, default=1, show_default=True)
-@client_options(3600)
-def signed(from_round: int, home: Path, timeout: float) -> None:
-    """List the updates and revocations in your name, and which updates this home signed."""
-    from fedvault.governance.signed_records import list_signed_items
-
-    items = run_operation(home, timeout, lambda session: list_signed_items(session, from_round))
-    records = [asdict(item) for item in items]
-    print_result(
-        records, format_records(records, ["round", "kind", "fingerprint", "ledger_index", "is_from_home"])
-    )
 
 
 @keys.command(epilog=format_examples("keys sync", "keys sync --watch"))
