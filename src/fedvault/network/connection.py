@@ -183,6 +183,8 @@ class Connection(ABC):
         if not length:
             raise UnavailableError("connection closed by the peer")
         self.received_bytes += length
+        if self.received_bytes > self.limits.max_connection_bytes:
+            raise UnavailableError("the connection has reached the usage limit of its TLS keys")
         session.set_input(length)
         if not self.is_established:
             self._advance_handshake()

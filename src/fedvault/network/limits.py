@@ -38,6 +38,9 @@ class Limits:
     body_timeout: float = 15.0
     min_body_bytes: int = 256 << 10
 
+    # RFC 8446 section 5.5 allows 2**24.5 full records (388 GB) per AES-GCM key. The binding cannot start a
+    # key update, so a connection is closed once it has received this much; the next call opens another.
+    max_connection_bytes: int = 1 << 38
     max_connections: int = 4096
     # Beyond each of these three the oldest connection is closed, so that dead ones cannot lock a peer out.
     max_connections_per_key: int = 64

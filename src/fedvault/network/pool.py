@@ -82,7 +82,7 @@ class _ClientConnection(Connection):
         try:
             stream = await connect_socket(self._peer.address, self.limits)
         except (OSError, ValueError, InvalidInputError) as error:
-            self.close(UnavailableError(f"cannot connect: {str(error) or 'no answer'}"))
+            self.close(UnavailableError(f"cannot connect: {error}"))
         else:
             self.attach_socket(stream)
 

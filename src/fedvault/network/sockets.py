@@ -1,7 +1,9 @@
 """TCP sockets with the transport's options."""
 
 import asyncio
+import os
 import socket
+from contextlib import suppress
 from typing import Any
 
 from fedvault.errors import InvalidInputError
@@ -52,6 +54,27 @@ async def create_listener(address: str, limits: Limits) -> socket.socket:
     return listener
 
 
+async def _connect_stream(stream: socket.socket, socket_address: Any, timeout: float) -> None:
+    # The socket's state decides, not the timer: after a stall of this process the timer runs first,
+    # although the kernel has long connected.
+    with suppress(BlockingIOError):
+        stream.connect(socket_address)
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_writer(stream.fileno(), ready.set)
+    timer = loop.call_later(timeout, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        timer.cancel()
+        loop.remove_writer(stream.fileno())
+    if error_number := stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(error_number, os.strerror(error_number))
+    try:
+        stream.getpeername()
+    except OSError:
+        raise TimeoutError(f"no answer within {timeout} s") from None
+
+
 async def connect_socket(address: str, limits: Limits) -> socket.socket:
     """Connect to the first address of the host that answers; raise OSError if none does."""
     failure = OSError("the host has no address")
@@ -61,8 +84,7 @@ async def connect_socket(address: str, limits: Limits) -> socket.socket:
             configure_socket(stream, socket_address[0], limits)
             # Lets a restarting server bind its port although the kernel chose it as this socket's source.
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            async with asyncio.timeout(limits.connect_timeout):
-                await asyncio.get_running_loop().sock_connect(stream, socket_address)
+            await _connect_stream(stream, socket_address, limits.connect_timeout)
             return stream
         except BaseException as error:
             stream.close()

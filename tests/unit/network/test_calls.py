@@ -1,6 +1,8 @@
 import asyncio
+import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -9,6 +11,7 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import encode
 from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.loop import DURABILITY_EXIT_STATUS
+from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import parse_address
 from tests.unit.network.support import (
     CLIENT_KEY,
@@ -228,6 +231,36 @@ async def test_connection_that_accepts_no_data_is_closed():
         relay.budgets["request"] = 0
         await expect_error(pool.call(relay.endpoint, Echo(bytes(16_000_000)), bytes), "unavailable", "timed")
         assert pool.is_down(relay.endpoint)
+
+
+@run_async
+async def test_stalled_client_does_not_mistake_its_own_delay_for_a_connect_timeout():
+    async with start_pair(client_limits=Limits(connect_timeout=0.02)) as (pool, endpoint, _):
+        task = asyncio.create_task(pool.connect(endpoint))
+        while not task.done():
+            time.sleep(0.03)
+            await asyncio.sleep(0)
+        await task
+        assert not pool.is_down(endpoint)
+
+
+@run_async
+async def test_connection_is_replaced_at_the_usage_limit_of_its_keys():
+    async with start_pair(limits=Limits(max_connection_bytes=100_000)) as (pool, endpoint, _):
+        request = Echo(bytes(60_000))
+        assert await pool.call(endpoint, request, bytes) == request.value
+        await expect_error(pool.call(endpoint, request, bytes), "unavailable")
+        assert await pool.call(endpoint, request, bytes) == request.value
+
+
+@run_async
+async def test_connect_timeout():
+    pool = ConnectionPool(CLIENT_KEY, limits=Limits(connect_timeout=0.05))
+    # The kernel ignores a SYN while the listener's backlog is full.
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as listener:
+        host, port = listener.getsockname()
+        with socket.create_connection((host, port)):
+            await expect_error(pool.connect(create_endpoint(f"{host}:{port}")), "unavailable", "no answer")
 
 
 @run_async
