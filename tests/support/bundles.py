@@ -96,7 +96,8 @@ class AuditedConsortium(Consortium):
         self.commit(self.ledger, ExclusionRecord(*value, signatures))
 
     def set_model(self, manifest, fingerprint):
-        model = StoredModel(fingerprint, self.create_sized_blob("", fingerprint), 0)
+        generation = self.head.round_config.get_group_key("models").generation
+        model = StoredModel(fingerprint, self.create_sized_blob("", fingerprint), generation)
         return replace(manifest, model=model)
 
     def aggregate(self, forced_reasons=None, forced_factors=None):

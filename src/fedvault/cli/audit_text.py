@@ -54,7 +54,7 @@ def _format_ledger(report: LedgerReport) -> Iterator[str]:
 
 
 def _format_record(report: RecordReport) -> Iterator[str]:
-    yield f"A validator quorum committed this {report.record_kind} record at ledger index {report.ledger_index}"
+    yield f"A quorum committed this {report.record_kind} record at ledger index {report.ledger_index}"
     if report.round is not None:
         yield f"  Round        {report.round}"
     if report.member is not None:
@@ -96,4 +96,5 @@ def format_impact(report: ImpactReport) -> Iterator[str]:
         yield "No model descends from it."
         return
     yield f"{len(report.rounds)} model(s) descend from it, in round(s) {_format_ranges(report.rounds)}."
-    yield f"The current round {'starts' if report.affects_current_parent else 'does not start'} from one of them."
+    verb = "starts" if report.affects_current_parent else "does not start"
+    yield f"The current round {verb} from one of them."
