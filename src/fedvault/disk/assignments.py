@@ -25,6 +25,7 @@ PAGE_SIZE = 256
 Position: TypeAlias = tuple[int, str]
 FIRST_POSITION: Position = (-1, "")
 
+_KEY_COLUMNS = "round, root, shard_index, generation"
 _KEY = "round = ? AND root = ? AND shard_index = ? AND generation = ?"
 _TOTAL_TRIGGERS = "".join(
     f"CREATE TRIGGER {table}_{event} AFTER {event} ON {table} BEGIN UPDATE totals"
@@ -82,7 +83,7 @@ class Assignment:
 
 
 class UnassignedShard(NamedTuple):
-    """A file that the ledger does not assign to this node, yet or any more. `entry` is its blob's, if seen."""
+    """A file that is not yet, or no longer, assigned to this node. `entry` is its blob's, if seen."""
 
     key: ShardKey
     entry: BlobEntry | None
@@ -112,7 +113,7 @@ def _decode_entry(data: bytes) -> BlobEntry:
 
 
 class AssignmentDatabase:
-    """Methods raise sqlite3.OperationalError if the disk is full, and another DatabaseError for corruption."""
+    """Methods raise sqlite3.OperationalError on a full disk, and a plain DatabaseError for corruption."""
 
     def __init__(self, path: Path | str) -> None:
         self._connection = sqlite3.connect(path, isolation_level=None)
@@ -207,7 +208,7 @@ class AssignmentDatabase:
         self._execute("DELETE FROM assigned WHERE round = ? AND member = ?", position)
 
     def _select_unassigned(self, clause: str, *parameters: Any) -> list[UnassignedShard]:
-        query = f"SELECT round, root, shard_index, generation, entry FROM unassigned WHERE {clause}"
+        query = f"SELECT {_KEY_COLUMNS}, entry FROM unassigned WHERE {clause}"
         return [
             UnassignedShard(ShardKey(*key), entry and _decode_entry(entry))
             for *key, entry in self._execute(query, parameters)
@@ -225,7 +226,7 @@ class AssignmentDatabase:
 
     def list_sender_shards(self, sender: str, first_round: int) -> list[tuple[ShardKey, int]]:
         """Return the key and size of each file that counts against the limit of `sender`."""
-        query = "SELECT round, root, shard_index, generation, size FROM unassigned WHERE sender = ? AND round >= ?"
+        query = f"SELECT {_KEY_COLUMNS}, size FROM unassigned WHERE sender = ? AND round >= ?"
         return [(ShardKey(*key), size) for *key, size in self._execute(query, (sender, first_round))]
 
     def add_unassigned(self, key: ShardKey, size: int, sender: str | None, check_at: float) -> None:

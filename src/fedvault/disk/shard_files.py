@@ -89,7 +89,7 @@ class ShardFiles:
         self.directory = data_directory / "shards"
         self.trash_directory = data_directory / "trash"
         self._consortium_id = consortium_id
-        self._buffers = buffers
+        self.buffers = buffers
         self._direct_flag = os.O_DIRECT
         self._temporary_suffix = f".{secrets.token_hex(8)}.tmp"
         self._durable_directories: set[Path] = set()
@@ -122,10 +122,10 @@ class ShardFiles:
         return os.open(path, flags, 0o600)
 
     def create_image(self, blob: Blob, shard_index: int, table: bytes) -> ShardImage:
-        """Return an image whose `data` the caller fills. Raise ShardHashError if `table` is not the blob's."""
+        """Return an image whose `data` the caller fills. Raise ShardHashError for a wrong `table`."""
         verify_table(self._consortium_id, blob, table)
         head = _encode_head(self._consortium_id, blob, shard_index, table)
-        contents = self._buffers.allocate(compute_file_size(blob.header))
+        contents = self.buffers.allocate(compute_file_size(blob.header))
         data_end = len(head) + Geometry(blob.header).shard_bytes
         contents[: len(head)] = head
         contents[data_end:] = bytes(len(contents) - data_end)
@@ -166,7 +166,7 @@ class ShardFiles:
             try:
                 for start, end in ranges:
                     offset = start - start % BLOCK_BYTES
-                    buffer = self._buffers.allocate(max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES))
+                    buffer = self.buffers.allocate(max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES))
                     read_bytes = 0
                     while offset + read_bytes < end:
                         count = os.preadv(descriptor, [buffer[read_bytes:]], offset + read_bytes)
@@ -182,12 +182,14 @@ class ShardFiles:
             raise error_type(f"cannot read {key.file_name}: {error.strerror}") from None
 
     def read_blob(self, key: ShardKey) -> Blob:
-        """Return the blob that the file's header names; raise DamagedShardError if it is not `key`'s."""
-        _, (header,) = self._read_ranges(key, (0, HEADER_BYTES))
+        """Return the blob that `key.shard_root` commits to; raise DamagedShardError."""
+        size, (header,) = self._read_ranges(key, (0, HEADER_BYTES))
         metadata = header[_PREFIX.size :][: _PREFIX.unpack_from(header)[2]]
         with contextlib.suppress(InvalidInputError):
             blob: Blob = decode(metadata, tuple[Digest, Blob, Unsigned])[1]
-            if ShardKey.from_blob(blob, key.shard_index, key.generation) == key:
+            is_named = ShardKey.from_blob(blob, key.shard_index, key.generation) == key
+            if is_named and size == compute_file_size(blob.header):
+                self.read(blob, key, range(0))
                 return blob
         raise DamagedShardError(f"{key.file_name} has a corrupt header")
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import ReceiptClaim
 from fedvault.formats.config import Config, Member
-from fedvault.formats.encoding import Tag
+from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.repair import (
     MAX_RECORD_MOVES,
     LossClaim,
@@ -129,6 +129,7 @@ def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
     get_node_owner(config, record.repairer_id)
     repairer_key = config.nodes[record.repairer_id].endpoint.public_key
     transition.check_signature([repairer_key], Tag.RELOCATION, record.relocations, record.signature)
+    transition.claim_unique(0, f"relocation/{compute_digest(Tag.RELOCATION, record).hex()}")
     if sum(len(relocation.moves) for relocation in record.relocations) > MAX_RECORD_MOVES:
         raise InvalidInputError(f"a relocation record may have at most {MAX_RECORD_MOVES} moves")
     for relocation in record.relocations:

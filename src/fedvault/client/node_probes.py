@@ -1,0 +1,41 @@
+"""Checks that a storage node is ready, or that it holds a shard. Storage nodes and validators send them."""
+
+import secrets
+
+from fedvault.errors import UnavailableError
+from fedvault.formats.config import Config, StorageNode
+from fedvault.formats.requests import GetStatus, Status
+from fedvault.formats.state import BlobEntry
+from fedvault.formats.storage_requests import ChallengeShard
+from fedvault.network.pool import ConnectionPool
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_chunks, verify_table
+
+PROBES_PER_LOSS_PERIOD = 20
+MIN_PROBE_INTERVAL_SECONDS = 0.5
+MAX_PROBE_INTERVAL_SECONDS = 60.0
+PROBE_TIMEOUT_SECONDS = 10.0
+
+
+def compute_probe_interval(config: Config) -> float:
+    interval = config.storage.lost_after_seconds / PROBES_PER_LOSS_PERIOD
+    return min(max(interval, MIN_PROBE_INTERVAL_SECONDS), MAX_PROBE_INTERVAL_SECONDS)
+
+
+async def probe_node(
+    pool: ConnectionPool, consortium_id: bytes, node: StorageNode, entry: BlobEntry | None = None
+) -> None:
+    """Raise FedvaultError unless `node` returns a random chunk of its shard of `entry`; without an entry
+    that it holds, unless it is ready.
+    """
+    if entry is None or node.node_id not in entry.holders:
+        status = await pool.call(node.endpoint, GetStatus(), Status, timeout=PROBE_TIMEOUT_SECONDS)
+        if status.state != "ready":
+            raise UnavailableError(f"{node.name} is {status.state}")
+        return
+    blob, shard_index, geometry = entry.blob, entry.holders.index(node.node_id), Geometry(entry.blob.header)
+    stripe, chunk = secrets.randbelow(geometry.stripe_count), memoryview(bytearray(geometry.chunk_bytes))
+    request = ChallengeShard(blob, shard_index, stripe)
+    table = await pool.call(node.endpoint, request, bytes, into=chunk, timeout=PROBE_TIMEOUT_SECONDS)
+    verify_table(consortium_id, blob, table)
+    verify_chunks(blob.header, table, shard_index, range(stripe, stripe + 1), chunk)

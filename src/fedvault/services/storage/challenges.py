@@ -1,0 +1,76 @@
+"""Probes of other members' nodes. A failure is reported to a validator, which then probes for itself."""
+
+import asyncio
+import logging
+import secrets
+from contextlib import suppress
+
+from fedvault.client.node_probes import compute_probe_interval, probe_node
+from fedvault.disk.assignments import FIRST_POSITION, get_position
+from fedvault.errors import FedvaultError
+from fedvault.formats.state import BlobEntry
+from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
+from fedvault.network.pool import ConnectionPool
+from fedvault.services.storage.node import Node
+
+REPORTED_VALIDATOR_COUNT = 2
+
+logger = logging.getLogger(__name__)
+
+
+class Challenger:
+    """`suspects` maps each node that failed its latest probe to the blob of that probe, if it had one."""
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self.suspects: dict[int, BlobEntry | None] = {}
+
+    def _select_shared_blob(self, node_id: int) -> BlobEntry | None:
+        """Return an unpredictable blob of an ended round that both nodes hold."""
+        database, current_round = self._node.database, self._node.replica.state.round.number
+        start = (secrets.randbelow(current_round + 1), "")
+        page = database.list_assignments(start) or database.list_assignments(FIRST_POSITION)
+        entries = [
+            item.entry for item in page if node_id in item.entry.holders and item.position[0] < current_round
+        ]
+        return secrets.choice(entries) if entries else None
+
+    async def _probe(self, pool: ConnectionPool, node_id: int, entry: BlobEntry | None) -> None:
+        node = self._node
+        try:
+            await probe_node(pool, node.consortium_id, node.replica.config.nodes[node_id], entry)
+        except FedvaultError as error:
+            if node_id not in self.suspects:
+                logger.warning("%s failed a probe: %s", node.replica.config.nodes[node_id].name, error)
+            node.counters["failed_probes"] += 1
+            self.suspects[node_id] = entry
+            name = BlobName(*get_position(entry.blob.header)) if entry else None
+            for validator in node.ledger.validators.endpoints[:REPORTED_VALIDATOR_COUNT]:
+                with suppress(FedvaultError):
+                    await node.ledger.validators.call(validator, ReportNode(node_id, name), LossVote | None)
+        else:
+            self.suspects.pop(node_id, None)
+
+    async def challenge_nodes(self) -> None:
+        """Pause, then probe one random node, and one suspect again with the blob that it failed."""
+        node = self._node
+        interval = compute_probe_interval(node.replica.config)
+        await asyncio.sleep(interval * secrets.SystemRandom().uniform(0.5, 1.5))
+        await node.pacer.wait_for_turn(2**20, interval)
+        config = node.replica.config
+        candidates = [
+            node_id
+            for node_id, other in config.nodes.items()
+            if other.state != "lost" and config.node_owners[node_id].name != node.organization
+        ]
+        self.suspects = {node_id: entry for node_id, entry in self.suspects.items() if node_id in candidates}
+        probes = dict([secrets.choice(list(self.suspects.items()))]) if self.suspects else {}
+        if others := [node_id for node_id in candidates if node_id not in self.suspects]:
+            node_id = secrets.choice(others)
+            probes[node_id] = self._select_shared_blob(node_id)
+        # Its own pool, because kept connections between all pairs of nodes would cost memory for nothing.
+        pool = ConnectionPool(node.key)
+        try:
+            await asyncio.gather(*(self._probe(pool, node_id, entry) for node_id, entry in probes.items()))
+        finally:
+            await pool.close()

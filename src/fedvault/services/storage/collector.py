@@ -1,0 +1,124 @@
+"""Garbage collection: files that the ledger will never assign to this node go to the trash."""
+
+import asyncio
+import time
+from contextlib import suppress
+from enum import Enum, auto
+
+from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.client.tasks import run_with_timeout
+from fedvault.disk.shard_files import DamagedShardError, ShardKey
+from fedvault.errors import FedvaultError
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.requests import BlobQuery
+from fedvault.formats.state import BlobEntry
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.rebuilder import Rebuilder
+
+COLLECTION_INTERVAL_SECONDS = 2.0
+RETRY_SECONDS = 15.0
+PENDING_RETRY_SECONDS = 3600.0
+QUERY_TIMEOUT_SECONDS = 30.0
+TRASH_SECONDS = 86_400.0
+PURGE_INTERVAL_SECONDS = 3600.0
+
+
+class Verdict(Enum):
+    KEEP = auto()
+    DELETE = auto()
+    DELETE_IF_COPIED = auto()
+
+
+def decide_collection(key: ShardKey, node_id: int, entry: BlobEntry | None, current_round: int) -> Verdict:
+    """Decide about the file `key`, given its blob's `entry` at a time when `current_round` had opened.
+
+    Each reason to delete stays true in every later state of the ledger, so a stale node is safe.
+    DELETE_IF_COPIED also needs a verified read of the shard from its holder in `entry`.
+    """
+    if key.round_number >= current_round:
+        return Verdict.KEEP
+    if entry is None or entry.blob.shard_root != key.shard_root or key.shard_index >= len(entry.holders):
+        return Verdict.DELETE
+    holder, generation = entry.holders[key.shard_index], entry.generations[key.shard_index]
+    # The receipt for a generation that the ledger has not reached may still commit.
+    if key.generation > generation or (holder, generation) == (node_id, key.generation):
+        return Verdict.KEEP
+    return Verdict.DELETE if generation == 0 else Verdict.DELETE_IF_COPIED
+
+
+class Collector:
+    def __init__(self, node: Node, rebuilder: Rebuilder) -> None:
+        self._node, self._database, self._rebuilder = node, node.database, rebuilder
+
+    async def _is_copied(self, key: ShardKey, entry: BlobEntry) -> bool:
+        holder = self._node.replica.config.nodes.get(entry.holders[key.shard_index])
+        if holder is not None and holder.state == "active":
+            with suppress(FedvaultError):
+                await self._rebuilder.download_shard(entry.blob, key.shard_index, holder.endpoint)
+                return True
+        return False
+
+    async def _delete_shard(self, key: ShardKey) -> None:
+        node = self._node
+        size = await asyncio.to_thread(node.files.move_to_trash, key)
+        node.quota.trash_bytes += size
+        node.counters["collected_shards"] += 1
+        self._database.delete_unassigned(key)
+
+    async def _apply_verdict(self, key: ShardKey, entry: BlobEntry | None, verdict: Verdict) -> None:
+        if verdict is Verdict.KEEP:
+            # A relocation that a correct repairer could have sent stops counting against its sender.
+            is_plausible = entry is not None and key.generation <= entry.generations[key.shard_index] + 1
+            check_at = time.time() + PENDING_RETRY_SECONDS
+            self._database.postpone_unassigned(key, check_at, clear_sender=is_plausible)
+        elif verdict is Verdict.DELETE or (entry is not None and await self._is_copied(key, entry)):
+            await self._delete_shard(key)
+        else:
+            self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS, clear_sender=False)
+
+    async def _check_with_ledger(self, ledger: LedgerClient, key: ShardKey) -> None:
+        """Ask the validators, so that a lost or corrupt row of the local database cannot delete a shard."""
+        node, replica = self._node, self._node.replica
+        head = Head(replica.header, replica.state, replica.config, replica.round_config)
+        try:
+            members = [(await asyncio.to_thread(node.files.read_blob, key)).header.member]
+        except DamagedShardError:
+            members = [MODEL_MEMBER, *replica.config.members_by_name]
+        entry = None
+        for member in members:
+            query = ledger.run_query(BlobQuery(key.round_number, member), BlobEntry | None, head)
+            answer = await run_with_timeout(query, QUERY_TIMEOUT_SECONDS)
+            if answer is not None and answer.blob.shard_root == key.shard_root:
+                entry = answer
+        verdict = decide_collection(key, node.node_id, entry, head.state.round.number)
+        await self._apply_verdict(key, entry, verdict)
+
+    async def collect_garbage(self) -> None:
+        """Check the unassigned files that are due, or pause if there are none."""
+        node = self._node
+        current_round = node.replica.state.round.number
+        queue = self._database.list_collection_queue(time.time(), current_round)
+        shards = [shard for shard in queue if shard.key not in node.incoming]
+        unknown = []
+        for key, entry in shards:
+            await node.pacer.wait_for_turn(0)
+            if node.files.get_size(key) is None:
+                if key not in node.incoming:
+                    self._database.delete_unassigned(key)
+                continue
+            verdict = decide_collection(key, node.node_id, entry, current_round)
+            if entry is None or verdict is Verdict.KEEP:
+                unknown.append(key)
+            else:
+                await self._apply_verdict(key, entry, verdict)
+        if unknown:
+            await node.pacer.wait_for_turn(2**20)
+            async with node.connect_to_all_validators() as ledger:
+                for key in unknown:
+                    await self._check_with_ledger(ledger, key)
+        if not shards:
+            await asyncio.sleep(COLLECTION_INTERVAL_SECONDS)
+
+    async def purge_trash(self) -> None:
+        await self._node.quota.purge_trash(TRASH_SECONDS)
+        await asyncio.sleep(PURGE_INTERVAL_SECONDS)

@@ -1,0 +1,91 @@
+"""Keeps the ledger replica current: lazily, because every batch costs a quorum of signature checks, and at
+once while a request waits for newer state.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+from fedvault.client.ledger_client import HEDGE_SECONDS, LedgerClient
+from fedvault.client.tasks import start_tasks
+from fedvault.formats.blocks import Block, BlockBatch
+from fedvault.services.storage.replica import LedgerReplica
+
+LAZY_INTERVAL_SECONDS = 1.0
+# An idle poll asks two validators and then starts again, so the node keeps two connections, not one to each.
+LAZY_HEDGE_SECONDS = 20.0
+LAZY_POLL_SECONDS = 28.0
+
+
+class LedgerFollower:
+    """`listeners` are called with each applied batch, before any waiter resumes."""
+
+    def __init__(self, ledger: LedgerClient, replica: LedgerReplica) -> None:
+        self._ledger, self._replica = ledger, replica
+        self.listeners: list[Callable[[Sequence[Block]], None]] = []
+        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        self._has_waiters = asyncio.Event()
+
+    async def wait_until(self, predicate: Callable[[], bool], timeout: float | None) -> bool:
+        """Return whether `predicate`, a function of the replica, holds within `timeout` seconds."""
+        if predicate():
+            return True
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._waiters[future] = predicate
+        self._has_waiters.set()
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout):
+                    await future
+        finally:
+            del self._waiters[future]
+            self._update_demand()
+        return predicate()
+
+    async def wait_for_height(self, height: int, timeout: float | None) -> bool:
+        return await self.wait_until(lambda: self._replica.header.height >= height, timeout)
+
+    async def wait_for_round_end(self, round_number: int, timeout: float) -> bool:
+        return await self.wait_until(lambda: self._replica.state.round.number > round_number, timeout)
+
+    def _update_demand(self) -> None:
+        if all(future.done() for future in self._waiters):
+            self._has_waiters.clear()
+
+    async def _wait_for_overdue_waiter(self) -> None:
+        await self._has_waiters.wait()
+        await asyncio.sleep(HEDGE_SECONDS)
+
+    async def _fetch_batch(self) -> BlockBatch | None:
+        """Return None if the poll should start again: it is idle, or a waiter needs other validators."""
+        height = self._replica.header.height + 1
+        is_urgent = self._has_waiters.is_set()
+        fetch = self._ledger.fetch_batch(height, None, HEDGE_SECONDS if is_urgent else LAZY_HEDGE_SECONDS)
+        async with start_tasks(fetch) as (task,), start_tasks(self._wait_for_overdue_waiter()) as (demand,):
+            if is_urgent:
+                while not task.done() and self._has_waiters.is_set():
+                    await asyncio.wait([task], timeout=HEDGE_SECONDS)
+            else:
+                await asyncio.wait(
+                    [task, demand], timeout=LAZY_POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+            return task.result() if task.done() else None
+
+    async def follow_ledger(self) -> None:
+        """Apply the next batch, if one arrives, and then pause unless more is needed."""
+        if (batch := await self._fetch_batch()) is None:
+            return
+        self._replica.apply_blocks(batch.blocks)
+        for listener in self.listeners:
+            listener(batch.blocks)
+        for future, predicate in self._waiters.items():
+            if not future.done() and predicate():
+                future.set_result(None)
+        self._update_demand()
+        if self._replica.header.height < batch.anchor.commit.header.height:
+            return
+        if self._replica.state.config_digest != self._ledger.head.state.config_digest:
+            await self._ledger.wait_for_head(self._replica.header.height)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LAZY_INTERVAL_SECONDS):
+                await self._has_waiters.wait()

@@ -1,0 +1,106 @@
+"""What the parts of a storage node share."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any
+
+from fedvault.client.ledger_client import LedgerClient
+from fedvault.client.tasks import wait_uninterrupted
+from fedvault.disk.assignments import Position, get_position
+from fedvault.disk.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
+from fedvault.errors import DurabilityError
+from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
+from fedvault.formats.encoding import Tag
+from fedvault.formats.signatures import SigningKey
+from fedvault.network.loop import stop_process
+from fedvault.network.pool import ConnectionPool
+from fedvault.services.storage.cache import ShardCache
+from fedvault.services.storage.follower import LedgerFollower
+from fedvault.services.storage.pacer import Pacer
+from fedvault.services.storage.quota import Quota
+from fedvault.services.storage.replica import LedgerReplica
+
+logger = logging.getLogger(__name__)
+
+
+class Node:
+    """`start_task` runs a coroutine until the node stops; an exception from it stops the node."""
+
+    def __init__(
+        self,
+        organization: str,
+        key: SigningKey,
+        replica: LedgerReplica,
+        files: ShardFiles,
+        start_task: Callable[[Coroutine[Any, Any, Any]], object],
+    ) -> None:
+        self.organization, self.key, self.replica, self.files = organization, key, replica, files
+        self.start_task = start_task
+        self.genesis, self.database = replica.genesis, replica.database
+        self.consortium_id = self.genesis.consortium_id
+        self.pool = ConnectionPool(key)
+        self.ledger = self._create_ledger_client(self.pool)
+        self.follower = LedgerFollower(self.ledger, replica)
+        self.cache, self.pacer, self.quota = ShardCache(), Pacer(), Quota(replica, files)
+        self.repair_needed = asyncio.Event()
+        # Shards that are being received or written, which the collector must not touch.
+        self.incoming: Counter[ShardKey] = Counter()
+        self.counters: Counter[str] = Counter()
+
+    @property
+    def node_id(self) -> int:
+        assert self.replica.node_id is not None, "the node is not ready"
+        return self.replica.node_id
+
+    def _create_ledger_client(self, pool: ConnectionPool) -> LedgerClient:
+        cache_path: Path = self.files.directory.with_name("head")
+        return LedgerClient(self.genesis, pool, self.organization, cache_path)
+
+    @asynccontextmanager
+    async def connect_to_all_validators(self) -> AsyncIterator[LedgerClient]:
+        """Yield a client for a rare quorum read. Kept connections from every node would burden validators."""
+        pool = ConnectionPool(self.key)
+        try:
+            yield self._create_ledger_client(pool)
+        finally:
+            await pool.close()
+
+    def sign_receipt(self, claim: ReceiptClaim) -> Receipt:
+        return Receipt(self.node_id, self.key.sign(Tag.RECEIPT, self.consortium_id, claim))
+
+    def mark_damaged(self, position: Position, key: ShardKey, reason: str) -> None:
+        """Queue the shard for repair in place, if it is assigned to this node."""
+        if self.replica.set_damaged(position, key, True):
+            logger.warning("a shard is damaged and will be repaired: %s", reason)
+            self.counters["damaged_shards"] += 1
+            self.repair_needed.set()
+
+    async def write_shard(self, image: ShardImage, generation: int) -> None:
+        """Verify and store `image` durably. A cancellation waits for the write to end."""
+
+        def write() -> None:
+            try:
+                self.files.write(image, generation)
+            except DurabilityError as error:
+                stop_process(error)
+
+        future = asyncio.get_running_loop().run_in_executor(None, write)
+        # Retrieve the exception even if the caller is cancelled.
+        future.add_done_callback(asyncio.Future.exception)
+        await wait_uninterrupted(future)
+        future.result()
+        key = ShardKey.from_blob(image.blob, image.shard_index, generation)
+        self.replica.set_damaged(get_position(image.blob.header), key, False)
+        self.counters["written_bytes"] += len(image.data)
+
+    async def read_shard(self, blob: Blob, key: ShardKey, stripes: range) -> tuple[bytes, memoryview]:
+        """Return the table and the verified chunks from disk. A damaged shard is queued for repair."""
+        try:
+            return await asyncio.to_thread(self.files.read, blob, key, stripes)
+        except DamagedShardError as error:
+            self.mark_damaged(get_position(blob.header), key, str(error))
+            raise

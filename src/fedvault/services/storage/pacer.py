@@ -1,0 +1,38 @@
+"""When background work may use the disk, the CPU and the link."""
+
+import asyncio
+import time
+
+QUIET_SECONDS = 0.5
+POLL_SECONDS = 0.1
+# Round traffic that never pauses must not starve repair, so it then gets the last part of each cycle.
+MAX_PAUSE_SECONDS = 30.0
+CYCLE_SECONDS = 40.0
+# Work this slow does not disturb a round, so small blobs are repaired without waiting for a pause.
+BUSY_BYTES_PER_SECOND = 250_000
+MIN_COST_BYTES = 25_000
+
+
+class Pacer:
+    """A node is busy until QUIET_SECONDS after the last sign of round traffic."""
+
+    def __init__(self) -> None:
+        self._busy_since = self._busy_until = 0.0
+
+    def record_round_traffic(self, duration: float = 0.0) -> None:
+        now = time.monotonic()
+        if now > self._busy_until:
+            self._busy_since = now
+        self._busy_until = max(self._busy_until, now + duration + QUIET_SECONDS)
+
+    @property
+    def is_busy(self) -> bool:
+        now = time.monotonic()
+        return now < self._busy_until and (now - self._busy_since) % CYCLE_SECONDS < MAX_PAUSE_SECONDS
+
+    async def wait_for_turn(self, byte_count: int, max_seconds: float = MAX_PAUSE_SECONDS) -> None:
+        """Return when background work on `byte_count` bytes may start."""
+        delay = min(max_seconds, max(byte_count, MIN_COST_BYTES) / BUSY_BYTES_PER_SECOND)
+        deadline = time.monotonic() + delay
+        while self.is_busy and time.monotonic() < deadline:
+            await asyncio.sleep(POLL_SECONDS)

@@ -1,0 +1,59 @@
+"""Capacity. Updates stop first and repair next, so a full node can still store a round's model."""
+
+import asyncio
+import os
+from typing import Literal, TypeAlias
+
+from fedvault.disk.shard_files import ShardFiles, compute_file_size
+from fedvault.errors import UnavailableError
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
+from fedvault.services.storage.replica import LedgerReplica
+
+Purpose: TypeAlias = Literal["update", "repair", "model"]
+
+REPAIR_RESERVE_FRACTION = 0.1
+MODEL_RESERVE_SHARDS = 2
+DATABASE_RESERVE_BYTES = 16 * 2**20
+
+
+class Quota:
+    """A shard counts as used from the moment that it is admitted."""
+
+    def __init__(self, replica: LedgerReplica, files: ShardFiles) -> None:
+        self._replica, self._files = replica, files
+        self.trash_bytes = 0
+
+    @property
+    def max_file_bytes(self) -> int:
+        """The size of the largest shard file under the current code."""
+        length, code = self._replica.genesis.max_payload_length, self._replica.config.storage.code
+        return compute_file_size(BlobHeader(0, MODEL_MEMBER, length, code))
+
+    def get_usage(self) -> tuple[int, int]:
+        """Return the used and the free bytes."""
+        totals, disk = self._replica.database.get_totals(), os.statvfs(self._files.directory.parent)
+        used_bytes = totals.assigned_bytes + totals.unassigned_bytes + self.trash_bytes
+        free_bytes = disk.f_bavail * disk.f_frsize - DATABASE_RESERVE_BYTES
+        if (capacity := self._replica.config.storage.node_capacity_bytes) is not None:
+            free_bytes = min(free_bytes, capacity - used_bytes)
+        return used_bytes, max(free_bytes, 0)
+
+    def has_capacity(self, size: int, purpose: Purpose) -> bool:
+        used_bytes, free_bytes = self.get_usage()
+        reserve = 0.0 if purpose == "model" else MODEL_RESERVE_SHARDS * self.max_file_bytes
+        if purpose == "update":
+            reserve += REPAIR_RESERVE_FRACTION * (used_bytes + free_bytes)
+        return size + reserve <= free_bytes
+
+    async def purge_trash(self, min_age_seconds: float) -> None:
+        self.trash_bytes = await asyncio.to_thread(self._files.purge_trash, min_age_seconds)
+
+    async def check_capacity(self, size: int, purpose: Purpose) -> None:
+        """Raise UnavailableError unless `size` more bytes fit, with the trash emptied if need be."""
+        if self.has_capacity(size, purpose):
+            return
+        if self.trash_bytes:
+            await self.purge_trash(0)
+        if not self.has_capacity(size, purpose):
+            message = f"the node has {self.get_usage()[1]} bytes free, too few for a new {purpose} shard"
+            raise UnavailableError(message, "no_capacity")

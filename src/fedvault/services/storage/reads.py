@@ -1,0 +1,114 @@
+"""Serving shards."""
+
+import asyncio
+from collections import defaultdict
+
+from fedvault.disk.assignments import get_position
+from fedvault.disk.shard_files import ShardKey, compute_file_size
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Identity
+from fedvault.formats.requests import ReadShard
+from fedvault.formats.storage_requests import ChallengeShard
+from fedvault.network.server import Reply
+from fedvault.services.storage.cache import MAX_CACHE_BYTES, CachedShard, is_in_use
+from fedvault.services.storage.node import Node
+from fedvault.shards.errors import describe_blob
+from fedvault.shards.geometry import Geometry
+
+MAX_DISK_READS_PER_PEER = 8
+CERTIFICATION_WAIT_SECONDS = 15.0
+# Below a repairer's hedge for a first reply, so that a busy source slows the repair and does not fail it.
+MAX_REPAIR_READ_DELAY_SECONDS = 4.0
+
+
+class Reads:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        # A slot is held until the reply is sent, which bounds the memory that one peer can occupy.
+        self._disk_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_DISK_READS_PER_PEER)
+        )
+        self._model_lock = asyncio.Lock()
+
+    def _check_reader(self, peer: Identity, blob: Blob) -> None:
+        """The header is the reader's claim here. A shard is served only if its shard root commits to it."""
+        header = blob.header
+        is_member_allowed = (
+            header.is_model
+            or header.member == peer.organization
+            or self._node.replica.config.update_readers == "members"
+        )
+        if peer.role == "validator" or (peer.role == "member" and not is_member_allowed):
+            raise RefusedError(f"{peer.name} may not read {describe_blob(header)}")
+
+    def _find_shard(self, blob: Blob, shard_index: int) -> ShardKey | None:
+        """Return the key of the shard if the node may serve it."""
+        node, header = self._node, blob.header
+        assignment = node.database.find_assignment(get_position(header))
+        if assignment and (assignment.entry.blob, assignment.shard_index) == (blob, shard_index):
+            return assignment.key
+        shard = node.database.find_unassigned(header.round_number, blob.shard_root, shard_index)
+        if shard is None or node.files.get_size(shard.key) != compute_file_size(header):
+            return None
+        is_certified = shard.entry is not None or shard.key.generation > 0
+        return shard.key if is_certified or not header.is_model else None
+
+    async def _get_shard_key(self, blob: Blob, shard_index: int, stripes: range) -> ShardKey:
+        header = blob.header
+        if not Geometry(header).is_valid_range(stripes):
+            raise InvalidInputError(f"{describe_blob(header)} has no stripes={stripes}")
+        key = self._find_shard(blob, shard_index)
+        if key is None and header.is_model:
+            await self._node.follower.wait_for_round_end(header.round_number, CERTIFICATION_WAIT_SECONDS)
+            key = self._find_shard(blob, shard_index)
+        if key is None:
+            raise RefusedError(f"the node has no shard {shard_index} of {describe_blob(header)}", "not_found")
+        return key
+
+    async def _load_model_shard(self, blob: Blob, key: ShardKey) -> CachedShard:
+        """Every member reads the current model, so after a restart it is loaded once for all of them."""
+        async with self._model_lock:
+            if (shard := self._node.cache.get(blob, key.shard_index)) is None:
+                shard = CachedShard(*await self._node.read_shard(blob, key, Geometry(blob.header).stripes))
+                self._node.cache.put(blob, key.shard_index, shard)
+            return shard
+
+    async def _read_from_disk(
+        self, peer: Identity, blob: Blob, key: ShardKey, stripes: range, include_table: bool
+    ) -> Reply:
+        slots = self._disk_slots[peer.name]
+        await slots.acquire()
+        try:
+            table, data = await self._node.read_shard(blob, key, stripes)
+        except BaseException:
+            slots.release()
+            raise
+        return Reply(table if include_table else b"", data, slots.release)
+
+    async def read_shard(self, peer: Identity, request: ReadShard) -> Reply:
+        node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)
+        stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
+        self._check_reader(peer, blob)
+        key = await self._get_shard_key(blob, request.shard_index, stripes)
+        start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
+        is_round_traffic = peer.role != "storage" and is_in_use(blob, node.replica.state.round)
+        if is_round_traffic:
+            node.pacer.record_round_traffic()
+        elif peer.role == "storage":
+            await node.pacer.wait_for_turn(end - start, MAX_REPAIR_READ_DELAY_SECONDS)
+        node.counters["read_bytes"] += end - start
+        shard = node.cache.get(blob, key.shard_index)
+        is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES
+        if shard is None and is_round_traffic and is_cacheable:
+            shard = await self._load_model_shard(blob, key)
+        if shard is None:
+            return await self._read_from_disk(peer, blob, key, stripes, request.include_table)
+        return Reply(shard.table if request.include_table else b"", shard.data[start:end])
+
+    async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> Reply:
+        if peer.role not in ("validator", "storage"):
+            raise RefusedError(f"{peer.name} may not challenge a storage node")
+        stripes = range(request.stripe, request.stripe + 1)
+        key = await self._get_shard_key(request.blob, request.shard_index, stripes)
+        return await self._read_from_disk(peer, request.blob, key, stripes, include_table=True)

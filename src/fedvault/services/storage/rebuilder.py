@@ -1,0 +1,97 @@
+"""Obtains a blob's missing shards, checked against its shard root. It needs no key."""
+
+import asyncio
+from collections.abc import Collection
+from contextlib import suppress
+
+from fedvault.client.hedging import compute_transfer_timeout
+from fedvault.client.shard_reader import BlobSource, ShardReader
+from fedvault.disk.assignments import Assignment
+from fedvault.disk.shard_files import ShardImage
+from fedvault.errors import FedvaultError
+from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Endpoint
+from fedvault.formats.requests import ReadShard
+from fedvault.services.storage.node import Node
+from fedvault.shards.codec import rebuild_stripes
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_chunks
+
+# Bytes read from each source at a time. It bounds the memory, and the work in flight when a round begins.
+WINDOW_BYTES = 2**21
+
+
+class Rebuilder(ShardReader):
+    def __init__(self, node: Node) -> None:
+        super().__init__(node.pool, node.consortium_id, node.files.buffers)
+        self._node = node
+
+    async def _read_shard(
+        self, blob: Blob, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
+    ) -> bytes:
+        node = self._node
+        assignment = node.database.find_assignment((blob.header.round_number, blob.header.member))
+        if holder.public_key != node.key.public_key or assignment is None:
+            return await super()._read_shard(blob, holder, shard_index, stripes, data)
+        table, data[:] = await node.read_shard(blob, assignment.key, stripes)
+        return table
+
+    async def download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
+        """Return a verified copy of the shard on `holder`; raise FedvaultError."""
+        node, geometry = self._node, Geometry(blob.header)
+        timeout = compute_transfer_timeout(geometry.shard_bytes)
+        await node.pacer.wait_for_turn(geometry.shard_bytes)
+        table = await node.pool.call(holder, ReadShard(blob, shard_index, 0, 0, True), bytes, timeout=timeout)
+        image = node.files.create_image(blob, shard_index, table)
+        request = ReadShard(blob, shard_index, 0, geometry.stripe_count, False)
+        await node.pool.call(holder, request, bytes, into=image.data, timeout=timeout)
+        await asyncio.to_thread(verify_chunks, blob.header, table, shard_index, geometry.stripes, image.data)
+        return image
+
+    async def _rebuild_shards(
+        self, assignment: Assignment, indexes: Collection[int]
+    ) -> dict[int, ShardImage]:
+        node, blob = self._node, assignment.entry.blob
+        geometry = Geometry(blob.header)
+        holders: list[Endpoint | None] = []
+        for index, node_id in enumerate(assignment.entry.holders):
+            holder = node.replica.config.nodes[node_id]
+            if holder.state == "lost":
+                # A node that was declared lost may have returned with its data, so it is the last resort.
+                self.health.record_failure(holder.endpoint)
+            holders.append(
+                None if assignment.is_damaged and index == assignment.shard_index else holder.endpoint
+            )
+        source = BlobSource(blob, holders, first_shard=assignment.shard_index)
+        images: dict[int, ShardImage] = {}
+        step = max(1, WINDOW_BYTES // geometry.chunk_bytes)
+        for first_stripe in geometry.stripes[::step]:
+            stripes = geometry.stripes[first_stripe : first_stripe + step]
+            await node.pacer.wait_for_turn(len(stripes) * geometry.chunk_bytes * geometry.data_shards)
+            table, shards = await self.read_stripes(source, stripes)
+            images = images or {index: node.files.create_image(blob, index, table) for index in indexes}
+            start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
+            outputs = {index: image.data[start:end] for index, image in images.items()}
+            await asyncio.to_thread(rebuild_stripes, blob.header, table, stripes, shards, outputs)
+            del shards
+        return images
+
+    async def obtain_shards(self, assignment: Assignment, indexes: Collection[int]) -> dict[int, ShardImage]:
+        """Copy the shards at `indexes` from draining holders, or else rebuild them all in one pass.
+
+        Raise InvalidBlobError if the blob's encoding contradicts its root, or another FedvaultError.
+        """
+        entry, nodes = assignment.entry, self._node.replica.config.nodes
+        holders = {index: nodes[entry.holders[index]] for index in indexes}
+        if all(holder.state == "draining" for holder in holders.values()) and not any(
+            self.health.is_suspect(holder.endpoint) for holder in holders.values()
+        ):
+            images = {}
+            for index, holder in holders.items():
+                with suppress(FedvaultError):
+                    images[index] = await self.download_shard(entry.blob, index, holder.endpoint)
+                if index not in images:
+                    self.health.record_failure(holder.endpoint)
+            if len(images) == len(indexes):
+                return images
+        return await self._rebuild_shards(assignment, indexes)

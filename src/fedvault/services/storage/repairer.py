@@ -1,0 +1,175 @@
+"""The repair queue: blobs with a shard on a lost or draining node, or with a damaged shard here."""
+
+import asyncio
+import logging
+import sqlite3
+import time
+from collections import deque
+from contextlib import suppress
+from dataclasses import replace
+
+from fedvault.disk.assignments import FIRST_POSITION, NEVER, Assignment, Position
+from fedvault.disk.shard_files import compute_file_size
+from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
+from fedvault.services.storage.turns import Turns
+from fedvault.shards.errors import InvalidBlobError
+
+CONCURRENT_REPAIRS = 2
+# A pass starts again after this long, because a more urgent blob may have become this node's turn.
+MAX_PASS_SECONDS = 30.0
+MIN_PASS_INTERVAL_SECONDS = 0.5
+MAX_SCAN_CPU_FRACTION = 0.05
+MIN_RETRY_SECONDS = 2.0
+MAX_RETRY_SECONDS = 600.0
+RATE_WINDOW_SECONDS = 30.0
+
+logger = logging.getLogger(__name__)
+
+
+class Repairer:
+    def __init__(self, node: Node) -> None:
+        self._node, self._database = node, node.database
+        self.rebuilder = Rebuilder(node)
+        self.relocator = Relocator(node, self.rebuilder.health)
+        self._turns = Turns(node)
+        self._running: set[Position] = set()
+        self._job_ended = asyncio.Event()
+        self._planned_digest = b""
+        self._config_changed = asyncio.Event()
+        self._is_pass_outdated = False
+        self._failing_since: float | None = None
+        # (end time, start time, shard bytes) of recent repairs.
+        self._completions: deque[tuple[float, float, int]] = deque(maxlen=1024)
+        node.follower.listeners.append(lambda blocks: self._handle_blocks())
+
+    def _handle_blocks(self) -> None:
+        if self._node.replica.state.config_digest != self._planned_digest:
+            self._config_changed.set()
+        if self._database.list_damaged(1):
+            self._node.repair_needed.set()
+
+    def get_rate(self) -> float:
+        """Return the shard bytes restored per second, recently."""
+        now = time.monotonic()
+        recent = [item for item in self._completions if item[0] > now - RATE_WINDOW_SECONDS]
+        return sum(item[2] for item in recent) / (now - min(item[1] for item in recent)) if recent else 0.0
+
+    async def update_queue(self) -> None:
+        """Recompute every assignment's redundancy, a page at a time, and wait for the next config."""
+        node = self._node
+        self._config_changed.clear()
+        self._planned_digest, position = node.replica.state.config_digest, FIRST_POSITION
+        self._turns.restart()
+        self._failing_since = None
+        has_inactive_node = any(item.state != "active" for item in node.replica.config.nodes.values())
+        if has_inactive_node or self._database.list_repair_queue(None):
+            while not self._config_changed.is_set() and (page := self._database.list_assignments(position)):
+                with self._database.open_transaction():
+                    for assignment in page:
+                        node.replica.refresh_assignment(assignment)
+                position = page[-1].position
+                node.repair_needed.set()
+                await asyncio.sleep(0)
+                await node.pacer.wait_for_turn(0)
+            self._is_pass_outdated = True
+        node.repair_needed.set()
+        await self._config_changed.wait()
+
+    def _postpone(self, position: Position, retry_at: float) -> None:
+        if assignment := self._database.find_assignment(position):
+            self._database.put_assignment(replace(assignment, retry_at=retry_at))
+
+    def _get_retry_time(self) -> float:
+        """The backoff is half the time for which every repair has failed."""
+        now = time.time()
+        self._failing_since = self._failing_since or now
+        return now + min(max(MIN_RETRY_SECONDS, (now - self._failing_since) / 2), MAX_RETRY_SECONDS)
+
+    def _is_repairable_in_place(self, assignment: Assignment) -> bool:
+        return assignment.is_damaged and self._node.replica.config.nodes[self._node.node_id].state == "active"
+
+    async def _repair_blob(self, assignment: Assignment) -> None:
+        node, entry, start_time = self._node, assignment.entry, time.monotonic()
+        movable = list(self.relocator.plan_moves(entry)) if self._turns.is_own_turn(entry) else []
+        in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
+        if not movable and not in_place:
+            # No node can take the shard within the caps. A new config ends this backoff.
+            self._postpone(assignment.position, time.time() + MAX_RETRY_SECONDS)
+            return
+        images = await self.rebuilder.obtain_shards(assignment, movable + in_place)
+        for index in in_place:
+            await node.write_shard(images.pop(index), assignment.key.generation)
+        placed_count = await self.relocator.relocate(entry, images) if images else 0
+        if restored_count := placed_count + len(in_place):
+            self._failing_since = None
+            size = restored_count * compute_file_size(entry.blob.header)
+            self._completions.append((time.monotonic(), start_time, size))
+            node.counters["repaired_shards"] += restored_count
+        if placed_count < len(images):
+            raise UnavailableError(f"no node took {len(images) - placed_count} of its shards")
+
+    async def _run_job(self, position: Position) -> None:
+        try:
+            with suppress(sqlite3.OperationalError):
+                try:
+                    assignment = self._database.find_assignment(position)
+                    if assignment and assignment.redundancy is not None:
+                        await self._repair_blob(assignment)
+                except InvalidBlobError as error:
+                    logger.error("%s, so they cannot be repaired", error)
+                    self._postpone(position, NEVER)
+                except FedvaultError as error:
+                    logger.warning("cannot repair round_number=%d, member=%r yet: %s", *position, error)
+                    self._postpone(position, self._get_retry_time())
+        finally:
+            self._running.remove(position)
+            self.relocator.has_more_work = bool(self._running)
+            self._job_ended.set()
+
+    def _is_due(self, assignment: Assignment) -> bool:
+        position = assignment.position
+        if (
+            position in self._running
+            or position in self.relocator.pending
+            or assignment.retry_at > time.time()
+        ):
+            return False
+        return self._is_repairable_in_place(assignment) or self._turns.is_own_turn(assignment.entry)
+
+    async def _start_job(self, position: Position) -> None:
+        while len(self._running) >= CONCURRENT_REPAIRS:
+            self._job_ended.clear()
+            await self._job_ended.wait()
+        while len(self.relocator.pending) >= MAX_PENDING_RELOCATIONS:
+            await asyncio.sleep(MIN_PASS_INTERVAL_SECONDS)
+        self._running.add(position)
+        self.relocator.has_more_work = True
+        self._node.start_task(self._run_job(position))
+
+    async def run_pass(self) -> None:
+        """Start the repairs that are due, least redundancy first, and wait until more may be."""
+        node, last, scan_seconds = self._node, None, 0.0
+        deadline = time.monotonic() + MAX_PASS_SECONDS
+        node.repair_needed.clear()
+        self._is_pass_outdated = False
+        while True:
+            start_time = time.monotonic()
+            page = self._database.list_repair_queue(last)
+            due = [assignment.position for assignment in page if self._is_due(assignment)]
+            scan_seconds += time.monotonic() - start_time
+            if not page:
+                break
+            for position in due:
+                await self._start_job(position)
+                if self._is_pass_outdated or time.monotonic() > deadline:
+                    return
+            last = page[-1]
+            await asyncio.sleep(0)
+            await node.pacer.wait_for_turn(0)
+        await asyncio.sleep(scan_seconds / MAX_SCAN_CPU_FRACTION)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MIN_PASS_INTERVAL_SECONDS if last else None):
+                await node.repair_needed.wait()

@@ -1,0 +1,159 @@
+"""Finds damage: the inventory compares files with assignments, and the scrub verifies their bytes."""
+
+import asyncio
+import secrets
+import time
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedvault.disk.assignments import FIRST_POSITION, Assignment, Position
+from fedvault.disk.shard_files import ROUNDS_PER_BUCKET, DamagedShardError, compute_file_size
+from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.config import Identity
+from fedvault.formats.encoding import decode
+from fedvault.formats.storage_requests import RunScrub, ScrubReport
+from fedvault.services.storage.node import Node
+from fedvault.shards.geometry import Geometry
+
+# The pauses add up to this. It leaves a day of the promised 14 for the reads and for round traffic.
+SCRUB_PERIOD_SECONDS = 13 * 86_400
+# A small store is scrubbed sooner, at a rate that costs nothing.
+MIN_SCRUB_BYTES_PER_SECOND = 65_536
+MIN_SCRUB_INTERVAL_SECONDS = 2.0
+SCRUB_WINDOW_BYTES = 2**23
+MIN_INVENTORY_INTERVAL_SECONDS = 20.0
+MAX_INVENTORY_TIME_FRACTION = 0.002
+MAX_FOREIGN_SCRUB_TIME_FRACTION = 0.1
+REPAIR_POLL_SECONDS = 0.05
+
+
+class Scrubber:
+    def __init__(self, node: Node) -> None:
+        self._node, self._database = node, node.database
+        self.is_inventory_complete = asyncio.Event()
+        self._report: ScrubReport | None = None
+        self._scrub_requested, self._scrub_ended = asyncio.Event(), asyncio.Event()
+        self._next_foreign_scrub_time = 0.0
+
+    async def _check_bucket(self, bucket: int) -> None:
+        node = self._node
+        sizes = await asyncio.to_thread(node.files.list_bucket, bucket)
+        first_round = bucket * ROUNDS_PER_BUCKET
+        for assignment in self._database.list_round_range(first_round, first_round + ROUNDS_PER_BUCKET):
+            key = assignment.key
+            is_listed = sizes.pop(key, None) == compute_file_size(assignment.entry.blob.header)
+            # The listing may be older than the file.
+            if not is_listed and not assignment.is_damaged and not node.replica.is_file_present(assignment):
+                node.mark_damaged(assignment.position, key, f"{key.file_name} is missing or truncated")
+        with self._database.open_transaction():
+            for key, size in sizes.items():
+                self._database.add_unassigned(key, size, None, 0)
+
+    async def _check_inventory(self) -> None:
+        for bucket in reversed(range(self._node.replica.state.round.number // ROUNDS_PER_BUCKET + 1)):
+            await self._check_bucket(bucket)
+            await self._node.pacer.wait_for_turn(0)
+        self.is_inventory_complete.set()
+
+    async def run_inventory(self) -> None:
+        start_time = time.process_time()
+        await self._check_inventory()
+        duration = time.process_time() - start_time
+        await asyncio.sleep(
+            MIN_INVENTORY_INTERVAL_SECONDS + min(duration / MAX_INVENTORY_TIME_FRACTION, 3600)
+        )
+
+    async def _verify_shard(self, assignment: Assignment) -> bool:
+        """Return whether the shard's file is intact. A failure queues it for repair."""
+        node, blob = self._node, assignment.entry.blob
+        geometry = Geometry(blob.header)
+        step = max(1, SCRUB_WINDOW_BYTES // geometry.chunk_bytes)
+        try:
+            for first_stripe in geometry.stripes[::step]:
+                stripes = geometry.stripes[first_stripe : first_stripe + step]
+                await node.pacer.wait_for_turn(len(stripes) * geometry.chunk_bytes)
+                await node.read_shard(blob, assignment.key, stripes)
+        except DamagedShardError:
+            return False
+        # An operator may have restored the file, or a read error may have been transient.
+        node.replica.set_damaged(assignment.position, assignment.key, False)
+        node.counters["scrubbed_shards"] += 1
+        return True
+
+    async def scrub_next_shard(self) -> None:
+        """One step of the continuous scrub, whose position survives restarts."""
+        totals = self._database.get_totals()
+        shard_count = max(totals.assigned_count, 1)
+        interval = max(
+            totals.assigned_bytes / shard_count / MIN_SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS
+        )
+        await asyncio.sleep(min(interval, SCRUB_PERIOD_SECONDS / shard_count))
+        stored = self._database.get_property("scrub_position")
+        position = decode(stored, tuple[int, str]) if stored else FIRST_POSITION
+        page = self._database.list_assignments(position, 1) or self._database.list_assignments(
+            FIRST_POSITION, 1
+        )
+        for assignment in page:
+            await self._verify_shard(assignment)
+            self._database.put_property("scrub_position", assignment.position)
+
+    async def _wait_for_repair(self, position: Position) -> bool:
+        """Return whether the shard was repaired at the next attempt."""
+        node = self._node
+        while (assignment := self._database.find_assignment(position)) and assignment.is_damaged:
+            if assignment.retry_at > time.time() or node.replica.config.nodes[node.node_id].state != "active":
+                return False
+            await asyncio.sleep(REPAIR_POLL_SECONDS)
+        return True
+
+    async def run_requested_scrub(self) -> None:
+        """Wait for a request, then verify every shard and wait for the repairs."""
+        await self._scrub_requested.wait()
+        assert self._report is not None
+        report, position, start_time = ScrubReport(self._report.scrub_id), FIRST_POSITION, time.monotonic()
+        damaged: list[Position] = []
+        while page := self._database.list_assignments(position, 1):
+            assignment, position = page[0], page[0].position
+            if not await self._verify_shard(assignment):
+                damaged.append(position)
+                # End any backoff: the operator expects an attempt now.
+                if current := self._database.find_assignment(position):
+                    self._node.replica.refresh_assignment(current)
+                    self._node.repair_needed.set()
+            shard_count, checked_count = self._database.get_totals().assigned_count, report.checked_count + 1
+            self._report = report = ScrubReport(
+                report.scrub_id, False, shard_count, checked_count, len(damaged)
+            )
+        duration = time.monotonic() - start_time
+        for position in damaged:
+            repaired_count = report.repaired_count + await self._wait_for_repair(position)
+            self._report = report = replace(report, repaired_count=repaired_count)
+        self._report = replace(report, is_complete=True)
+        self._next_foreign_scrub_time = time.monotonic() + duration / MAX_FOREIGN_SCRUB_TIME_FRACTION
+        self._scrub_requested.clear()
+        self._scrub_ended.set()
+
+    async def answer(self, peer: Identity, request: RunScrub) -> ScrubReport:
+        if peer.role not in ("member", "auditor"):
+            raise RefusedError(f"{peer.name} may not request a scrub")
+        if request.scrub_id is None:
+            # A pass in progress may already be past the damage that the caller cares about.
+            if self._scrub_requested.is_set():
+                raise UnavailableError("a scrub is in progress", "no_capacity")
+            if (
+                peer.organization != self._node.organization
+                and time.monotonic() < self._next_foreign_scrub_time
+            ):
+                raise UnavailableError(
+                    "the node was scrubbed recently; its owner may scrub it", "no_capacity"
+                )
+            self._report = ScrubReport(secrets.randbits(48))
+            self._scrub_ended.clear()
+            self._scrub_requested.set()
+        elif self._report is None or self._report.scrub_id != request.scrub_id:
+            raise RefusedError(f"the node has no scrub with scrub_id={request.scrub_id}", "not_found")
+        with suppress(TimeoutError):
+            async with asyncio.timeout(request.wait_ms / 1000):
+                await self._scrub_ended.wait()
+        return self._report

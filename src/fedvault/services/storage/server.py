@@ -1,0 +1,160 @@
+"""A storage node's requests, and the background loops that run while it is ready."""
+
+import asyncio
+import logging
+import sqlite3
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats import storage_requests as storage
+from fedvault.formats.blocks import Block
+from fedvault.formats.config import Identity
+from fedvault.formats.requests import GetStatus, ReadShard, Status, StoreShard
+from fedvault.network.server import Call, Server
+from fedvault.services.storage.challenges import Challenger
+from fedvault.services.storage.collector import Collector
+from fedvault.services.storage.follower import LAZY_INTERVAL_SECONDS
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.repairer import Repairer
+from fedvault.services.storage.scrubber import Scrubber
+from fedvault.services.storage.uploads import Uploads
+
+READY_WAIT_SECONDS = 1.0
+REPORT_WAIT_SECONDS = 5.0
+FAILURE_PAUSE_SECONDS = 2.0
+MAX_LISTED_INVALID = 100
+
+logger = logging.getLogger(__name__)
+
+
+async def repeat_step(step: Callable[[], Awaitable[None]]) -> None:
+    """Run `step` forever. A full disk or an unavailable peer only pauses it."""
+    while True:
+        try:
+            await step()
+        except (FedvaultError, OSError, sqlite3.OperationalError) as error:
+            logger.warning("%s failed and will be retried: %s", step.__name__, error)
+            await asyncio.sleep(FAILURE_PAUSE_SECONDS)
+
+
+class StorageServer:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._is_ready = asyncio.Event()
+        self._uploads, self._reads = Uploads(node), Reads(node)
+        self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
+        self._collector = Collector(node, self._repairer.rebuilder)
+        self._last_round_state = node.replica.state.round
+        node.follower.listeners.append(self._record_round_progress)
+        self.server = Server(
+            node.key,
+            self._handle_call,
+            storage.StorageRequest,
+            is_authorized=lambda peer_key: peer_key in node.replica.config.identities,
+            allocate_body=self._allocate_body,
+            on_body_abandoned=lambda peer_key, request, body: self._uploads.end_upload(body),
+        )
+
+    def start_serving(self) -> None:
+        """Call once the replica has caught up past a read barrier."""
+        self._is_ready.set()
+        for step in (
+            self._scrubber.run_inventory,
+            self._scrubber.scrub_next_shard,
+            self._scrubber.run_requested_scrub,
+            self._repairer.update_queue,
+            self._repairer.run_pass,
+            self._repairer.relocator.commit_batch,
+            self._collector.collect_garbage,
+            self._collector.purge_trash,
+            self._challenger.challenge_nodes,
+        ):
+            self._node.start_task(repeat_step(step))
+
+    def _record_round_progress(self, blocks: Sequence[Block]) -> None:
+        """A round that advances uses the validators and links that repair needs, also on other nodes."""
+        previous, current = self._last_round_state, self._node.replica.state.round
+        self._last_round_state = current
+        if current != previous and self._is_ready.is_set():
+            has_opened = current.phase == "open" and not current.updates
+            self._node.pacer.record_round_traffic(0.0 if has_opened else LAZY_INTERVAL_SECONDS)
+
+    async def _identify_peer(self, peer_key: bytes) -> Identity:
+        if not self._is_ready.is_set():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(READY_WAIT_SECONDS):
+                    await self._is_ready.wait()
+            if not self._is_ready.is_set():
+                raise UnavailableError("the storage node is recovering")
+        if (peer := self._node.replica.config.identities.get(peer_key)) is None:
+            raise RefusedError(f"public_key={peer_key.hex()} is not authorized")
+        return peer
+
+    async def _allocate_body(self, peer_key: bytes, request: object, length: int) -> memoryview:
+        if not isinstance(request, StoreShard | storage.StoreRepairedShard):
+            raise InvalidInputError(f"{type(request).__name__} takes no body")
+        return await self._uploads.admit(await self._identify_peer(peer_key), request, length)
+
+    async def _handle_call(self, call: Call) -> object:
+        request: storage.StorageRequest = call.request
+        if isinstance(request, GetStatus):
+            return self._get_status()
+        if isinstance(request, StoreShard | storage.StoreRepairedShard):
+            return await self._uploads.store(call.body)
+        peer = await self._identify_peer(call.peer_key)
+        match request:
+            case ReadShard():
+                return await self._reads.read_shard(peer, request)
+            case storage.ChallengeShard():
+                return await self._reads.answer_challenge(peer, request)
+            case storage.GetNodeReport():
+                return await self._create_report(request)
+            case storage.RunScrub():
+                return await self._scrubber.answer(peer, request)
+
+    def _get_status(self) -> Status:
+        node, replica = self._node, self._node.replica
+        totals, (used_bytes, free_bytes) = node.database.get_totals(), node.quota.get_usage()
+        gauges = {
+            "shard_count": totals.assigned_count,
+            "unassigned_shard_count": totals.unassigned_count,
+            "damaged_shard_count": node.database.count_damaged(),
+            "used_bytes": used_bytes,
+            "free_bytes": free_bytes,
+            "cache_bytes": node.cache.byte_count,
+            "repair_bytes_per_second": self._repairer.get_rate(),
+            **{f"{name}_total": count for name, count in node.counters.items()},
+        }
+        return Status(
+            "ready" if self._is_ready.is_set() else "recovering",
+            replica.header.height,
+            replica.state.round.number,
+            time.time(),
+            gauges=gauges,
+        )
+
+    async def _create_report(self, request: storage.GetNodeReport) -> storage.NodeReport:
+        node, database = self._node, self._node.database
+        try:
+            async with asyncio.timeout(REPORT_WAIT_SECONDS):
+                await node.follower.wait_for_height(request.min_height, None)
+                await self._scrubber.is_inventory_complete.wait()
+        except TimeoutError:
+            raise UnavailableError("the storage node is recovering") from None
+        used_bytes, free_bytes = node.quota.get_usage()
+        return storage.NodeReport(
+            shard_count=database.get_totals().assigned_count,
+            used_bytes=used_bytes,
+            free_bytes=free_bytes,
+            is_full=not node.quota.has_capacity(node.quota.max_file_bytes, "update"),
+            damaged_count=database.count_damaged(),
+            damaged=tuple(
+                storage.BlobName(*item) for item in database.list_damaged(storage.MAX_LISTED_SHARDS)
+            ),
+            invalid=tuple(storage.BlobName(*item) for item in database.list_invalid(MAX_LISTED_INVALID)),
+            repair_rate=self._repairer.get_rate(),
+            suspected_nodes=tuple(self._challenger.suspects),
+        )

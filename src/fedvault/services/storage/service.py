@@ -1,0 +1,119 @@
+"""The storage node's process: start, catch-up, and a fresh start after a corrupt database or a new key."""
+
+import asyncio
+import errno
+import itertools
+import logging
+import sqlite3
+from contextlib import closing
+
+from fedvault.disk.assignments import AssignmentDatabase, discard_database
+from fedvault.disk.shard_buffers import BufferPool
+from fedvault.disk.shard_files import ShardFiles
+from fedvault.errors import FedvaultError, InvalidInputError
+from fedvault.formats.config import Endpoint
+from fedvault.formats.signatures import SigningKey
+from fedvault.services.runtime import ServiceOptions
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
+
+DATABASE_FILE_NAME = "assignments.sqlite"
+# Three shards of a 60 MB update. The cache returns a round's buffers here when the round ends.
+MAX_IDLE_BUFFER_BYTES = 20 * 2**20
+KEY_ATTEMPT_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+class _RestartRequested(Exception):
+    """The node must start again with another key or address."""
+
+
+def _get_endpoint(replica: LedgerReplica) -> Endpoint | None:
+    return None if replica.node_id is None else replica.config.nodes[replica.node_id].endpoint
+
+
+async def _catch_up(node: Node, has_other_keys: bool) -> None:
+    """An old disk looks like an intact one, so every start catches up past a read barrier."""
+    while True:
+        try:
+            async with asyncio.timeout(KEY_ATTEMPT_SECONDS if has_other_keys else None):
+                async with node.connect_to_all_validators() as ledger:
+                    head = await ledger.read_barrier()
+        except (TimeoutError, FedvaultError) as error:
+            logger.warning("cannot read the ledger yet: %s", str(error) or "timeout")
+            await asyncio.sleep(FAILURE_PAUSE_SECONDS)
+            if has_other_keys:
+                raise _RestartRequested from None
+        else:
+            await node.follower.wait_for_height(head.header.height, None)
+            if node.replica.node_id is not None:
+                return
+            logger.warning("the ledger has no storage node with this key yet")
+            await asyncio.sleep(FAILURE_PAUSE_SECONDS)
+
+
+async def _serve(options: ServiceOptions, node: Node, has_other_keys: bool) -> None:
+    storage_server, replica = StorageServer(node), node.replica
+    endpoint = _get_endpoint(replica)
+    ledger_changed = asyncio.Event()
+    node.follower.listeners.append(lambda blocks: ledger_changed.set())
+    node.start_task(repeat_step(node.follower.follow_ledger))
+    try:
+        if address := options.listen_address or (endpoint and endpoint.address):
+            try:
+                await storage_server.server.start(address)
+            except FedvaultError as error:
+                # The replica's address may be outdated, and then belong to another machine.
+                if options.listen_address or getattr(error.__cause__, "errno", None) == errno.EADDRINUSE:
+                    raise
+                logger.warning("%s; looking for a newer address in the ledger", error)
+                await _catch_up(node, has_other_keys)
+                if _get_endpoint(replica) == endpoint:
+                    raise
+                raise _RestartRequested from None
+        await _catch_up(node, has_other_keys)
+        current = _get_endpoint(replica)
+        if current and current == endpoint and current.public_key == node.key.public_key:
+            logger.info("ready at height %d", replica.header.height)
+            storage_server.start_serving()
+            while _get_endpoint(replica) == endpoint:
+                await ledger_changed.wait()
+                ledger_changed.clear()
+        raise _RestartRequested
+    finally:
+        await storage_server.server.close()
+        await node.pool.close()
+
+
+async def _run_once(options: ServiceOptions, attempt: int) -> None:
+    home, genesis = options.home, options.home.genesis
+    keys = [SigningKey(seed) for seed in home.load_secrets(options.key_name)]
+    files = ShardFiles(options.data_directory, genesis.consortium_id, BufferPool(MAX_IDLE_BUFFER_BYTES))
+    with closing(AssignmentDatabase(options.data_directory / DATABASE_FILE_NAME)) as database:
+        replica = LedgerReplica(genesis, [key.public_key for key in keys], database, files.get_size)
+        # The replica may predate a key rotation, so attempts alternate with the newest key.
+        endpoint = _get_endpoint(replica)
+        key = next((key for key in keys if endpoint and key.public_key == endpoint.public_key), keys[-1])
+        key = keys[-1] if attempt % 2 else key
+        async with asyncio.TaskGroup() as group:
+            await _serve(options, Node(home.name, key, replica, files, group.create_task), len(keys) > 1)
+
+
+async def run_storage_node(options: ServiceOptions) -> None:
+    """Serve until cancelled. Raise FedvaultError if the node cannot start."""
+    path = options.data_directory / DATABASE_FILE_NAME
+    for attempt in itertools.count():
+        try:
+            try:
+                await _run_once(options, attempt)
+            except BaseExceptionGroup as group:
+                raise group.exceptions[0] from None
+        except _RestartRequested:
+            logger.info("starting again with the key and address that the ledger names")
+        except sqlite3.OperationalError as error:
+            raise InvalidInputError(f"cannot use {path}: {error}") from error
+        except sqlite3.DatabaseError as error:
+            logger.error("discarding %s, and deriving it from the ledger again: %s", path, error)
+            discard_database(path)

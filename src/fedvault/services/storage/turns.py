@@ -1,0 +1,83 @@
+"""Which holder repairs a blob, decided by each holder alone.
+
+The holders take turns in shard order, active ones first. A holder's turn comes when each earlier one is
+unreachable or has stopped committing relocations. Two repairers only waste work: the ledger takes one.
+"""
+
+import time
+from collections.abc import Sequence
+
+from fedvault.client.node_probes import probe_node
+from fedvault.errors import FedvaultError
+from fedvault.formats.blocks import Block
+from fedvault.formats.repair import RelocationRecord
+from fedvault.formats.state import BlobEntry
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.pacer import CYCLE_SECONDS
+
+# A correct repairer commits at least once in each of the pacer's cycles.
+TAKEOVER_SECONDS = CYCLE_SECONDS + 5
+# A holder that commits just often enough cannot keep its turn for longer than this.
+MAX_TURN_SECONDS = 7200.0
+FIRST_PROBE_SECONDS = 1.0
+PROBE_INTERVAL_SECONDS = 5.0
+
+_STATE_ORDER = {"active": 0, "draining": 1, "lost": 2}
+
+
+class Turns:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._start_time = time.monotonic()
+        self._progress_times: dict[int, float] = {}
+        self._next_probe_times: dict[int, float] = {}
+        self._unreachable: set[int] = set()
+        node.follower.listeners.append(self._record_progress)
+
+    def restart(self) -> None:
+        """Call when node states have changed, which gives every repairer new work."""
+        self._start_time = time.monotonic()
+
+    def _record_progress(self, blocks: Sequence[Block]) -> None:
+        for block in blocks:
+            for record in block.records:
+                if isinstance(record, RelocationRecord):
+                    self._progress_times[record.repairer_id] = time.monotonic()
+
+    async def _probe_node(self, node_id: int) -> None:
+        node, is_ready = self._node, True
+        try:
+            await probe_node(node.pool, node.consortium_id, node.replica.config.nodes[node_id])
+        except FedvaultError:
+            is_ready = False
+        self._next_probe_times[node_id] = time.monotonic() + PROBE_INTERVAL_SECONDS
+        if is_ready:
+            self._unreachable.discard(node_id)
+        elif node_id not in self._unreachable:
+            self._unreachable.add(node_id)
+            self._node.repair_needed.set()
+
+    def _is_reachable(self, node_id: int, now: float) -> bool:
+        """Return the result of the last probe, and start another if it is due."""
+        if now < self._progress_times.get(node_id, -PROBE_INTERVAL_SECONDS) + PROBE_INTERVAL_SECONDS:
+            return True
+        if now >= max(self._next_probe_times.get(node_id, 0.0), self._start_time + FIRST_PROBE_SECONDS):
+            self._next_probe_times[node_id] = float("inf")
+            self._node.start_task(self._probe_node(node_id))
+        return node_id not in self._unreachable
+
+    def is_own_turn(self, entry: BlobEntry) -> bool:
+        nodes, now = self._node.replica.config.nodes, time.monotonic()
+        order = sorted(entry.holders, key=lambda node_id: _STATE_ORDER[nodes[node_id].state])
+        idle_seconds, skipped_count = now - self._start_time, 0
+        for node_id in order[: order.index(self._node.node_id)]:
+            if not self._is_reachable(node_id, now):
+                continue
+            skipped_count += 1
+            idle_seconds = min(idle_seconds, now - self._progress_times.get(node_id, self._start_time))
+            if (
+                idle_seconds < skipped_count * TAKEOVER_SECONDS
+                and now - self._start_time < skipped_count * MAX_TURN_SECONDS
+            ):
+                return False
+        return True
