@@ -14,6 +14,7 @@ from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, U
 # Command name: "module:attribute" in fedvault.cli.commands. `--help` imports every such module.
 COMMANDS = {
     "audit": "audit:audit",
+    "bench": "bench:bench",
     "cluster": "cluster:cluster",
     "completion": "completion:completion",
     "demo": "demo:demo",

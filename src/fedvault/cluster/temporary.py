@@ -1,8 +1,10 @@
 """Cleanup of a local cluster that works even if its creator is killed."""
 
+import os
 import shutil
 import subprocess
 import sys
+import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -26,6 +28,25 @@ def guard_cluster(directory: Path, *, keep_empty_directory: bool = False) -> Ite
         finally:
             if guard.poll() is None:
                 guard.communicate(_CLEAN)
+
+
+@contextmanager
+def create_guarded_directory(directory: Path | None, keep_running: bool = False) -> Iterator[Path]:
+    """Yield a new or empty directory for a cluster, removed unless `keep_running` and no error."""
+    from fedvault.founding.identity import require_empty_directory
+
+    if directory is None:
+        # /tmp is often in memory, where fsync does nothing and the shards would not fit.
+        directory = Path(tempfile.mkdtemp(prefix="fedvault-", dir=os.environ.get("TMPDIR") or "/var/tmp"))
+        is_new = True
+    else:
+        require_empty_directory(directory)
+        is_new = not directory.exists()
+        directory.mkdir(parents=True, exist_ok=True)
+    with guard_cluster(directory, keep_empty_directory=not is_new) as release:
+        yield directory
+        if keep_running:
+            release()
 
 
 def _run_guard(directory: Path, keep_empty_directory: bool) -> None:

@@ -1,4 +1,4 @@
-"""The demo's check of free disk and memory."""
+"""The check of free disk and memory before a demo or benchmark."""
 
 import re
 import shutil
@@ -29,7 +29,7 @@ def read_available_memory() -> int:
 
 
 def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_count: int) -> None:
-    """Raise UnavailableError, with both figures, unless the demo fits on this machine."""
+    """Raise UnavailableError, with both figures, unless the run fits on this machine."""
     config, code, length = genesis.config, genesis.config.storage.code, genesis.update_length
     server_count = len(config.members) + len(config.nodes) + len(config.aggregators)
     # A model is float32, so it counts as two updates of a 16-bit spec.
@@ -46,7 +46,7 @@ def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_
     ):
         if required > available:
             raise UnavailableError(
-                f"the demo needs {format_bytes(required)} of {resource}, and {format_bytes(available)} is "
+                f"this run needs {format_bytes(required)} of {resource}, and {format_bytes(available)} is "
                 "free; use fewer --members or --rounds, a smaller --layout, or another --directory",
                 "no_capacity",
             )

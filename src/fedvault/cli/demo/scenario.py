@@ -3,10 +3,8 @@
 import multiprocessing
 import os
 import signal
-import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.pool import Pool
@@ -30,11 +28,10 @@ from fedvault.cluster import control
 from fedvault.cluster.creation import count_ports, create_cluster, create_default_settings
 from fedvault.cluster.directory import ClusterDirectory
 from fedvault.cluster.ports import reserve_ports
-from fedvault.cluster.temporary import guard_cluster
+from fedvault.cluster.temporary import create_guarded_directory
 from fedvault.disk.home import read_genesis
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.genesis import Genesis
-from fedvault.founding.identity import require_empty_directory
 
 MAX_WORKER_COUNT = 8
 CONFLICTING_INDEX, REVOKING_INDEX = 0, 1
@@ -183,24 +180,6 @@ def _verify_offline(cluster: ClusterDirectory, bundle: Path, model: Model, is_st
     )
 
 
-@contextmanager
-def _create_directory(directory: Path | None, keep_running: bool) -> Iterator[Path]:
-    if directory is None:
-        # /tmp is often in memory, where fsync does nothing and the shards would not fit.
-        directory = Path(
-            tempfile.mkdtemp(prefix="fedvault-demo-", dir=os.environ.get("TMPDIR") or "/var/tmp")
-        )
-        is_new = True
-    else:
-        require_empty_directory(directory)
-        is_new = not directory.exists()
-        directory.mkdir(parents=True, exist_ok=True)
-    with guard_cluster(directory, keep_empty_directory=not is_new) as release:
-        yield directory
-        if keep_running:
-            release()
-
-
 def _start_cluster(directory: Path, options: DemoOptions, worker_count: int) -> Genesis:
     settings, start_time = create_default_settings(options.member_count), time.monotonic()
     with reserve_ports(count_ports(settings)) as base_port, show_progress("Ready processes") as report:
@@ -227,7 +206,7 @@ def run_demo(options: DemoOptions) -> dict[str, Any]:
         workers = stack.enter_context(
             multiprocessing.get_context("fork").Pool(worker_count, _initialize_worker)
         )
-        directory = stack.enter_context(_create_directory(options.directory, options.keep_running))
+        directory = stack.enter_context(create_guarded_directory(options.directory, options.keep_running))
         stack.callback(workers.terminate)
         _print_line(f"Founding a consortium of {options.member_count} members in {directory}")
         _start_cluster(directory, options, worker_count)

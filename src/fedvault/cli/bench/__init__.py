@@ -1,0 +1,1 @@
+"""Timed rounds on a local cluster."""

@@ -1,0 +1,28 @@
+"""CPU time and peak memory of other processes (Linux)."""
+
+import re
+import time
+from contextlib import suppress
+from pathlib import Path
+
+
+def list_process_tree(pid: int) -> list[int]:
+    with suppress(OSError):
+        return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+    return []
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Return 0 for a process that has ended."""
+    with suppress(OSError):
+        # This is clock_getcpuclockid(pid). /proc counts in ticks of 10 ms, too coarse for a storage node.
+        return time.clock_gettime(~pid << 3 | 2)
+    return 0.0
+
+
+def read_peak_memory(pid: int) -> int:
+    """Return the peak resident bytes, including shared pages; 0 for a process that has ended."""
+    with suppress(OSError):
+        if match := re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
+            return int(match[1]) * 1024
+    return 0
