@@ -53,7 +53,7 @@ def summarize_seed(validator_count, seed):
         simulation = run_seed(validator_count, seed)
     except Exception as error:
         frame = traceback.extract_tb(error.__traceback__)[-1]
-        message = re.sub(r"\b[0-9a-f]*\d[0-9a-f]*\b", "N", f"{error}\n".splitlines()[0])
+        message = re.sub(r"(?<!promise )\b[0-9a-f]*\d[0-9a-f]*\b", "N", f"{error}\n".splitlines()[0])
         return seed, f"{type(error).__name__} in {frame.name}: {message}", {}, 0
     state = simulation.checker.head.state
     counters = {

@@ -36,7 +36,9 @@ class Behavior:
 
     def transmit_vote(self, recipients, kind, epoch, view, digest):
         value = (epoch, view, ZERO_DIGEST if kind is VoteKind.NULLIFY else digest)
-        self.transmit_message(recipients, Vote(kind, *value, self.sign_value(VOTE_TAGS[kind], value)))
+        # A replica that is still starting would take this vote as proof of an old disk and discard its log.
+        if self.node.is_ready:
+            self.transmit_message(recipients, Vote(kind, *value, self.sign_value(VOTE_TAGS[kind], value)))
 
     def transmit_proposal(self, recipients, proposal, snapshot):
         self.transmit_message(recipients, replace(proposal, block=snapshot.block))
@@ -55,7 +57,7 @@ class Equivocating(Behavior):
 
     def observe_events(self, events):
         for event in events:
-            if isinstance(getattr(event, "message", None), Proposal) and self.node.is_ready:
+            if isinstance(getattr(event, "message", None), Proposal):
                 header = event.message.block.header
                 for kind in VoteKind:
                     recipients = self.select_recipients(self.node.replica.validators.peers)

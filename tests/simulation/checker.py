@@ -120,19 +120,17 @@ class Checker:
                 assert inputs == expected, f"promise 4: model {round_number} has other inputs than the close"
                 self.round_opened_ms = self.simulation.now_ms
 
-    def is_before_deadline(self):
-        """Return whether the open round's deadline is still ahead on the fastest clock."""
-        simulation = self.simulation
-        fastest_rate = max([100, *simulation.scenario.clock_rates.values()])
-        elapsed_ms = (simulation.now_ms - self.round_opened_ms) * fastest_rate / 100
-        return elapsed_ms + 1 < simulation.scenario.deadline_ms
+    def get_earliest_deadline(self):
+        """Return the open round's deadline on the fastest clock, rounded down."""
+        scenario = self.simulation.scenario
+        return self.round_opened_ms + scenario.deadline_ms * 100 // max([100, *scenario.clock_rates.values()]) - 2
 
     def _check_close(self, round_number, parent):
         certified, config = self.certified[round_number], parent.round_config
         assert round_number not in self.input_sets, f"round {round_number} closed twice"
         members = config.active_members.keys() & parent.config.active_members.keys()
         assert members <= certified.keys() or (
-            not self.is_before_deadline() and len(certified) >= config.rounds.min_updates
+            self.simulation.now_ms >= self.get_earliest_deadline() and len(certified) >= config.rounds.min_updates
         ), f"early close: round {round_number} with {len(certified)} updates"
         # Every quorum of close votes includes one of any f + 1 validators.
         for record, acceptors in self.acceptors.items():

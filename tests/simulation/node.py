@@ -155,7 +155,7 @@ class Node:
             case effects.AppendLog(entries):
                 if self.keeps_backups and simulation.generator.random() < 0.5:
                     self.backups.append((copy_store(self.store), self.log))
-                self.log = (*self.log, *entries)
+                self.log = (*(self.log or ()), *entries)
             case effects.CreateLog(entries):
                 self.log = entries
             case effects.DiscardLog():

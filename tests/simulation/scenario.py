@@ -19,6 +19,14 @@ BEHAVIOR_NAMES = (
 DISK_FAULTS = ("wipe", "corrupt_log", "corrupt_ledger", "rollback", "rollback_log")
 MESSAGE_KINDS = ("NOTARIZE", "NULLIFY", "FINALIZE", "Proposal", "PendingRecords", "SyncResponse", "CloseVote")
 
+# Short runs reach the code behind these limits only if the limits are small.
+SMALL_LIMITS = {
+    "fedvault.consensus.sync.MAX_SYNC_BATCH_BYTES": 1500,
+    "fedvault.consensus.simplex.VIEW_WINDOW": 2,
+    "fedvault.consensus.block_tree.MAX_CERTIFICATES_PER_MESSAGE": 5,
+    "fedvault.ledger.chain.MAX_BLOCK_RECORDS": 2,
+}
+
 
 @dataclass(frozen=True)
 class Crash:
@@ -87,6 +95,7 @@ class Scenario:
     offline_indexes: tuple[int, ...] = ()
     clock_rates: dict[int, int] = field(default_factory=dict)
     settings: Settings = field(default_factory=Settings)
+    limits: dict[str, int] = field(default_factory=dict)
     deadline_ms: int = 1000
     tick_ms: int = 10
     progress_timeout_ms: int = 60_000
@@ -135,15 +144,10 @@ def generate_scenario(validator_count, seed):
         for _ in range(generator.randint(1, duration_ms // 250))
     ]
     if generator.random() < 0.25:
-        # A removal must keep the fault limit, or the misbehaving validators would exceed it.
-        actions = ["add", "rotate"] + ["remove"] * (compute_fault_limit(validator_count - 1) == fault_limit)
         faults += [
-            ValidatorChange(
-                generator.randrange(duration_ms), generator.choice(actions), generator.choice(indexes)
-            )
-            for _ in range(generator.randint(1, 3))
+            ValidatorChange(generator.randrange(duration_ms), action, generator.choice(indexes))
+            for action in generator.choices(("add", "rotate", "remove"), k=generator.randint(1, 4))
         ]
-        faults += [ValidatorChange(generator.randrange(duration_ms), "remove", generator.choice(indexes))]
     byzantine_count = generator.choice((0, fault_limit, fault_limit, generator.randint(0, fault_limit)))
     names = generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))
     return Scenario(
@@ -152,7 +156,8 @@ def generate_scenario(validator_count, seed):
         tuple(sorted(faults, key=lambda fault: fault.time_ms)),
         {index: generator.choice(names) for index in generator.sample(indexes, byzantine_count)},
         clock_rates={index: generator.choice((50, 90, 100, 100, 110, 200)) for index in select_subset()},
-        settings=Settings(votes_through_leader=generator.random() < 0.3),
+        settings=Settings(votes_through_leader=generator.random() < 0.3, min_view_timeout_ms=generator.choice((100, 500))),
+        limits={name: value for name, value in SMALL_LIMITS.items() if generator.random() < 0.3},
         deadline_ms=generator.choice((300, 700, 1500)),
         tick_ms=generator.choice((5, 10, 20, 20) if validator_count < 20 else (10, 20)),
     )

@@ -2,7 +2,7 @@
 
 import heapq
 import random
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import cache
 from hashlib import blake2b
 from itertools import count
@@ -16,6 +16,7 @@ from tests.simulation.behaviors import BEHAVIORS
 from tests.simulation.checker import Checker, count_tolerated_faults
 from tests.simulation.network import Network
 from tests.simulation.node import Node
+from tests.simulation.validator_changes import ValidatorChanger
 from tests.simulation.workload import Workload
 from tests.support.consortium import Consortium, get_key
 
@@ -56,8 +57,7 @@ class Simulation:
         self.has_validator_changes = any(isinstance(item, faults.ValidatorChange) for item in scenario.faults)
         self.checker = Checker(self, Ledger(self.consortium.genesis, MemoryStore()).head)
         self.nodes, self.network = [], Network(self, encodes_messages)
-        self.workload = Workload(self)
-        self.has_faults = True
+        self.workload, self._changer = Workload(self), ValidatorChanger(self)
         for index, member in enumerate(self.consortium.genesis.config.members):
             name = scenario.behaviors.get(index)
             for _ in range(1 + (name == "twins")):
@@ -122,7 +122,7 @@ class Simulation:
             case faults.NetworkConditions():
                 self.network.conditions = fault
             case faults.ValidatorChange():
-                pass
+                self._changer.begin_change(fault)
 
     def handle_crash(self, node, fault):
         if fault.disk_fault and self._is_disk_fault_tolerated(node, fault.disk_fault):
@@ -143,7 +143,6 @@ class Simulation:
     def stop_faults(self):
         """Byzantine validators go on, unless the ledger needs their votes to restore damaged disks."""
         self.write_trace("faults stop")
-        self.has_faults = False
         self.network.heal()
         damaged_count = sum(node.disk_fault is not None for node in self.nodes)
         if damaged_count + len(self.scenario.behaviors) > count_tolerated_faults(
@@ -203,9 +202,12 @@ class Simulation:
                 checker.check_proofs(node)
 
     def run(self):
-        self.advance_time(self.scenario.fault_duration_ms)
-        self.stop_faults()
-        self.check_progress()
+        with ExitStack() as stack:
+            for name, value in self.scenario.limits.items():
+                stack.enter_context(mock.patch(name, value))
+            self.advance_time(self.scenario.fault_duration_ms)
+            self.stop_faults()
+            self.check_progress()
         return self
 
 

@@ -1,6 +1,7 @@
 """Members, aggregators, governance and readers. They react to the committed chain and retry until done."""
 
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -32,7 +33,7 @@ class Workload:
         # By (node, start count, record digest).
         self.unanswered = {}
         self.barriers, self._barrier_requests, self._barrier_count = {}, [], 0
-        self._updates, self._submitters = {}, set()
+        self._submitters = set()
 
     def _schedule_call(self, max_delay_ms, function, *arguments):
         time_ms = self.simulation.now_ms + 1 + self.generator.randrange(max_delay_ms)
@@ -73,13 +74,24 @@ class Workload:
                 self._schedule_call(
                     spread_ms, self._submit_update, snapshot.state.round.number, member, variant
                 )
+        if is_new_round and self.generator.random() < 0.5:
+            self.simulation.schedule_call(self.checker.get_earliest_deadline() - 1, self._revoke_before_close)
         if self.generator.random() < 0.3:
             self._schedule_call(spread_ms, lambda: self.submit_record(self.forge_record(self.checker.head)))
+
+    def _revoke_before_close(self):
+        """Give the revocation of a certified update to every validator."""
+        head = self.checker.head
+        if head.state.round.updates:
+            record = self.checker.records[self.generator.choice(head.state.round.updates).ledger_index]
+            self.submit_record(self.consortium.create_revocation(head, record), len(head.config.validators))
 
     def _submit_update(self, round_number, member, variant):
         head = self.checker.head
         if head.state.round.number != round_number or member not in head.config.active_members:
             return
+        if len(self._submitters) == len(head.config.members) - 1 and self.generator.random() < 0.3:
+            self._revoke_before_close()
         self._submitters.add(member)
         self.submit_until(
             self.consortium.create_update(head, member, variant),
@@ -97,7 +109,7 @@ class Workload:
             updates = tuple(replace(entry, revoked_index=None) for entry in round_state.updates)
             state = replace(snapshot.state, round=replace(round_state, updates=updates))
             fields = {"state": state, "config": snapshot.config, "round_config": snapshot.round_config}
-            self.submit_record(self.consortium.create_model(type("View", (), fields)))
+            self.submit_record(self.consortium.create_model(SimpleNamespace(**fields)))
         self.submit_until(
             self.consortium.create_model(snapshot),
             lambda: (
@@ -139,11 +151,11 @@ class Workload:
             self.submit_record(record)
             self.simulation.schedule_call(self.simulation.now_ms + RETRY_INTERVAL_MS, retry_submission)
 
-    def submit_record(self, record):
-        """Give `record` to one reachable validator, or sometimes to f + 1 of them."""
+    def submit_record(self, record, count=None):
+        """Give `record` to `count` reachable validators; by default to one, or sometimes to f + 1."""
         keys = self.checker.head.config.validator_keys
         nodes = [node for node in self.simulation.list_responsive_nodes() if node.key.public_key in keys]
-        count = count_tolerated_faults(len(keys)) + 1 if self.generator.random() < 0.3 else 1
+        count = count or (count_tolerated_faults(len(keys)) + 1 if self.generator.random() < 0.3 else 1)
         digest = compute_record_digest(record)
         for node in () if self.is_stopped else self.generator.sample(nodes, min(count, len(nodes))):
             request = (node, node.start_count, digest)
@@ -162,7 +174,7 @@ class Workload:
             and head.state.round.phase == "open"
             and node.is_ready
             and node.replica.ledger.head.state.config_digest == head.state.config_digest
-            and self.checker.is_before_deadline()
+            and self.simulation.now_ms < self.checker.get_earliest_deadline()
             and not self._submitters
             >= head.round_config.active_members.keys() & head.config.active_members.keys()
         )

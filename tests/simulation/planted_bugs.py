@@ -1,0 +1,90 @@
+"""Deliberate bugs in consensus and the ledger, each with the check that must catch it."""
+
+from contextlib import ExitStack, contextmanager
+from unittest import mock
+
+from fedvault.consensus import context, simplex, voter
+from fedvault.consensus.block_tree import BlockTree
+from fedvault.consensus.closing import RoundCloser
+from fedvault.consensus.effects import BarrierReached
+from fedvault.consensus.log_entries import BlockEntry, VoteEntry
+from fedvault.consensus.messages import VoteKind
+from fedvault.consensus.pool import RecordPool
+from fedvault.consensus.replica import Replica
+from fedvault.consensus.restart import RestartProtocol
+from fedvault.formats.config import compute_quorum
+from fedvault.formats.state import RoundState
+from fedvault.ledger import authorization, proofs, rounds
+
+
+def ignore_call(*arguments):
+    return None
+
+
+def reduce_quorum(validator_count):
+    return compute_quorum(validator_count) - 1
+
+
+def filter_loaded_log(convert_entries):
+    initialize = voter.Voter.__init__
+    return voter.Voter, "__init__", lambda self, owner, entries: initialize(self, owner, convert_entries(entries))
+
+
+def drop_logged_entries(entry_type):
+    return filter_loaded_log(lambda entries: entries and [item for item in entries if type(item) is not entry_type])
+
+
+def accept_head_as_parent(tree, digest=None, find_parent=BlockTree.find_parent):
+    return tree._ledger.head if digest == tree._ledger.head.digest else find_parent(tree, digest)
+
+
+def skip_own_logged_votes(self, *arguments, initialize=simplex.Simplex.__init__):
+    initialize(self, *arguments)
+    self._uncounted_votes = []
+
+
+def trust_known_header(verifier, anchor, verify_anchor=proofs.Verifier.verify_anchor):
+    header = anchor.commit.header
+    return header if header == verifier._last_verified.header else verify_anchor(verifier, anchor)
+
+
+def answer_barrier_at_once(replica, barrier_id):
+    replica._context.effects.append(BarrierReached(barrier_id))
+
+
+FINALIZE_AFTER_NULLIFY = voter._EXCLUDED_KINDS | {VoteKind.FINALIZE: (VoteKind.FINALIZE,)}
+
+# The start of the expected failure message, then (owner, attribute, replacement) for each patch.
+PLANTED_BUGS = {
+    "quorum_minus_one": ("fork", (context, "compute_quorum", reduce_quorum), (proofs, "compute_quorum", reduce_quorum)),
+    "vote_before_fsync": ("vote not durable", (context.Context, "send_after_log", context.Context.send)),
+    "lost_log_treated_as_new": ("conflicting votes", filter_loaded_log(lambda entries: entries or ())),
+    "votes_without_catching_up": ("promise 9", (RestartProtocol, "_has_enough_replies", lambda self: True)),
+    "logged_votes_forgotten": ("conflicting votes", drop_logged_entries(VoteEntry)),
+    "logged_blocks_forgotten": ("no progress", drop_logged_entries(BlockEntry)),
+    "own_logged_vote_not_counted": ("no progress", (simplex.Simplex, "__init__", skip_own_logged_votes)),
+    "votes_not_resent": ("no progress", (simplex.Simplex, "resend_votes", ignore_call)),
+    "finalize_after_nullify": ("conflicting votes", (voter, "_EXCLUDED_KINDS", FINALIZE_AFTER_NULLIFY)),
+    "skipped_views_unchecked": ("fork", (BlockTree, "find_parent", accept_head_as_parent)),
+    "certificates_unchecked": ("no progress", (simplex, "verify_certificate", ignore_call)),
+    "known_anchor_unchecked": ("no progress", (proofs.Verifier, "verify_anchor", trust_known_header)),
+    "receipts_unchecked": ("forged record", (authorization, "check_receipts", ignore_call)),
+    "sender_unchecked": ("forged record", (authorization, "check_sender", ignore_call)),
+    "close_votes_unchecked": ("forged record", (rounds, "verify_quorum", ignore_call)),
+    "revocation_ignored": (
+        "promise 4",
+        (RoundState, "get_input_set", lambda self: sorted(self.updates, key=lambda entry: entry.member)),
+    ),
+    "conflict_without_evidence": ("promise 3", (RecordPool, "_add_evidence", ignore_call)),
+    "deadline_ignored": ("early close", (RoundCloser, "deadline_ms", 0)),
+    "close_ignores_pending_records": ("censored record", (RoundCloser, "_has_pending_record", ignore_call)),
+    "barrier_does_not_wait": ("stale read", (Replica, "_begin_barrier", answer_barrier_at_once)),
+}
+
+
+@contextmanager
+def plant_bug(name):
+    with ExitStack() as stack:
+        for patch in PLANTED_BUGS[name][1:]:
+            stack.enter_context(mock.patch.object(*patch))
+        yield
