@@ -2,12 +2,13 @@
 
 from contextlib import suppress
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from fedvault.consensus import messages
 from fedvault.consensus.messages import VOTE_TAGS, Proposal, Vote, VoteKind
-from fedvault.errors import FedvaultError
-from fedvault.formats.encoding import ZERO_DIGEST, Tag
+from fedvault.errors import FedvaultError, InvalidInputError
+from fedvault.formats.encoding import ZERO_DIGEST, Tag, decode_union, encode
 from fedvault.formats.round_records import CloseRecord, RestartRecord
 from fedvault.ledger import chain
 from fedvault.ledger.rules import apply_record
@@ -178,6 +179,32 @@ class Flooding(Behavior):
         self.transmit_message(recipients, message)
 
 
+class Fuzzing(Behavior):
+    """Sends a copy of each message with one value changed, if that copy still parses."""
+
+    def send_message(self, recipients, message):
+        with suppress(InvalidInputError):
+            mutated = encode(self._mutate_value(msgpack.decode(encode(message))))
+            self.transmit_message(recipients, decode_union(mutated, messages.Message))
+        self.transmit_message(recipients, message)
+
+    def _mutate_value(self, value):
+        choose = self.generator.choice
+        match value:
+            case [_, *_] if self.generator.random() < 0.9:
+                index = self.generator.randrange(len(value))
+                return [*value[:index], self._mutate_value(value[index]), *value[index + 1 :]]
+            case list():
+                return choose((None, [], value[1:], value[:-1], value[::-1], value * 2))
+            case bool():
+                return not value
+            case int():
+                return choose((-1, 0, value - 1, value + 1, self.simulation.scenario.validator_count, 2**53))
+            case bytes():
+                return choose((bytes(len(value)), self.generator.randbytes(len(value))))
+        return choose(("", "member-00", bytes(32)))
+
+
 BEHAVIORS = {
     "twins": Behavior,
     "equivocating": Equivocating,
@@ -187,4 +214,5 @@ BEHAVIORS = {
     "silent": Silent,
     "withholding": Withholding,
     "flooding": Flooding,
+    "fuzzing": Fuzzing,
 }

@@ -123,14 +123,19 @@ class Checker:
     def get_earliest_deadline(self):
         """Return the open round's deadline on the fastest clock, rounded down."""
         scenario = self.simulation.scenario
-        return self.round_opened_ms + scenario.deadline_ms * 100 // max([100, *scenario.clock_rates.values()]) - 2
+        return (
+            self.round_opened_ms
+            + scenario.deadline_ms * 100 // max([100, *scenario.clock_rates.values()])
+            - 2
+        )
 
     def _check_close(self, round_number, parent):
         certified, config = self.certified[round_number], parent.round_config
         assert round_number not in self.input_sets, f"round {round_number} closed twice"
         members = config.active_members.keys() & parent.config.active_members.keys()
         assert members <= certified.keys() or (
-            self.simulation.now_ms >= self.get_earliest_deadline() and len(certified) >= config.rounds.min_updates
+            self.simulation.now_ms >= self.get_earliest_deadline()
+            and len(certified) >= config.rounds.min_updates
         ), f"early close: round {round_number} with {len(certified)} updates"
         # Every quorum of close votes includes one of any f + 1 validators.
         for record, acceptors in self.acceptors.items():

@@ -31,7 +31,7 @@ class Node:
     def __init__(self, simulation, index, member, key):
         self.simulation, self.index, self.member, self.key = simulation, index, member, key
         self.store, self.log, self.backups = MemoryStore(), (), []
-        self.replica = self.behavior = self.disk_fault = self.pending_crash = None
+        self.replica = self.behavior = self.disk_fault = self.pending_crash = self.recovery_absentees = None
         self.is_correct, self.keeps_backups = True, False
         self.start_count, self.nonce, self.paused_until_ms = 0, b"", 0
         self.clock_rate = simulation.scenario.clock_rates.get(index, 100)
@@ -62,7 +62,13 @@ class Node:
         ledger = Ledger(simulation.consortium.genesis, self.store)
         simulation.write_trace(self, "starts; disk fault:", self.disk_fault)
         self.replica = Replica(
-            ledger, self.key, self.log, self.nonce, self._read_clock(), simulation.scenario.settings
+            ledger,
+            self.key,
+            self.log,
+            self.nonce,
+            self._read_clock(),
+            simulation.scenario.settings,
+            self.recovery_absentees,
         )
         simulation.checker.record_start(self)
         if self.behavior:

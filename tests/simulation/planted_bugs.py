@@ -27,11 +27,17 @@ def reduce_quorum(validator_count):
 
 def filter_loaded_log(convert_entries):
     initialize = voter.Voter.__init__
-    return voter.Voter, "__init__", lambda self, owner, entries: initialize(self, owner, convert_entries(entries))
+    return (
+        voter.Voter,
+        "__init__",
+        lambda self, owner, entries: initialize(self, owner, convert_entries(entries)),
+    )
 
 
 def drop_logged_entries(entry_type):
-    return filter_loaded_log(lambda entries: entries and [item for item in entries if type(item) is not entry_type])
+    return filter_loaded_log(
+        lambda entries: entries and [item for item in entries if type(item) is not entry_type]
+    )
 
 
 def accept_head_as_parent(tree, digest=None, find_parent=BlockTree.find_parent):
@@ -56,7 +62,11 @@ FINALIZE_AFTER_NULLIFY = voter._EXCLUDED_KINDS | {VoteKind.FINALIZE: (VoteKind.F
 
 # The start of the expected failure message, then (owner, attribute, replacement) for each patch.
 PLANTED_BUGS = {
-    "quorum_minus_one": ("fork", (context, "compute_quorum", reduce_quorum), (proofs, "compute_quorum", reduce_quorum)),
+    "quorum_minus_one": (
+        "fork",
+        (context, "compute_quorum", reduce_quorum),
+        (proofs, "compute_quorum", reduce_quorum),
+    ),
     "vote_before_fsync": ("vote not durable", (context.Context, "send_after_log", context.Context.send)),
     "lost_log_treated_as_new": ("conflicting votes", filter_loaded_log(lambda entries: entries or ())),
     "votes_without_catching_up": ("promise 9", (RestartProtocol, "_has_enough_replies", lambda self: True)),

@@ -15,6 +15,7 @@ BEHAVIOR_NAMES = (
     "silent",
     "withholding",
     "flooding",
+    "fuzzing",
 )
 DISK_FAULTS = ("wipe", "corrupt_log", "corrupt_ledger", "rollback", "rollback_log")
 MESSAGE_KINDS = ("NOTARIZE", "NULLIFY", "FINALIZE", "Proposal", "PendingRecords", "SyncResponse", "CloseVote")
@@ -156,7 +157,9 @@ def generate_scenario(validator_count, seed):
         tuple(sorted(faults, key=lambda fault: fault.time_ms)),
         {index: generator.choice(names) for index in generator.sample(indexes, byzantine_count)},
         clock_rates={index: generator.choice((50, 90, 100, 100, 110, 200)) for index in select_subset()},
-        settings=Settings(votes_through_leader=generator.random() < 0.3, min_view_timeout_ms=generator.choice((100, 500))),
+        settings=Settings(
+            votes_through_leader=generator.random() < 0.3, min_view_timeout_ms=generator.choice((100, 500))
+        ),
         limits={name: value for name, value in SMALL_LIMITS.items() if generator.random() < 0.3},
         deadline_ms=generator.choice((300, 700, 1500)),
         tick_ms=generator.choice((5, 10, 20, 20) if validator_count < 20 else (10, 20)),

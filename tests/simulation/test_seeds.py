@@ -1,0 +1,50 @@
+"""A sample of the generated scenarios, the seeds that once failed, and the planted bugs."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.__main__ import summarize_seed
+from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
+from tests.simulation.simulation import run_seed
+
+SAMPLE = [
+    *((4, first, first + 100) for first in range(0, 600, 100)),
+    *((7, first, first + 50) for first in range(0, 150, 50)),
+    (5, 0, 50),
+    (6, 0, 50),
+    (40, 2, 3),
+]
+MAX_SEARCHED_SEEDS = 3000
+
+
+@pytest.mark.parametrize(("validator_count", "first_seed", "end_seed"), SAMPLE)
+def test_generated_scenarios_are_safe_and_make_progress(validator_count, first_seed, end_seed):
+    failures = {seed: summarize_seed(validator_count, seed)[1] for seed in range(first_seed, end_seed)}
+    assert {seed: failure for seed, failure in failures.items() if failure} == {}
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_planted_bug_is_caught(name):
+    expected = PLANTED_BUGS[name][0]
+    with plant_bug(name):
+        seeds = range(MAX_SEARCHED_SEEDS)
+        seed = next((seed for seed in seeds if f": {expected}" in (summarize_seed(4, seed)[1] or "")), None)
+    assert seed is not None, f"no seed below {MAX_SEARCHED_SEEDS} fails with {expected!r}"
+    run_seed(4, seed)
+
+
+def test_replay_gives_the_same_trace_in_every_process():
+    traces = {
+        subprocess.check_output(
+            [sys.executable, "-m", "tests.simulation", "8", "--trace"],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+            cwd=Path(__file__).parents[2],
+        )
+        for hash_seed in ("1", "2", "3")
+    }
+    assert len(traces) == 1
+    assert b"BlocksCommitted" in traces.pop()
