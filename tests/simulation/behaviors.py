@@ -11,6 +11,7 @@ from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, decode_union, encode
 from fedvault.formats.round_records import CloseRecord, RestartRecord
 from fedvault.ledger import chain
+from fedvault.ledger.prover import create_batch
 from fedvault.ledger.rules import apply_record
 
 
@@ -153,6 +154,21 @@ class Withholding(Behavior):
         self.transmit_message(recipients if is_heartbeat else self.select_recipients(recipients), message)
 
 
+class Hoarding(Behavior):
+    """Completes finalizations for itself only, and proves them just to validators that are catching up."""
+
+    def send_message(self, recipients, message):
+        if isinstance(message, messages.SyncResponse) and (batch := message.batch):
+            ledger = self.node.replica.ledger
+            if len(batch.blocks) > 1:
+                batch = create_batch(ledger, batch.blocks[0].header.height, 0, max_bytes=1)
+                self.transmit_message(recipients, messages.SyncResponse(batch, (), ()))
+        elif isinstance(message, Proposal):
+            self.transmit_message(recipients, replace(message, certificates=()))
+        elif getattr(message, "kind", None) is not VoteKind.FINALIZE:
+            self.transmit_message(recipients, message)
+
+
 class Flooding(Behavior):
     """Sends votes for future views, false claims of progress, and certificates and proofs that are forged."""
 
@@ -213,6 +229,7 @@ BEHAVIORS = {
     "stale": Stale,
     "silent": Silent,
     "withholding": Withholding,
+    "hoarding": Hoarding,
     "flooding": Flooding,
     "fuzzing": Fuzzing,
 }

@@ -1,4 +1,7 @@
-"""Authenticated one-way messages with delay, reordering, loss, duplication and partitions."""
+"""One-way messages with delay, reordering, loss, duplication and partitions.
+
+As with the service's TLS connections, each end's key must be a validator's in the other end's ledger.
+"""
 
 from fedvault.consensus.events import MessageReceived, PeerDisconnected
 from fedvault.consensus.messages import Envelope
@@ -27,8 +30,16 @@ class Network:
             if partition.side and (node.index in partition.side) != is_twin
         }
 
+    def is_connected(self, sender, recipient):
+        is_inside = sender in self.side
+        return is_inside == (recipient in self.side) or (self.is_one_way and not is_inside)
+
     def send_message(self, sender, recipients, message):
-        simulation, conditions, side = self.simulation, self.conditions, self.side
+        simulation, conditions, known_keys = (
+            self.simulation,
+            self.conditions,
+            sender.replica.validators.indexes,
+        )
         draw, tick_ms = simulation.generator.random, simulation.scenario.tick_ms
         if self.encodes_messages:
             (message,) = decode(encode(Envelope((message,))), Envelope).messages
@@ -37,9 +48,11 @@ class Network:
         filtered = self.message_filter.recipients if kinds and get_message_kind(message) in kinds else ()
         for key in recipients:
             for node in self.nodes_by_key.get(key, ()):
-                if (sender in side) != (node in side) and (sender in side or not self.is_one_way):
+                if node.replica is None or node.key.public_key != key or key not in known_keys:
                     continue
-                if node.replica is None or node.index in filtered or draw() < conditions.loss_rate:
+                if event.sender not in node.replica.validators.indexes or not self.is_connected(sender, node):
+                    continue
+                if node.index in filtered or draw() < conditions.loss_rate:
                     continue
                 for _ in range(1 + (draw() < conditions.duplication_rate)):
                     tick = next_tick + int(draw() ** 2 * conditions.max_delay_ms) // tick_ms

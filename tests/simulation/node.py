@@ -8,6 +8,8 @@ from fedvault.consensus.messages import Certificate, Vote
 from fedvault.consensus.replica import Replica
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.store import MemoryStore
+from tests.simulation.bootstrap import Bootstrap
+from tests.simulation.scenario import Crash
 
 MAX_CALLS_PER_INSTANT = 1000
 
@@ -25,11 +27,13 @@ def copy_store(store):
 class Node:
     """`log` and `store` are the disk; `replica` is None while the process is down.
 
-    `disk_fault` names the damage until a nonce of a later start has committed on this validator.
+    `disk_fault` names the damage until a nonce of a later start has committed on this validator. Like the
+    service, it restarts with another of its `keys` when the ledger names that one.
     """
 
     def __init__(self, simulation, index, member, key):
         self.simulation, self.index, self.member, self.key = simulation, index, member, key
+        self.keys = {key.public_key: key}
         self.store, self.log, self.backups = MemoryStore(), (), []
         self.replica = self.behavior = self.disk_fault = self.pending_crash = self.recovery_absentees = None
         self.is_correct, self.keeps_backups = True, False
@@ -60,6 +64,7 @@ class Node:
         if self.log and generator.random() < 0.5:
             self.log = tuple(compact_entries(self.log))
         ledger = Ledger(simulation.consortium.genesis, self.store)
+        self.key = self._select_key(ledger)
         simulation.write_trace(self, "starts; disk fault:", self.disk_fault)
         self.replica = Replica(
             ledger,
@@ -73,7 +78,12 @@ class Node:
         simulation.checker.record_start(self)
         if self.behavior:
             self.behavior.attach_replica()
+        Bootstrap(self)
         self.handle_events(())
+
+    def _select_key(self, ledger):
+        member = ledger.head.config.members_by_name.get(self.member)
+        return self.keys[member.validator.public_key] if member else [*self.keys.values()][-1]
 
     def crash(self):
         """Carry out `pending_crash`, if it is still pending."""
@@ -136,6 +146,10 @@ class Node:
             for effect in batch[:cut_index]:
                 self._execute_effect(effect)
             if cut_index is not None:
+                return self.crash()
+            ledger = self.replica.ledger
+            if len(self.keys) > 1 and not ledger.is_catching_up and self._select_key(ledger) is not self.key:
+                self.pending_crash = Crash(simulation.now_ms, (self.index,), downtime_ms=10)
                 return self.crash()
             if timer.time_ms > local_ms:
                 return self._set_timer(-((self._clock_origin_ms - timer.time_ms) * 100 // self.clock_rate))

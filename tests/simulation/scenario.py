@@ -14,6 +14,7 @@ BEHAVIOR_NAMES = (
     "stale",
     "silent",
     "withholding",
+    "hoarding",
     "flooding",
     "fuzzing",
 )

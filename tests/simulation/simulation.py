@@ -101,7 +101,7 @@ class Simulation:
         return [
             node
             for node in self.nodes
-            if node.is_correct and node.key.public_key in keys and node.index not in offline
+            if node.is_correct and not node.keys.keys().isdisjoint(keys) and node.index not in offline
         ]
 
     def _inject_fault(self, fault):

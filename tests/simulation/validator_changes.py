@@ -9,7 +9,7 @@ POLL_INTERVAL_MS = 100
 
 
 class ValidatorChanger:
-    """A new key starts with an empty ledger and its first vote log. A retired key keeps following."""
+    """A new member starts with an empty ledger and its first vote log."""
 
     def __init__(self, simulation):
         self.simulation, self._target_epoch = simulation, 0
@@ -24,9 +24,14 @@ class ValidatorChanger:
             member = create_member(len(config.members))
             simulation.add_node(len(config.members), member.name, get_key(member.name, "validator"))
             records = governance.create_approved_proposal(consortium, head, AddMember(member))
-        elif change.action == "rotate" and member.state == "active":
+        elif (
+            change.action == "rotate"
+            and member.state == "active"
+            and change.index not in simulation.scenario.behaviors
+        ):
             key = get_key(member.name, f"validator/{member.sequence}")
-            simulation.add_node(change.index, member.name, key)
+            nodes = simulation.network.nodes_by_key[member.validator.public_key]
+            simulation.network.nodes_by_key[key.public_key], nodes[0].keys[key.public_key] = nodes, key
             records = [governance.create_key_rotation(consortium, head, member.name, "validator")]
         elif change.action == "remove" and self._can_remove_member(config, member):
             records = governance.create_approved_proposal(consortium, head, SetState(member.name, "removed"))

@@ -195,7 +195,7 @@ class Workload:
         barrier = Barrier(head.header.height, head.config.validator_keys, epoch_height)
         self.barriers[self._barrier_count] = barrier
         for node in self.simulation.nodes:
-            if node.key.public_key not in barrier.validator_keys:
+            if node.keys.keys().isdisjoint(barrier.validator_keys):
                 continue
             if node.is_correct:
                 self._schedule_call(
@@ -207,7 +207,8 @@ class Workload:
     def _request_barrier(self, node, barrier_index):
         if barrier_index not in self.barriers:
             return
-        if node not in self.simulation.list_responsive_nodes():
+        keys = self.barriers[barrier_index].validator_keys
+        if node not in self.simulation.list_responsive_nodes() or node.key.public_key not in keys:
             return self._schedule_call(RETRY_INTERVAL_MS, self._request_barrier, node, barrier_index)
         self._barrier_requests.append((node, node.start_count, barrier_index))
         node.handle_events((BarrierRequested(len(self._barrier_requests)),))
