@@ -179,7 +179,14 @@ class Ledger:
         Return their snapshots; raise IntegrityError if the batch is not proven.
         """
         first_height, head_height = batch.blocks[0].header.height, self.head.header.height
-        self.verifier.verify_batch(batch, min(first_height, head_height + 1))
+        verifier, anchor = self.verifier, batch.anchor.commit.header
+        if self.head.state.epoch <= anchor.epoch < verifier.epoch:
+            # One faulty peer may have proven the end of an epoch that the correct ones have yet to commit,
+            # and they may need this validator's vote for that.
+            if anchor.height > verifier.epoch_proofs[anchor.epoch].commit.header.height:
+                raise IntegrityError(f"height {anchor.height} is past the end of epoch {anchor.epoch}")
+            verifier = verifier.copy_at_epoch(anchor.epoch)
+        verifier.verify_batch(batch, min(first_height, head_height + 1))
         snapshot = self.head
         for block in batch.blocks[head_height + 1 - first_height :]:
             try:

@@ -1,6 +1,7 @@
 """Verification of ledger facts from the genesis alone. Every failed check raises IntegrityError."""
 
 from collections.abc import Sequence
+from copy import copy
 from itertools import pairwise
 
 from fedvault.errors import IntegrityError
@@ -91,11 +92,24 @@ class Verifier:
         self.validator_keys = genesis.config.validator_keys
         self.epoch_proofs: list[EpochProof] = []
         self._epoch_parent = self._last_verified = CommitProof(create_genesis_header(genesis), None)
-        self._previous_keys = self.validator_keys
+        self._genesis_keys = self.validator_keys
 
     @property
     def epoch(self) -> int:
         return len(self.epoch_proofs)
+
+    def _get_epoch_keys(self, epoch: int) -> tuple[bytes, ...]:
+        return self.epoch_proofs[epoch - 1].next_validator_keys if epoch else self._genesis_keys
+
+    def copy_at_epoch(self, epoch: int) -> "Verifier":
+        """Return a verifier of the earlier `epoch`, for a ledger that has yet to execute its blocks."""
+        verifier = copy(self)
+        verifier.epoch_proofs, verifier.validator_keys = (
+            self.epoch_proofs[:epoch],
+            self._get_epoch_keys(epoch),
+        )
+        verifier._epoch_parent = verifier._last_verified = self.epoch_proofs[epoch].commit
+        return verifier
 
     def _verify_commit(self, commit: CommitProof, epoch: int, validator_keys: Sequence[bytes]) -> None:
         header, certificate = commit.header, commit.finalization
@@ -123,7 +137,7 @@ class Verifier:
             self._verify_commit(proof.commit, self.epoch, self.validator_keys)
             if header.next_validators != compute_digest(Tag.VALIDATORS, proof.next_validator_keys):
                 raise IntegrityError(f"the validator keys after epoch {header.epoch} do not match its header")
-            self._previous_keys, self.validator_keys = self.validator_keys, proof.next_validator_keys
+            self.validator_keys = proof.next_validator_keys
             self.epoch_proofs.append(proof)
             self._epoch_parent = self._last_verified = proof.commit
 
@@ -137,7 +151,7 @@ class Verifier:
         if commit in (self._last_verified, self._epoch_parent):
             return header
         if header == self._epoch_parent.header:
-            self._verify_commit(commit, header.epoch, self._previous_keys)
+            self._verify_commit(commit, header.epoch, self._get_epoch_keys(header.epoch))
         else:
             self._verify_commit(commit, self.epoch, self.validator_keys)
             if header.next_validators is not None:
