@@ -38,6 +38,7 @@ from fedvault.consensus.sync import Synchronizer, create_sync_response
 from fedvault.consensus.voter import Voter
 from fedvault.errors import IntegrityError
 from fedvault.formats.blocks import BlockBatch
+from fedvault.formats.config import Member
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.chain import Ledger, Snapshot
@@ -101,6 +102,17 @@ class Replica:
     def deadline_ms(self) -> int | None:
         """The open round's deadline, on the clock of `now_ms`."""
         return self._closer.deadline_ms
+
+    def list_bootstrap_sources(self) -> list[Member]:
+        """Return the validators to ask for blocks under any key, if the head does not advance.
+
+        A ready replica asks those that seem down: their key or its own may have changed in a later block.
+        """
+        return [
+            member
+            for member in self.ledger.head.config.validators
+            if not self.is_ready or self._context.is_down(member.validator.public_key)
+        ]
 
     def get_gauges(self) -> dict[str, float]:
         return {

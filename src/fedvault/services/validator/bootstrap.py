@@ -26,14 +26,14 @@ FETCH_TIMEOUT_SECONDS = 5.0
 async def fetch_blocks_when_stalled(
     replica: Replica, load_keys: Callable[[], Sequence[SigningKey]], add_event: Callable[[Event], None]
 ) -> None:
-    """Run forever. Act only while `replica` is not ready and its head does not advance."""
+    """Run forever. Act only while the head of `replica` does not advance."""
     ledger = replica.ledger
     for attempt in count(replica.validators.own_index or 0):
         head = ledger.head
         await asyncio.sleep(STALL_SECONDS)
-        if replica.is_ready or ledger.head is not head:
+        members = replica.list_bootstrap_sources()
+        if not members or ledger.head is not head:
             continue
-        members = head.config.validators
         endpoint = Endpoint(members[attempt % len(members)].validator.address, ANY_SERVER_KEY)
         for key in reversed(load_keys()):
             request = GetBlocks(head.header.height + 1, ledger.verifier.epoch, max_bytes=MAX_SYNC_BATCH_BYTES)
@@ -45,7 +45,7 @@ async def fetch_blocks_when_stalled(
                     ):
                         add_event(BatchFetched(batch))
                         await asyncio.sleep(0.01)
-                        if replica.is_ready or ledger.head.header.height < request.first_height:
+                        if ledger.head.header.height < request.first_height or not ledger.is_catching_up:
                             break
                         request = GetBlocks(
                             ledger.head.header.height + 1, ledger.verifier.epoch, max_bytes=request.max_bytes

@@ -161,7 +161,10 @@ class Validator:
             return None
         if isinstance(request, requests.GetStatus):
             return self._get_status()
-        if not self._replica.is_ready:
+        # Blocks verify themselves, and may be what the others need to learn this validator's new key.
+        if not self._replica.is_ready and not (
+            isinstance(request, requests.GetBlocks) and sender in self._replica.validators.indexes
+        ):
             raise UnavailableError(f"the validator of {self._options.home.name!r} is recovering")
         return self._answer_request(sender, request)
 
