@@ -6,6 +6,7 @@ import sys
 import time
 import traceback
 from collections import Counter
+from dataclasses import is_dataclass
 from enum import Enum
 from functools import partial
 from multiprocessing import Pool
@@ -41,8 +42,9 @@ def format_value(value):
             return f"Block(epoch={header.epoch} view={header.view} height={header.height} {digests} {kinds})"
         case msgspec.Struct() if type(value).__name__.endswith("Record"):
             return type(value).__name__
-        case _ if type(value).__module__.startswith("fedvault") and hasattr(value, "__match_args__"):
-            fields = " ".join(format_value(getattr(value, name)) for name in value.__match_args__)
+        case _ if isinstance(value, msgspec.Struct) or is_dataclass(value):
+            names = getattr(value, "__struct_fields__", None) or value.__match_args__
+            fields = " ".join(format_value(getattr(value, name)) for name in names if name != "signature")
             return f"{type(value).__name__}({fields})"
     return str(value)
 

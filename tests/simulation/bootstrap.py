@@ -23,9 +23,9 @@ class Bootstrap:
         if self.node.replica is not self.replica:
             return
         self._attempt += 1
-        if self.replica.is_ready or self.node.height != height:
+        members = self.replica.list_bootstrap_sources()
+        if not members or self.node.height != height:
             return self._wait_for_stall()
-        members = self.replica.ledger.head.config.validators
         name = members[self._attempt % len(members)].name
         self._fetch_batch(next(node for node in self.simulation.nodes if node.member == name), -1)
 
@@ -36,14 +36,18 @@ class Bootstrap:
         if node.height == previous_height or not self._is_serving(server):
             return self._wait_for_stall()
         epoch = self.replica.ledger.verifier.epoch
-        if batch := create_batch(server.replica.ledger, node.height + 1, epoch, sync.MAX_SYNC_BATCH_BYTES):
+        # A Byzantine server proves its head with a single block, and then stops.
+        max_bytes = 1 if server.behavior else sync.MAX_SYNC_BATCH_BYTES
+        if batch := create_batch(server.replica.ledger, node.height + 1, epoch, max_bytes):
             node.deliver_event(simulation.now_ms + 1, BatchFetched(batch))
+        if server.behavior:
+            return self._wait_for_stall()
         simulation.schedule_call(simulation.now_ms + FETCH_MS, self._fetch_batch, server, node.height)
 
     def _is_serving(self, server):
         return (
-            server.is_ready
-            and not server.behavior
+            server.replica
+            and not server.replica.ledger.is_catching_up
             and self.simulation.network.is_connected(self.node, server)
             and not server.replica.validators.indexes.keys().isdisjoint(self.node.keys)
         )

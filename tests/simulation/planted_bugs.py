@@ -15,6 +15,7 @@ from fedvault.consensus.restart import RestartProtocol
 from fedvault.formats.config import compute_quorum
 from fedvault.formats.state import RoundState
 from fedvault.ledger import authorization, proofs, rounds
+from tests.simulation.scenario import SMALL_LIMITS, Crash, DropMessages, Partition, Scenario, ValidatorChange
 
 
 def ignore_call(*arguments):
@@ -58,9 +59,14 @@ def answer_barrier_at_once(replica, barrier_id):
     replica._context.effects.append(BarrierReached(barrier_id))
 
 
+def list_sources_unless_ready(replica):
+    return [] if replica.is_ready else replica.ledger.head.config.validators
+
+
+NO_PROBES = (RestartProtocol, "_has_enough_replies", lambda self: True)
 FINALIZE_AFTER_NULLIFY = voter._EXCLUDED_KINDS | {VoteKind.FINALIZE: (VoteKind.FINALIZE,)}
 
-# The start of the expected failure message, then (owner, attribute, replacement) for each patch.
+# A pattern for the expected failure message, then (owner, attribute, replacement) for each patch.
 PLANTED_BUGS = {
     "quorum_minus_one": (
         "fork",
@@ -68,16 +74,24 @@ PLANTED_BUGS = {
         (proofs, "compute_quorum", reduce_quorum),
     ),
     "vote_before_fsync": ("vote not durable", (context.Context, "send_after_log", context.Context.send)),
-    "lost_log_treated_as_new": ("conflicting votes", filter_loaded_log(lambda entries: entries or ())),
-    "votes_without_catching_up": ("promise 9", (RestartProtocol, "_has_enough_replies", lambda self: True)),
+    "no_restart_rule": ("conflicting votes", filter_loaded_log(lambda entries: entries or ()), NO_PROBES),
+    "votes_without_catching_up": ("promise 9", NO_PROBES),
     "logged_votes_forgotten": ("conflicting votes", drop_logged_entries(VoteEntry)),
     "logged_blocks_forgotten": ("no progress", drop_logged_entries(BlockEntry)),
     "own_logged_vote_not_counted": ("no progress", (simplex.Simplex, "__init__", skip_own_logged_votes)),
     "votes_not_resent": ("no progress", (simplex.Simplex, "resend_votes", ignore_call)),
     "finalize_after_nullify": ("conflicting votes", (voter, "_EXCLUDED_KINDS", FINALIZE_AFTER_NULLIFY)),
-    "skipped_views_unchecked": ("fork", (BlockTree, "find_parent", accept_head_as_parent)),
+    "skipped_views_unchecked": ("fork|does not descend", (BlockTree, "find_parent", accept_head_as_parent)),
     "certificates_unchecked": ("no progress", (simplex, "verify_certificate", ignore_call)),
     "known_anchor_unchecked": ("no progress", (proofs.Verifier, "verify_anchor", trust_known_header)),
+    "later_epoch_blocks_catch_up": (
+        "no progress",
+        (proofs.Verifier, "copy_at_epoch", lambda self, epoch: self),
+    ),
+    "own_key_rotation_missed": (
+        "no progress",
+        (Replica, "list_bootstrap_sources", list_sources_unless_ready),
+    ),
     "receipts_unchecked": ("forged record", (authorization, "check_receipts", ignore_call)),
     "sender_unchecked": ("forged record", (authorization, "check_sender", ignore_call)),
     "close_votes_unchecked": ("forged record", (rounds, "verify_quorum", ignore_call)),
@@ -89,6 +103,33 @@ PLANTED_BUGS = {
     "deadline_ignored": ("early close", (RoundCloser, "deadline_ms", 0)),
     "close_ignores_pending_records": ("censored record", (RoundCloser, "_has_pending_record", ignore_call)),
     "barrier_does_not_wait": ("stale read", (Replica, "_begin_barrier", answer_barrier_at_once)),
+}
+
+
+# The generated scenarios reach these bugs in 1 of 500 seeds or fewer. These reach them within a few seeds.
+FOCUSED_SCENARIOS = {
+    "own_logged_vote_not_counted": Scenario(
+        4,
+        3000,
+        (DropMessages(0, ("NULLIFY",), (1, 2, 3)), Crash(2200, (1, 2, 3), 5000)),
+        offline_indexes=(0,),
+    ),
+    "skipped_views_unchecked": Scenario(
+        4, 3000, (DropMessages(200, ("FINALIZE",), (1, 2)),), {0: "equivocating"}
+    ),
+    "close_ignores_pending_records": Scenario(4, 3000, behaviors={0: "censoring"}, deadline_ms=300),
+    "known_anchor_unchecked": Scenario(
+        4,
+        3000,
+        (Crash(0, (1,), 3000),),
+        {
+            0: "flooding",
+        },
+        limits=SMALL_LIMITS,
+    ),
+    "later_epoch_blocks_catch_up": Scenario(
+        4, 1500, (Partition(0, (1,)), ValidatorChange(1400, "rotate", 2)), {0: "hoarding"}
+    ),
 }
 
 

@@ -144,6 +144,16 @@ def test_validator_changes_survive_restarts_and_a_lagging_validator(seed):
     assert simulation.checker.head.state.epoch >= 1
 
 
+@pytest.mark.parametrize("lagging_indexes", [(1,), (2, 3)])
+def test_key_rotation_completes_if_only_one_side_sees_the_finalization(lagging_indexes):
+    """Validator 0 is offline, so both sides are needed, and neither recognizes the other's key."""
+    faults = (DropMessages(0, ("FINALIZE", "SyncResponse"), lagging_indexes), ValidatorChange(0, "rotate", 1))
+    scenario = Scenario(4, 1500, faults, offline_indexes=(0,))
+    assert Simulation(scenario, 0).run().checker.head.state.epoch == 1
+    with plant_bug("own_key_rotation_missed"), pytest.raises(AssertionError, match="no progress"):
+        Simulation(scenario, 0).run()
+
+
 def test_idle_ledger_makes_no_blocks_and_enters_no_views():
     simulation = Simulation(Scenario(4, deadline_ms=HOUR_MS), 0)
     simulation.advance_time(1000)

@@ -1,6 +1,7 @@
-"""A sample of the generated scenarios, the seeds that once failed, and the planted bugs."""
+"""A sample of the generated scenarios and the planted bugs."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -8,8 +9,9 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.__main__ import summarize_seed
-from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
-from tests.simulation.simulation import run_seed
+from tests.simulation.planted_bugs import FOCUSED_SCENARIOS, PLANTED_BUGS, plant_bug
+from tests.simulation.scenario import generate_scenario
+from tests.simulation.simulation import Simulation, use_hash_signatures
 
 SAMPLE = [
     *((4, first, first + 100) for first in range(0, 600, 100)),
@@ -18,7 +20,7 @@ SAMPLE = [
     (6, 0, 50),
     (40, 2, 3),
 ]
-MAX_SEARCHED_SEEDS = 3000
+MAX_SEARCHED_SEEDS = 1000
 
 
 @pytest.mark.parametrize(("validator_count", "first_seed", "end_seed"), SAMPLE)
@@ -27,14 +29,25 @@ def test_generated_scenarios_are_safe_and_make_progress(validator_count, first_s
     assert {seed: failure for seed, failure in failures.items() if failure} == {}
 
 
+def find_failure(name, seed):
+    scenario = FOCUSED_SCENARIOS.get(name) or generate_scenario(4, seed)
+    try:
+        with use_hash_signatures():
+            Simulation(scenario, seed).run()
+    except AssertionError as error:
+        return str(error)
+    return ""
+
+
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_is_caught(name):
+    """The first seed that fails with the bug must pass without it."""
     expected = PLANTED_BUGS[name][0]
     with plant_bug(name):
-        seeds = range(MAX_SEARCHED_SEEDS)
-        seed = next((seed for seed in seeds if f": {expected}" in (summarize_seed(4, seed)[1] or "")), None)
+        seeds = (seed for seed in range(MAX_SEARCHED_SEEDS) if re.search(expected, find_failure(name, seed)))
+        seed = next(seeds, None)
     assert seed is not None, f"no seed below {MAX_SEARCHED_SEEDS} fails with {expected!r}"
-    run_seed(4, seed)
+    assert find_failure(name, seed) == ""
 
 
 def test_replay_gives_the_same_trace_in_every_process():
