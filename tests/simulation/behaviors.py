@@ -155,10 +155,21 @@ class Withholding(Behavior):
 
 
 class Hoarding(Behavior):
-    """Completes finalizations for itself only, and proves them just to validators that are catching up."""
+    """Completes finalizations for itself only, and proves them just to validators that are catching up.
+
+    If the validator set is going to change, it behaves correctly until a block ends the epoch.
+    """
+
+    def _is_hoarding(self):
+        replica = self.node.replica
+        headers = [node.block.header for node in replica._simplex.tree.nodes.values()]
+        is_epoch_ending = replica.validators.epoch or any(header.next_validators for header in headers)
+        return is_epoch_ending or not self.simulation.has_validator_changes
 
     def send_message(self, recipients, message):
-        if isinstance(message, messages.SyncResponse) and (batch := message.batch):
+        if not self._is_hoarding():
+            self.transmit_message(recipients, message)
+        elif isinstance(message, messages.SyncResponse) and (batch := message.batch):
             ledger = self.node.replica.ledger
             if len(batch.blocks) > 1:
                 batch = create_batch(ledger, batch.blocks[0].header.height, 0, max_bytes=1)

@@ -83,7 +83,10 @@ PLANTED_BUGS = {
     "finalize_after_nullify": ("conflicting votes", (voter, "_EXCLUDED_KINDS", FINALIZE_AFTER_NULLIFY)),
     "skipped_views_unchecked": ("fork|does not descend", (BlockTree, "find_parent", accept_head_as_parent)),
     "certificates_unchecked": ("no progress", (simplex, "verify_certificate", ignore_call)),
-    "known_anchor_unchecked": ("no progress", (proofs.Verifier, "verify_anchor", trust_known_header)),
+    "known_anchor_unchecked": (
+        "no progress|finalization is not for",
+        (proofs.Verifier, "verify_anchor", trust_known_header),
+    ),
     "later_epoch_blocks_catch_up": (
         "no progress",
         (proofs.Verifier, "copy_at_epoch", lambda self, epoch: self),
@@ -128,7 +131,7 @@ FOCUSED_SCENARIOS = {
         limits=SMALL_LIMITS,
     ),
     "later_epoch_blocks_catch_up": Scenario(
-        4, 1500, (Partition(0, (1,)), ValidatorChange(1400, "rotate", 2)), {0: "hoarding"}
+        4, 3000, (Partition(0, (1,)), ValidatorChange(1000, "add")), {0: "hoarding"}
     ),
 }
 

@@ -50,7 +50,7 @@ class Pause:
 
 @dataclass(frozen=True)
 class Partition:
-    """Replaces the last partition. Messages from `side` to the rest are lost, and back unless `is_one_way`."""
+    """Replaces the last partition. `side` cannot reach the rest, nor the reverse unless `is_one_way`."""
 
     time_ms: int
     side: tuple[int, ...]

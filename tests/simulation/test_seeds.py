@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from fedvault.errors import IntegrityError
 from tests.simulation.__main__ import summarize_seed
 from tests.simulation.planted_bugs import FOCUSED_SCENARIOS, PLANTED_BUGS, plant_bug
 from tests.simulation.scenario import generate_scenario
@@ -34,7 +35,7 @@ def find_failure(name, seed):
     try:
         with use_hash_signatures():
             Simulation(scenario, seed).run()
-    except AssertionError as error:
+    except (AssertionError, IntegrityError) as error:
         return str(error)
     return ""
 

@@ -237,7 +237,7 @@ def _is_block_complete(parent: Snapshot, epoch: int, transition: Transition) -> 
 
 
 def execute_block(parent: Snapshot, block: Block, transition: Transition) -> Snapshot:
-    """Apply `block` to `transition`, which starts at `parent`; raise FedvaultError if the block is invalid."""
+    """Apply `block` to `transition`, which starts at `parent`; raise FedvaultError if it is invalid."""
     header, byte_count = block.header, 0
     if header.epoch not in (parent.state.epoch, parent.header.epoch) or (
         parent.header.is_trailer and header.epoch != parent.header.epoch
