@@ -52,7 +52,7 @@ def run_scenario(
     round_count: int,
     timeout: float,
 ) -> dict[str, Any]:
-    """Alternate between the arrival patterns in `spreads`, `round_count` times each. Return the JSON report."""
+    """Alternate between the patterns in `spreads`, `round_count` times each. Return the JSON report."""
     rounds = []
     settings = create_default_settings(member_count)
     with run_benchmark_cluster(settings, layout, directory, round_count * len(spreads), timeout) as benchmark:
@@ -84,8 +84,9 @@ def format_report(report: dict[str, Any]) -> Iterator[str]:
         saved = [seconds for item in rounds for seconds in item["saved_seconds"]]
         if arrivals == "burst":
             yield f"burst round time: {_format_values([item['round_seconds'] for item in rounds])}"
-        yield f"{arrivals} close-to-model: {_format_values([item['close_to_model_seconds'] for item in rounds])}"
-        yield f"{arrivals} time to saved: median {median(saved):.3f} s, max {max(saved):.3f} s, {len(saved)} samples"
+        close_to_model = [item["close_to_model_seconds"] for item in rounds]
+        yield f"{arrivals} close-to-model: {_format_values(close_to_model)}"
+        yield f"{arrivals} time to saved: median {median(saved):.3f} s, max {max(saved):.3f} s of {len(saved)}"
         cpu_seconds = (f"{median(item['cpu_seconds'][role] for item in rounds):.2f}" for role in ROLES)
         cpu_rows.append([f"CPU s per {arrivals} round", *cpu_seconds])
     memory_row = ["largest process", *(format_bytes(report["peak_memory_bytes"][role]) for role in ROLES)]
