@@ -1,12 +1,14 @@
 """The audit commands against a cluster of real processes."""
 
 import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 
 from fedvault import RefusedError
-from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support import independent_verifier
 
 
@@ -142,4 +144,21 @@ def test_export_ends_at_its_timeout_without_output(create_cluster, tmp_path):
     cluster = create_cluster(start=False)
     arguments = ("audit", "export", "--round", 0, "--output", tmp_path / "bundle", "--timeout", 0.5)
     assert cluster.run_cli(*arguments, expected_status=4)["error"] == "timeout"
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_terminated_export_leaves_nothing(cluster, tmp_path):
+    command = [sys.executable, "-m", "fedvault", "audit", "export", "--round", "1"]
+    command += ["--output", tmp_path / "bundle", "--home", cluster.get_home()]
+    storage_nodes = cluster.list_names("storage")
+    cluster.pause(*storage_nodes)
+    try:
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until(lambda: list(tmp_path.glob(".*/proof.bin")))
+            finally:
+                process.terminate()
+    finally:
+        cluster.resume(*storage_nodes)
+    assert process.returncode == 130
     assert list(tmp_path.iterdir()) == []

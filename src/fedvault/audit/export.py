@@ -103,7 +103,7 @@ def replay_rounds(
     genesis, reports = cluster.genesis, []
     with (
         tempfile.TemporaryDirectory(prefix="fedvault-replay-") as name,
-        Workers(worker_count) as workers,
+        Workers(genesis, worker_count) as workers,
     ):
         directory = Path(name)
         proof, rounds = _write_round_ledger(cluster, directory, first_round, last_round)

@@ -7,8 +7,10 @@ so the arithmetic is known to have run on the bytes that match the fingerprint, 
 
 import multiprocessing
 import os
+import signal
+import threading
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -22,6 +24,8 @@ from fedvault.adapters.payload import DTYPES, PayloadLayout, allocate_buffer
 from fedvault.aggregation import kernels
 from fedvault.audit.bundle import open_regular_file
 from fedvault.audit.checks import Check, CheckError
+from fedvault.errors import UnavailableError
+from fedvault.formats.genesis import Genesis
 
 RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
 MAX_WORKER_COUNT = 16
@@ -129,13 +133,31 @@ def _compute_range_in_worker(computation: Computation, start: int) -> RangeResul
     return compute_range(computation, start, _range_buffers)
 
 
-class Workers:
-    """The threads and processes of one verification. Processes start only for a large round."""
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
 
-    def __init__(self, worker_count: int | None = None) -> None:
-        self._worker_count = worker_count or min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
-        self._threads = ThreadPoolExecutor(self._worker_count)
+
+def _initialize_worker() -> None:
+    """Leave an interruption to the parent, and never outlive it."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+class Workers:
+    """The threads and processes of one verification. Small rounds use no processes."""
+
+    def __init__(self, genesis: Genesis, worker_count: int | None = None) -> None:
+        worker_count = worker_count or min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
+        self._threads = ThreadPoolExecutor(worker_count)
         self._processes: ProcessPoolExecutor | None = None
+        if worker_count > 1 and genesis.update_length * len(genesis.config.members) >= MIN_PARALLEL_BYTES:
+            # A fork saves every worker its imports, but is safe only without other threads.
+            context = multiprocessing.get_context("fork" if threading.active_count() == 1 else "spawn")
+            self._processes = ProcessPoolExecutor(worker_count, context, _initialize_worker)
+            # The first task forks all workers, which must precede the first hashing thread.
+            self._processes.submit(os.getpid)
 
     def __enter__(self) -> Self:
         return self
@@ -154,14 +176,12 @@ class Workers:
     def compute_ranges(self, computation: Computation) -> Iterator[RangeResult]:
         """Yield the result of every range, in order."""
         starts = range(0, computation.element_count, RANGE_ELEMENTS)
-        input_bytes = 4 * computation.element_count * len(computation.files)
         try:
-            if self._worker_count == 1 or input_bytes < MIN_PARALLEL_BYTES:
+            if self._processes:
+                yield from self._processes.map(partial(_compute_range_in_worker, computation), starts)
+            else:
                 yield from map(partial(compute_range, computation, buffers=[]), starts)
-                return
-            if self._processes is None:
-                context = multiprocessing.get_context("spawn")
-                self._processes = ProcessPoolExecutor(self._worker_count, context)
-            yield from self._processes.map(partial(_compute_range_in_worker, computation), starts)
+        except BrokenExecutor as error:
+            raise UnavailableError("a worker process was killed; retry with fewer workers") from error
         except OSError as error:
             raise CheckError(Check.FINGERPRINTS, f"cannot read a payload: {error}") from error

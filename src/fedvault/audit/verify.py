@@ -49,7 +49,7 @@ def _verify_rounds(
     rounds = derive_rounds(directory, genesis, proof)
     fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(genesis, ended).values()}
     bundle.verify_file_list(directory, fingerprints)
-    with Workers(worker_count) as workers:
+    with Workers(genesis, worker_count) as workers:
         verifier = RoundVerifier(genesis, directory, workers)
         reports = [verifier.verify_round(ended) for ended in rounds]
     return create_rounds_report(genesis, proof.anchor, reports)

@@ -42,7 +42,10 @@ def test_model_is_reproduced(tmp_path, rule, dtype):
     assert clipped == (["member-02"] if rule == "clipped_mean" else [])
 
 
-def test_worker_processes_reproduce_the_model(tmp_path, monkeypatch):
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize("thread_count", [1, 2], ids=["fork", "spawn"])
+def test_worker_processes_reproduce_the_model(tmp_path, monkeypatch, thread_count):
+    monkeypatch.setattr(payloads.threading, "active_count", lambda: thread_count)
     monkeypatch.setattr(payloads, "MIN_PARALLEL_BYTES", 0)
     consortium = AuditedConsortium(spec=create_spec(3 * payloads.RANGE_ELEMENTS + 5))
     manifest = consortium.finish_round()
