@@ -131,7 +131,7 @@ FOCUSED_SCENARIOS = {
         limits=SMALL_LIMITS,
     ),
     "later_epoch_blocks_catch_up": Scenario(
-        4, 3000, (Partition(0, (1,)), ValidatorChange(1000, "add")), {0: "hoarding"}
+        4, 3100, (Partition(0, (1,)), ValidatorChange(1000, "add")), {0: "hoarding"}
     ),
 }
 
