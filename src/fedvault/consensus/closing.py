@@ -4,7 +4,7 @@ from fedvault.consensus.context import Context
 from fedvault.consensus.messages import CloseVote
 from fedvault.consensus.pool import RecordPool
 from fedvault.formats.encoding import Tag
-from fedvault.formats.records import Record, get_record_subject
+from fedvault.formats.records import get_record_subject
 from fedvault.formats.round_records import CloseRecord, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
@@ -132,7 +132,6 @@ class RoundCloser:
             # Each leader forms its own record from the votes, so this one is forwarded only if it waits.
             entry.recipients.update(self._context.validators.keys)
 
-    def order_candidates(self, pending_records: list[Record]) -> list[Record]:
-        """Put close records last. Ours may be valid after an uncommitted parent before it is pending."""
-        candidates = sorted(pending_records, key=lambda record: isinstance(record, CloseRecord))
-        return [*candidates, *self._records.values()]
+    def get_close_records(self) -> list[CloseRecord]:
+        """One of them may be valid after an uncommitted parent, before it can be pending."""
+        return list(self._records.values())

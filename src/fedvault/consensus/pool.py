@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 
 from fedvault.consensus.context import Context
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
-from fedvault.consensus.settings import MAX_PENDING_BYTES_PER_SENDER, MAX_PENDING_RECORDS_PER_SENDER
+from fedvault.consensus.settings import BACKGROUND_BYTES_PER_BLOCK, BACKGROUND_BYTES_PER_ROUND_BLOCK, MAX_PENDING_BYTES_PER_SENDER, MAX_PENDING_RECORDS_PER_SENDER
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import encode
 from fedvault.formats.records import Record, compute_record_digest
-from fedvault.formats.round_records import EvidenceRecord, UpdateRecord
+from fedvault.formats.round_records import CloseRecord, EvidenceRecord, ExclusionRecord, ModelRecord, RevocationRecord, UpdateRecord
 from fedvault.formats.statements import SignedStatement
 from fedvault.ledger.authorization import check_sender
 from fedvault.ledger.chain import Snapshot
@@ -20,6 +20,7 @@ from fedvault.ledger.rounds import ConflictError
 from fedvault.ledger.transition import DuplicateRecordError
 
 MAX_DEFERRAL_MS = 10_000
+ROUND_RECORD_TYPES = (UpdateRecord, RevocationRecord, EvidenceRecord, CloseRecord, ExclusionRecord, ModelRecord)
 
 
 @dataclass(slots=True)
@@ -173,14 +174,35 @@ class RecordPool:
             for ledger_index, record in enumerate(snapshot.block.records, snapshot.header.first_index):
                 if entry := self.entries.get(compute_record_digest(record)):
                     self._resolve_entry(entry, RecordCommitted(entry.digest, ledger_index))
+        # Checking a whole backlog at each commit would take quadratic time, so only its front is checked.
+        checked_bytes = 0
         for entry in list(self.entries.values()):
-            if self.entries.get(entry.digest) is entry:
-                self._check_entry(entry)
+            is_background = not entry.is_deferred and not isinstance(entry.record, ROUND_RECORD_TYPES)
+            if self.entries.get(entry.digest) is not entry or (
+                is_background and checked_bytes >= BACKGROUND_BYTES_PER_BLOCK
+            ):
+                continue
+            self._check_entry(entry)
+            if is_background and entry.digest in self.entries and not entry.is_deferred:
+                checked_bytes += entry.byte_count
         first_round = self._context.ledger.head.state.round.number - 1
         self._statements = {slot: item for slot, item in self._statements.items() if slot[0] >= first_round}
         self._evidence_digests = {
             slot: digest for slot, digest in self._evidence_digests.items() if digest in self.entries
         }
 
-    def get_candidates(self, excluded_digests: set[bytes]) -> list[Record]:
-        return [entry.record for digest, entry in self.entries.items() if digest not in excluded_digests]
+    def select_candidates(self, excluded_digests: set[bytes], close_records: Sequence[Record]) -> list[Record]:
+        """Return the records for a block: the round's, then others within a budget, then any close record."""
+        entries = [entry for digest, entry in self.entries.items() if digest not in excluded_digests]
+        records = [entry.record for entry in entries if isinstance(entry.record, ROUND_RECORD_TYPES)]
+        records += close_records
+        has_round_records = bool(records)
+        budget = BACKGROUND_BYTES_PER_ROUND_BLOCK if has_round_records else BACKGROUND_BYTES_PER_BLOCK
+        for entry in entries:
+            if entry.is_deferred or isinstance(entry.record, ROUND_RECORD_TYPES):
+                continue
+            # The oldest record goes into a block of its own if it exceeds the budget.
+            if entry.byte_count <= budget or not records:
+                records.append(entry.record)
+                budget -= entry.byte_count
+        return sorted(records, key=lambda record: isinstance(record, CloseRecord))

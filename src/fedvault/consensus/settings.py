@@ -9,13 +9,18 @@ MAX_BLOCKS_PER_MESSAGE = 2
 MAX_MESSAGES_PER_ENVELOPE = 16
 MAX_SYNC_BATCH_BYTES = 2**20
 MAX_NEXT_EPOCH_MESSAGES_PER_SENDER = 4
+# A block's budget for records that no round waits for, such as relocations. 32 KiB take about 25 ms to verify.
+BACKGROUND_BYTES_PER_BLOCK = 32 * 2**10
+BACKGROUND_BYTES_PER_ROUND_BLOCK = 4 * 2**10
 MAX_PENDING_RECORDS_PER_SENDER = 256
 MAX_PENDING_BYTES_PER_SENDER = 4 * 2**20
 
 
 @dataclass(frozen=True, slots=True)
 class Settings:
-    # Votes go to the view's leader, which broadcasts the certificate, instead of to all validators.
+    # Votes go to the view's leader, which broadcasts the certificate. That saves about a third of a block's
+    # CPU time at 40 validators, but a commit takes 5 message delays instead of 3, so it is off. Turn it on
+    # where CPU is scarcer than latency. See journal/11-vote-dissemination.md.
     votes_through_leader: bool = False
     min_view_timeout_ms: int = 500
     max_view_timeout_ms: int = 8000
