@@ -7,11 +7,23 @@ from dataclasses import dataclass, field
 
 from fedvault.consensus.context import Context
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
-from fedvault.consensus.settings import BACKGROUND_BYTES_PER_BLOCK, BACKGROUND_BYTES_PER_ROUND_BLOCK, MAX_PENDING_BYTES_PER_SENDER, MAX_PENDING_RECORDS_PER_SENDER
+from fedvault.consensus.settings import (
+    BACKGROUND_BYTES_PER_BLOCK,
+    BACKGROUND_BYTES_PER_ROUND_BLOCK,
+    MAX_PENDING_BYTES_PER_SENDER,
+    MAX_PENDING_RECORDS_PER_SENDER,
+)
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import encode
 from fedvault.formats.records import Record, compute_record_digest
-from fedvault.formats.round_records import CloseRecord, EvidenceRecord, ExclusionRecord, ModelRecord, RevocationRecord, UpdateRecord
+from fedvault.formats.round_records import (
+    CloseRecord,
+    EvidenceRecord,
+    ExclusionRecord,
+    ModelRecord,
+    RevocationRecord,
+    UpdateRecord,
+)
 from fedvault.formats.statements import SignedStatement
 from fedvault.ledger.authorization import check_sender
 from fedvault.ledger.chain import Snapshot
@@ -20,7 +32,14 @@ from fedvault.ledger.rounds import ConflictError
 from fedvault.ledger.transition import DuplicateRecordError
 
 MAX_DEFERRAL_MS = 10_000
-ROUND_RECORD_TYPES = (UpdateRecord, RevocationRecord, EvidenceRecord, CloseRecord, ExclusionRecord, ModelRecord)
+ROUND_RECORD_TYPES = (
+    UpdateRecord,
+    RevocationRecord,
+    EvidenceRecord,
+    CloseRecord,
+    ExclusionRecord,
+    ModelRecord,
+)
 
 
 @dataclass(slots=True)
@@ -191,10 +210,14 @@ class RecordPool:
             slot: digest for slot, digest in self._evidence_digests.items() if digest in self.entries
         }
 
-    def select_candidates(self, excluded_digests: set[bytes], close_records: Sequence[Record]) -> list[Record]:
+    def select_candidates(
+        self, excluded_digests: set[bytes], close_records: Sequence[Record]
+    ) -> list[Record]:
         """Return the records for a block: the round's, then others within a budget, then any close record."""
         entries = [entry for digest, entry in self.entries.items() if digest not in excluded_digests]
-        records = [entry.record for entry in entries if isinstance(entry.record, ROUND_RECORD_TYPES)]
+        records: list[Record] = [
+            entry.record for entry in entries if isinstance(entry.record, ROUND_RECORD_TYPES)
+        ]
         records += close_records
         has_round_records = bool(records)
         budget = BACKGROUND_BYTES_PER_ROUND_BLOCK if has_round_records else BACKGROUND_BYTES_PER_BLOCK

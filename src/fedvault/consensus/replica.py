@@ -29,7 +29,6 @@ from fedvault.consensus.messages import (
     SyncRequest,
     SyncResponse,
     Vote,
-    VoteKind,
 )
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.restart import RestartProtocol
@@ -264,7 +263,6 @@ class Replica:
                     self._pool.add_forwarded_record(sender, record, height)
             case Heartbeat():
                 context.detector.record_voting(sender, message.is_voting)
-                self._send_epoch_finalization(sender, message.epoch)
                 self._synchronizer.receive_heartbeat(sender, message, self._create_heartbeat())
             case SyncResponse() if self._synchronizer.accept_response(sender):
                 self._receive_sync_response(message)
@@ -276,16 +274,6 @@ class Replica:
                 context.send_after_log((sender,), reply)
             case RestartReply():
                 self._restart.receive_reply(sender, message, simplex)
-
-    def _send_epoch_finalization(self, recipient: bytes, epoch: int) -> None:
-        """Tell a validator that `epoch` has ended, even if this one has only the proof and not the blocks.
-
-        A faulty peer may have shown that proof to this validator alone. It then accepts no batch from the
-        old epoch, while the others need its vote to finalize the block themselves.
-        """
-        epoch_proofs = self.ledger.verifier.epoch_proofs
-        if epoch < len(epoch_proofs) and (finalization := epoch_proofs[epoch].commit.finalization):
-            self._context.send((recipient,), Certificate(VoteKind.FINALIZE, finalization))
 
     def _is_current_epoch(self, sender: bytes, message: Message, epoch: int) -> bool:
         """A message of the next epoch is kept until that begins: its sender may be a moment ahead."""

@@ -9,7 +9,7 @@ MAX_BLOCKS_PER_MESSAGE = 2
 MAX_MESSAGES_PER_ENVELOPE = 16
 MAX_SYNC_BATCH_BYTES = 2**20
 MAX_NEXT_EPOCH_MESSAGES_PER_SENDER = 4
-# A block's budget for records that no round waits for, such as relocations. 32 KiB take about 25 ms to verify.
+# A block's budget for records that no round waits for, such as relocations.
 BACKGROUND_BYTES_PER_BLOCK = 32 * 2**10
 BACKGROUND_BYTES_PER_ROUND_BLOCK = 4 * 2**10
 MAX_PENDING_RECORDS_PER_SENDER = 256

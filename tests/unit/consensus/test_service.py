@@ -6,20 +6,24 @@ from contextlib import ExitStack, suppress
 from itertools import cycle
 
 import pytest
+from msgspec.structs import replace
 
 from fedvault.consensus.settings import Settings
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
+from fedvault.formats.governance import AddMember, SetState
 from fedvault.formats.round_records import EvidenceRecord
 from fedvault.network.loop import run_event_loop
 from fedvault.services.validator.data_directory import DATABASE_NAME, order_recovery
 from fedvault.services.validator.service import run_validator
 from tests.support.validator_client import ValidatorClient
-from tests.support.validator_homes import create_validator_homes
+from tests.support.validator_homes import create_validator_home, create_validator_homes, reserve_address
 
 
 class Cluster(ValidatorClient):
-    def __init__(self, consortium, options, settings):
+    def __init__(self, stack, directory, settings):
+        consortium, options = create_validator_homes(stack, directory, 4)
+        self.stack, self.directory = stack, directory
         super().__init__(consortium)
         self.options, self.settings, self.tasks = options, settings, {}
 
@@ -63,7 +67,7 @@ def run_scenario(directory, scenario, settings=None):
             await cluster.stop(*cluster.tasks)
 
     with ExitStack() as stack:
-        run_event_loop(run(Cluster(*create_validator_homes(stack, directory, 4), settings)))
+        run_event_loop(run(Cluster(stack, directory, settings)))
 
 
 @pytest.mark.parametrize("votes_through_leader", [False, True])
@@ -150,5 +154,52 @@ def test_second_process_cannot_use_a_data_directory(tmp_path):
         with pytest.raises(InvalidInputError, match="a running server"):
             await run_validator(cluster.options[0])
         await cluster.run_round(0)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_validators_join_and_leave(tmp_path):
+    async def commit_changes(cluster, *changes):
+        for record in create_approved_proposal(cluster.consortium, cluster.ledger.head, *changes):
+            await cluster.submit_record(0, record)
+
+    async def scenario(cluster):
+        member = create_member(4)
+        member = replace(member, validator=replace(member.validator, address=reserve_address(cluster.stack)))
+        cluster.options.append(create_validator_home(tmp_path, cluster.consortium.genesis, member.name))
+        cluster.endpoints.append(member.validator)
+        cluster.start(4)
+        await commit_changes(cluster, AddMember(member))
+        await cluster.wait_until_ready(4)
+        await commit_changes(cluster, SetState("member-03", "removed"))
+        assert cluster.ledger.head.state.epoch == 2
+        await cluster.stop(1)
+        head = cluster.ledger.head
+        proof = await cluster.submit_record(4, cluster.consortium.create_update(head, "member-00"))
+        assert proof.header.epoch == 2
+        assert head.config.validator_keys.index(member.validator.public_key) in (
+            proof.anchor.commit.finalization.votes.signers
+        )
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_empty_validator_rejoins_after_every_validator_key_has_changed(tmp_path):
+    async def scenario(cluster):
+        for index, options in enumerate(cluster.options):
+            home = options.home
+            new_key = get_key(home.name, "validator/0")
+            home.save_secrets("validator", [*home.load_secrets("validator"), new_key.seed])
+            record = create_key_rotation(cluster.consortium, cluster.ledger.head, home.name, "validator")
+            await cluster.submit_record((index + 1) % 4, record)
+            cluster.endpoints[index] = cluster.ledger.head.config.members[index].validator
+            await cluster.wait_until_ready(0, 1, 2, 3)
+        await cluster.stop(3)
+        shutil.rmtree(cluster.options[3].data_directory)
+        cluster.start(3)
+        await cluster.wait_until_ready(3)
+        await cluster.stop(0)
+        await cluster.run_round(3, 1, 2)
+        assert cluster.ledger.head.state.epoch == 4
 
     run_scenario(tmp_path, scenario)

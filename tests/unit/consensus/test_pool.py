@@ -1,0 +1,154 @@
+"""Pending records, evidence and close votes of one replica."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.consensus.effects import RecordCommitted, RecordRefused
+from fedvault.consensus.events import RecordSubmitted
+from fedvault.consensus.messages import CloseVote, PendingRecords, Proposal, VoteKind
+from fedvault.consensus.settings import BACKGROUND_BYTES_PER_ROUND_BLOCK, MAX_PENDING_RECORDS_PER_SENDER
+from fedvault.formats.encoding import Tag, encode
+from fedvault.formats.round_records import CloseRecord, EvidenceRecord, RestartRecord
+from tests.support.consortium import create_digest
+from tests.support.replica_harness import ReplicaHarness
+
+
+def create_harness(member_count=4, **options):
+    harness = ReplicaHarness(member_count, **options)
+    harness.commit()
+    harness.effects.clear()
+    return harness
+
+
+def submit_records(harness, *records):
+    harness.handle_events(*(RecordSubmitted(b"client", record) for record in records))
+
+
+def get_outcomes(harness):
+    outcomes = [effect for effect in harness.effects if isinstance(effect, RecordCommitted | RecordRefused)]
+    return [item.ledger_index if isinstance(item, RecordCommitted) else item.error.code for item in outcomes]
+
+
+def get_forwarded_records(harness, record_type):
+    messages = harness.get_sent(PendingRecords)
+    return [record for message in messages for record in message.records if isinstance(record, record_type)]
+
+
+def create_restart_records(harness, count):
+    nonces = [create_digest(index) for index in range(count)]
+    return [
+        RestartRecord("member-01", nonce, harness.consortium.sign(harness.keys[1], Tag.RESTART, nonce))
+        for nonce in nonces
+    ]
+
+
+def test_record_goes_to_two_leaders_and_to_all_only_if_it_waits():
+    harness = create_harness(10)
+    submit_records(harness, harness.create_update(1))
+    harness.advance_time(199)
+    expected = [(harness.keys[harness.get_leader(view)],) for view in (3, 4)]
+    assert [send.recipients for send in harness.get_sends(PendingRecords)] == expected
+    harness.advance_time(1)
+    assert harness.get_sends(PendingRecords)[-1].recipients == harness.keys[1:]
+
+
+def test_retry_gets_the_ledger_index_of_the_first_submission():
+    harness = create_harness()
+    update = harness.create_update(1)
+    submit_records(harness, update)
+    assert not get_outcomes(harness)
+    ledger_index = harness.commit(update).header.first_index
+    submit_records(harness, replace(update, receipts=()))
+    assert get_outcomes(harness) == [ledger_index, ledger_index]
+
+
+def test_conflict_is_reported_only_after_its_evidence_commits():
+    harness = create_harness(10)
+    first, second = harness.create_update(1), harness.create_update(1, variant=1)
+    submit_records(harness, second)
+    harness.commit(first)
+    assert not get_outcomes(harness)
+    harness.commit(get_forwarded_records(harness, EvidenceRecord)[0])
+    assert get_outcomes(harness) == ["conflict"]
+    assert harness.replica.get_gauges()["pending_records"] == 0
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_two_uncertified_statements_are_evidence_unless_one_is_forged(is_forged):
+    harness = create_harness(10)
+    first, second = (replace(harness.create_update(1, variant), receipts=()) for variant in (0, 1))
+    if is_forged:
+        first = replace(first, signed=replace(first.signed, signature=bytes(64)))
+    harness.receive(2, PendingRecords(0, (first,)))
+    harness.receive(3, PendingRecords(0, (second,)))
+    assert bool(get_forwarded_records(harness, EvidenceRecord)) != is_forged
+
+
+def test_sender_over_its_quota_does_not_affect_others():
+    harness = create_harness(10)
+    submit_records(harness, *create_restart_records(harness, MAX_PENDING_RECORDS_PER_SENDER + 2))
+    assert get_outcomes(harness) == ["unavailable"] * 2
+    harness.handle_events(RecordSubmitted(b"other client", harness.create_update(1)))
+    assert harness.replica.get_gauges()["pending_records"] == MAX_PENDING_RECORDS_PER_SENDER + 1
+
+
+def test_update_overtakes_a_backlog_in_a_small_block():
+    harness = create_harness()
+    update = harness.create_update(1)
+    submit_records(harness, *create_restart_records(harness, 200), update)
+    harness.receive(1, harness.create_certificate(VoteKind.NULLIFY, 3))
+    first, *others = harness.get_sent(Proposal)[0].block.records
+    assert first == update
+    assert 0 < sum(len(encode(record)) for record in others) <= BACKGROUND_BYTES_PER_ROUND_BLOCK
+
+
+def test_record_from_a_validator_that_is_ahead_is_kept_until_it_is_valid():
+    harness = create_harness(10)
+    update = harness.create_update(1)
+    revocation = harness.consortium.create_revocation(harness.ledger.head, update)
+    harness.receive(1, PendingRecords(harness.ledger.head.header.height + 1, (revocation,)))
+    harness.advance_time(1000)
+    assert not harness.get_vote_kinds(3)
+    harness.commit(update)
+    harness.advance_time(500)
+    assert harness.get_vote_kinds(4) == {VoteKind.NULLIFY}
+
+
+def test_close_record_is_in_the_block_after_the_last_update():
+    harness = create_harness()
+    snapshot = harness.propose(*map(harness.create_update, range(4)))
+    assert [vote.is_complete for vote in harness.get_sent(CloseVote)] == [True]
+    for signer in (1, 2):
+        signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True))
+        harness.receive(signer, CloseVote(0, 1, True, signature))
+    harness.certify(VoteKind.NOTARIZE, snapshot)
+    (proposal,) = harness.get_sent(Proposal)
+    assert proposal.block.header.parent == snapshot.digest
+    assert [type(record) for record in proposal.block.records] == [CloseRecord]
+
+
+def test_early_close_vote_waits_for_a_pending_revocation():
+    harness = create_harness(10)
+    updates = [harness.create_update(index) for index in range(10)]
+    harness.commit(*updates[:-1])
+    revocation = harness.consortium.create_revocation(harness.ledger.head, updates[0])
+    submit_records(harness, revocation)
+    harness.commit(updates[-1])
+    assert not harness.get_sent(CloseVote)
+    harness.commit(revocation)
+    assert harness.get_sent(CloseVote)
+
+
+def test_deadline_vote_waits_for_min_updates_the_grace_period_and_timely_records():
+    harness = create_harness(10, deadline_seconds=20.0)
+    harness.commit(*map(harness.create_update, range(6)))
+    harness.advance_time(30_000)
+    harness.commit(harness.create_update(6))
+    harness.advance_time(999)
+    assert not harness.get_sent(CloseVote)
+    submit_records(harness, harness.create_update(7))
+    harness.advance_time(2)
+    submit_records(harness, harness.create_update(8))
+    assert not harness.get_sent(CloseVote)
+    harness.commit(harness.create_update(7))
+    assert [vote.is_complete for vote in harness.get_sent(CloseVote)] == [False]
