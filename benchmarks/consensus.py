@@ -127,6 +127,20 @@ class Benchmark(ValidatorClient):
         print(f"one update, leader {'paused' if is_paused else 'killed'}: {format_times(times)}")
         await self.time_round(updates[3:])
 
+    async def measure_paused_validators(self, round_count):
+        """Nothing tells the others, as when a region is cut off."""
+        indexes = range(compute_fault_limit(len(self.options)))
+        paused = {index: self.processes.pop(index) for index in indexes}
+        try:
+            for process in paused.values():
+                os.kill(process.pid, signal.SIGSTOP)
+            await self.measure_rounds(f"round with {len(paused)} validators paused", round_count)
+        finally:
+            for process in paused.values():
+                os.kill(process.pid, signal.SIGCONT)
+            self.processes.update(paused)
+        await asyncio.sleep(3)
+
     async def measure_quorum_loss(self, round_count):
         fault_limit = compute_fault_limit(len(self.options))
         self.kill_validators(range(fault_limit))
@@ -158,6 +172,7 @@ class Benchmark(ValidatorClient):
             if has_faults:
                 await self.measure_leader_fault(is_paused=True)
                 await self.measure_leader_fault(is_paused=False)
+                await self.measure_paused_validators(round_count)
                 await self.measure_quorum_loss(round_count)
         finally:
             self.kill_validators(self.processes)

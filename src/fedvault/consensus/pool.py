@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import accumulate
 
 from fedvault.consensus.context import Context
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
@@ -61,8 +62,18 @@ class PendingRecord:
     is_broadcast: bool = False
     recipients: set[bytes] = field(default_factory=set)
 
+    @property
+    def is_background(self) -> bool:
+        """Whether the record is pending and no round waits for it."""
+        return not self.is_deferred and not isinstance(self.record, ROUND_RECORD_TYPES)
+
 
 class RecordPool:
+    """Of a backlog of background records only the front, one block's budget, is known to be valid.
+
+    Checking the rest on arrival would stall a round, and at each commit it would take quadratic time.
+    """
+
     def __init__(self, context: Context) -> None:
         self._context = context
         self.entries: dict[bytes, PendingRecord] = {}
@@ -115,14 +126,22 @@ class RecordPool:
                 )
                 context.effects.append(RecordRefused(digest, UnavailableError(message)))
             return None
+        is_check_postponed = (
+            not is_local and not isinstance(record, ROUND_RECORD_TYPES) and self._has_backlog()
+        )
         entry = self.entries[digest] = PendingRecord(
             record, digest, sender, byte_count, context.now_ms, sender_height, False, is_local, is_submitted
         )
         self._record_counts[sender] += 1
         self._byte_counts[sender] += byte_count
-        self._check_entry(entry)
+        if not is_check_postponed:
+            self._check_entry(entry)
         self.detect_conflict(record)
         return self.entries.get(digest)
+
+    def _has_backlog(self) -> bool:
+        byte_counts = accumulate(entry.byte_count for entry in self.entries.values() if entry.is_background)
+        return any(byte_count >= BACKGROUND_BYTES_PER_BLOCK for byte_count in byte_counts)
 
     def _remove_entry(self, entry: PendingRecord) -> None:
         del self.entries[entry.digest]
@@ -193,16 +212,14 @@ class RecordPool:
             for ledger_index, record in enumerate(snapshot.block.records, snapshot.header.first_index):
                 if entry := self.entries.get(compute_record_digest(record)):
                     self._resolve_entry(entry, RecordCommitted(entry.digest, ledger_index))
-        # Checking a whole backlog at each commit would take quadratic time, so only its front is checked.
         checked_bytes = 0
         for entry in list(self.entries.values()):
-            is_background = not entry.is_deferred and not isinstance(entry.record, ROUND_RECORD_TYPES)
             if self.entries.get(entry.digest) is not entry or (
-                is_background and checked_bytes >= BACKGROUND_BYTES_PER_BLOCK
+                entry.is_background and checked_bytes >= BACKGROUND_BYTES_PER_BLOCK
             ):
                 continue
             self._check_entry(entry)
-            if is_background and entry.digest in self.entries and not entry.is_deferred:
+            if entry.is_background and entry.digest in self.entries:
                 checked_bytes += entry.byte_count
         first_round = self._context.ledger.head.state.round.number - 1
         self._statements = {slot: item for slot, item in self._statements.items() if slot[0] >= first_round}
@@ -222,10 +239,8 @@ class RecordPool:
         has_round_records = bool(records)
         budget = BACKGROUND_BYTES_PER_ROUND_BLOCK if has_round_records else BACKGROUND_BYTES_PER_BLOCK
         for entry in entries:
-            if entry.is_deferred or isinstance(entry.record, ROUND_RECORD_TYPES):
-                continue
             # The oldest record goes into a block of its own if it exceeds the budget.
-            if entry.byte_count <= budget or not records:
+            if entry.is_background and (entry.byte_count <= budget or not records):
                 records.append(entry.record)
                 budget -= entry.byte_count
         return sorted(records, key=lambda record: isinstance(record, CloseRecord))

@@ -6,7 +6,11 @@ from msgspec.structs import replace
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
 from fedvault.consensus.events import RecordSubmitted
 from fedvault.consensus.messages import CloseVote, PendingRecords, Proposal, VoteKind
-from fedvault.consensus.settings import BACKGROUND_BYTES_PER_ROUND_BLOCK, MAX_PENDING_RECORDS_PER_SENDER
+from fedvault.consensus.settings import (
+    BACKGROUND_BYTES_PER_BLOCK,
+    BACKGROUND_BYTES_PER_ROUND_BLOCK,
+    MAX_PENDING_RECORDS_PER_SENDER,
+)
 from fedvault.formats.encoding import Tag, encode
 from fedvault.formats.round_records import CloseRecord, EvidenceRecord, RestartRecord
 from tests.support.consortium import create_digest
@@ -100,6 +104,24 @@ def test_update_overtakes_a_backlog_in_a_small_block():
     first, *others = harness.get_sent(Proposal)[0].block.records
     assert first == update
     assert 0 < sum(len(encode(record)) for record in others) <= BACKGROUND_BYTES_PER_ROUND_BLOCK
+
+
+def test_only_the_front_of_a_backlog_is_checked_and_the_rest_still_drains(monkeypatch):
+    harness, checked_records = create_harness(10), []
+    records, check_record = create_restart_records(harness, 750), harness.own_ledger.check_record
+    records[-1] = replace(records[-1], signature=bytes(64))
+    monkeypatch.setattr(
+        harness.own_ledger,
+        "check_record",
+        lambda record: checked_records.append(record) or check_record(record),
+    )
+    for sender in (1, 2, 3):
+        harness.receive(sender, PendingRecords(0, tuple(records[250 * (sender - 1) : 250 * sender])))
+    assert harness.replica.get_gauges()["pending_records"] == 750
+    assert sum(len(encode(record)) for record in checked_records[:-1]) < BACKGROUND_BYTES_PER_BLOCK
+    harness.commit(*records[:400])
+    harness.commit(*records[400:-1])
+    assert harness.replica.get_gauges()["pending_records"] == 0
 
 
 def test_record_from_a_validator_that_is_ahead_is_kept_until_it_is_valid():

@@ -16,6 +16,8 @@ from fedvault.formats.round_records import EvidenceRecord
 from fedvault.network.loop import run_event_loop
 from fedvault.services.validator.data_directory import DATABASE_NAME, order_recovery
 from fedvault.services.validator.service import run_validator
+from tests.support.consortium import create_member, get_key
+from tests.support.governance import create_approved_proposal, create_key_rotation
 from tests.support.validator_client import ValidatorClient
 from tests.support.validator_homes import create_validator_home, create_validator_homes, reserve_address
 

@@ -1,4 +1,4 @@
-"""The voting and restart rules of one replica. The harness starts in view 2, whose leader is another validator."""
+"""The voting and restart rules of one replica. Each test starts in view 2, which another validator leads."""
 
 import pytest
 from msgspec.structs import replace
