@@ -1,0 +1,1 @@
+"""Bridges to training frameworks. Each module imports its framework, which is an optional extra."""

@@ -1,0 +1,70 @@
+"""Transfer of tensors between a live PeftModel and the consortium's spec."""
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+from peft import PeftModel, get_peft_model_state_dict, set_peft_model_state_dict
+
+from fedvault.adapters.config import check_config
+from fedvault.adapters.names import normalize_names
+from fedvault.adapters.payload import Array
+from fedvault.adapters.reader import build_payload, prefix_errors
+from fedvault.errors import InvalidInputError
+from fedvault.formats.spec import AdapterSpec
+
+
+def unwrap_model(model: Any) -> Any:
+    """Return the PeftModel inside any DistributedDataParallel and torch.compile wrappers."""
+    while not isinstance(model, PeftModel):
+        children = dict(model.named_children())
+        inner = children.get("_orig_mod", children.get("module"))
+        if inner is None:
+            raise InvalidInputError(
+                f"the model has type {type(model).__name__}, expected a PeftModel from get_peft_model or "
+                "PeftModel.from_pretrained"
+            )
+        model = inner
+    return model
+
+
+def get_adapter_tensors(model: Any, spec: AdapterSpec) -> dict[str, Any]:
+    """Return the tensors of a PeftModel's active adapter, with the frozen embeddings if `spec` has them."""
+    # PEFT's default, "auto", contacts the model hub on every call.
+    tensors = get_peft_model_state_dict(model, adapter_name=model.active_adapter, save_embedding_layers=False)
+    missing_names = {tensor.name for tensor in spec.tensors} - normalize_names(tensors).keys()
+    if missing_names:
+        extended = get_peft_model_state_dict(
+            model, adapter_name=model.active_adapter, save_embedding_layers=True
+        )
+        tensors |= {
+            key: extended[key] for name, key in normalize_names(extended).items() if name in missing_names
+        }
+    return dict(tensors)
+
+
+def check_model(model: Any, spec: AdapterSpec) -> None:
+    """Raise InvalidInputError if the updates of a PeftModel would not meet `spec`, before any training."""
+    config = model.peft_config[model.active_adapter].to_dict()
+    with prefix_errors("the model's LoraConfig"):
+        check_config(json.loads(json.dumps(config, default=list)), spec)
+    tensors = get_adapter_tensors(model, spec)
+    build_payload(tensors, spec)
+    for name, tensor in tensors.items():
+        if spec.dtype != "float32" and tensor.dtype != getattr(torch, spec.dtype):
+            raise InvalidInputError(
+                f"tensor {name} has dtype {tensor.dtype}, expected {spec.dtype}. Load the base model in "
+                f"{spec.dtype} and the adapter with autocast_adapter_dtype=False"
+            )
+
+
+def load_adapter_tensors(model: Any, tensors: Mapping[str, Array]) -> None:
+    """Copy `tensors` into a PeftModel's active adapter in place, so that its optimizer stays valid."""
+    state = {name: torch.tensor(values) for name, values in tensors.items()}
+    result = set_peft_model_state_dict(model, state, adapter_name=model.active_adapter)
+    if result.unexpected_keys:
+        raise InvalidInputError(
+            f"the model has no tensor {result.unexpected_keys[0]}. Apply torch.compile and other wrappers "
+            "to the PeftModel, not to its base model"
+        )

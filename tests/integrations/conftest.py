@@ -1,0 +1,13 @@
+import pytest
+
+
+@pytest.fixture
+def pretrained_cluster(create_cluster, tmp_path):
+    """A cluster whose model 0 is a new adapter of distilgpt2."""
+    import torch
+
+    from tests.integrations.training import create_pretrained_model
+
+    torch.manual_seed(0)
+    create_pretrained_model().save_pretrained(tmp_path / "initial")
+    return create_cluster(model=tmp_path / "initial")

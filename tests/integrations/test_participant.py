@@ -1,0 +1,94 @@
+"""Crashes and missed rounds. These tests need none of the optional extras."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from fedvault import InvalidInputError, UnavailableError
+from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
+from tests.cluster.harness import TIMEOUT, wait_until
+
+MEMBER = "member-00"
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(rounds={"deadline_seconds": 3600})
+
+
+@pytest.fixture
+def participant(cluster):
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        yield participant
+    assert cluster.get_client().list_evidence() == []
+
+
+def submit_other_updates(cluster, parent):
+    for member in cluster.members[1:]:
+        update = cluster.create_update(member, parent.next_round, parent)
+        cluster.get_client(member).submit_update(update, parent.next_round)
+
+
+@pytest.mark.parametrize("is_saved_before_crash", [False, True])
+def test_restart_submits_the_signed_bytes(cluster, participant, is_saved_before_crash):
+    parent = participant.join()
+    storage_nodes = cluster.list_names("storage")
+    update = cluster.create_update(MEMBER, parent.next_round, parent)
+    if is_saved_before_crash:
+        cluster.get_client(MEMBER).submit_update(update, parent.next_round)
+    else:
+        cluster.kill(*storage_nodes)
+    with (
+        closing(Participant(cluster.get_home(MEMBER), timeout=3)) as earlier,
+        pytest.raises(UnavailableError),
+    ):
+        earlier.complete_round(parent.next_round, update)
+    cluster.start()
+    submit_other_updates(cluster, parent)
+
+    model = participant.join()
+    assert model.round_number == parent.next_round
+    assert len(model.manifest.inputs) == 4
+    certified = cluster.get_client().get_update(model.round_number, MEMBER).tensors
+    assert all((certified[name] == values).all() for name, values in update.items())
+    assert not list((cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME).iterdir())
+
+
+def test_earlier_update_of_the_member_stands(cluster, participant):
+    parent = participant.join()
+    model = cluster.run_round()
+    assert participant.complete_round(parent.next_round, parent.tensors).fingerprint == model.fingerprint
+
+
+def test_invalid_update_leaves_the_round_available(cluster, participant):
+    parent = participant.join()
+    with pytest.raises(InvalidInputError, match="missing"):
+        participant.complete_round(parent.next_round, dict(list(parent.tensors.items())[1:]))
+    submit_other_updates(cluster, parent)
+    assert len(participant.complete_round(parent.next_round, parent.tensors).manifest.inputs) == 4
+
+
+def test_round_without_a_model_keeps_the_parent(cluster, participant):
+    parent = participant.join()
+    for member in cluster.members[1:]:
+        out_of_range = {name: values + 1000 for name, values in parent.tensors.items()}
+        cluster.get_client(member).submit_update(out_of_range, parent.next_round)
+    model = participant.complete_round(parent.next_round, cluster.create_update(MEMBER, 0, parent))
+    assert (model.fingerprint, model.next_round) == (parent.fingerprint, parent.next_round + 1)
+
+
+def test_late_update_is_discarded(create_cluster):
+    cluster = create_cluster(rounds={"deadline_seconds": 1, "grace_seconds": 1})
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        parent = participant.join()
+        cluster.run_round(cluster.members[1:])
+        latest = cluster.run_round(cluster.members[1:])
+        model = participant.complete_round(1, cluster.create_update(MEMBER, 1, parent))
+        assert (model.fingerprint, model.next_round) == (latest.fingerprint, 3)
+        assert cluster.get_client().get_round(3).updates == []
+        with ThreadPoolExecutor() as executor:
+            future = executor.submit(participant.complete_round, 3, cluster.create_update(MEMBER, 3, model))
+            wait_until(lambda: cluster.get_client().get_round(3).updates)
+            cluster.run_round(cluster.members[1:3])
+            assert MEMBER in [item.member for item in future.result().manifest.inputs]
