@@ -1,7 +1,9 @@
 """One rank of a DDP training run: ddp_member.py HOME OUTPUT_DIRECTORY."""
 
+import os
 import sys
 
+import torch.distributed
 from peft import get_peft_model_state_dict
 from safetensors.torch import save_file
 from transformers import Trainer, TrainingArguments
@@ -10,6 +12,10 @@ from fedvault.integrations.transformers import FedvaultCallback
 from tests.integrations.training import create_tiny_dataset, load_tiny_model
 
 home, output_directory = sys.argv[1:]
+# The default rendezvous would listen on every network interface.
+torch.distributed.init_process_group(
+    "gloo", f"file://{output_directory}/rendezvous", rank=int(os.environ["RANK"]), world_size=2
+)
 arguments = TrainingArguments(
     output_directory,
     num_train_epochs=2,

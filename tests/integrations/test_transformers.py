@@ -15,7 +15,6 @@ from transformers import Trainer, TrainerCallback, TrainingArguments
 from fedvault import InvalidInputError
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload, create_spec
-from fedvault.cluster.ports import reserve_ports
 from fedvault.integrations.peft import check_model, get_adapter_tensors, load_adapter_tensors
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import ADAPTERS, TIMEOUT
@@ -99,10 +98,14 @@ def test_resumed_run_starts_from_the_current_model_and_stops_at_last_round(clust
 def test_ddp_submits_from_one_rank_and_loads_on_both(cluster, tmp_path):
     command = [sys.executable, "-m", "tests.integrations.ddp_member", cluster.get_home(MEMBER), tmp_path]
     with ExitStack() as stack:
-        port = stack.enter_context(reserve_ports(1))
         stack.enter_context(training.run_peers(cluster, [1, 2]))
-        environment = os.environ | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port), "WORLD_SIZE": "2"}
-        environment |= {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+        environment = os.environ | {
+            "WORLD_SIZE": "2",
+            "LOCAL_WORLD_SIZE": "2",
+            "MASTER_ADDR": "127.0.0.1",
+            "GLOO_SOCKET_IFNAME": "lo",
+            "OMP_NUM_THREADS": "1",
+        }
         ranks = []
         for rank in "01":
             rank_environment = environment | {"RANK": rank, "LOCAL_RANK": rank}
@@ -132,7 +135,8 @@ def test_mismatched_model_is_refused_before_training(adapter, reference, message
 @pytest.mark.parametrize("family", ["llama_f32", "llama_bf16", "llama_dora", "llama_embedding"])
 def test_tensors_round_trip_through_a_live_model(family):
     spec, payload = create_spec(ADAPTERS / family / "trained")
-    model = training.load_tiny_model(f"{family}/reference", autocast_adapter_dtype=family != "llama_bf16")
+    dtype = getattr(torch, spec.dtype)
+    model = training.load_tiny_model(f"{family}/reference", dtype, autocast_adapter_dtype=False)
     check_model(model, spec)
     load_adapter_tensors(model, PayloadLayout(spec, "float32").get_tensors(payload))
     expected = build_payload(ADAPTERS / family / "trained", spec)

@@ -23,8 +23,8 @@ def create_pretrained_model():
     return get_peft_model(AutoModelForCausalLM.from_pretrained(PRETRAINED_MODEL), config)
 
 
-def load_tiny_model(adapter="llama_f32/reference", **options):
-    base_model = AutoModelForCausalLM.from_pretrained((ADAPTERS / adapter).parent / "base_model")
+def load_tiny_model(adapter="llama_f32/reference", dtype=torch.float32, **options):
+    base_model = AutoModelForCausalLM.from_pretrained((ADAPTERS / adapter).parent / "base_model", dtype=dtype)
     return PeftModel.from_pretrained(base_model, ADAPTERS / adapter, is_trainable=True, **options)
 
 
