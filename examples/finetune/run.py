@@ -35,8 +35,7 @@ def create_cluster(directory: Path, options: argparse.Namespace) -> Path:
         f'[rounds]\nmin_updates = {options.members}\n[aggregation]\nrule = "{options.rule}"\n{members}'
     )
     cluster = directory / "cluster"
-    arguments = ["--model", directory / "initial", "--config", config_path, "--base-port", options.base_port]
-    run_fedvault("cluster", "init", cluster, *arguments)
+    run_fedvault("cluster", "init", cluster, "--model", directory / "initial", "--config", config_path)
     return cluster
 
 
@@ -64,7 +63,6 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=10, help="optimizer steps per member and round")
     parser.add_argument("--rule", choices=["clipped_mean", "mean", "trimmed_mean"], default="clipped_mean")
     parser.add_argument("--update-scale", type=float, default=1.0, help="multiplies the last member's delta")
-    parser.add_argument("--base-port", type=int, default=24000)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     torch.set_num_threads(2)

@@ -25,7 +25,10 @@ def create_pretrained_model():
 
 def load_tiny_model(adapter="llama_f32/reference", dtype=torch.float32, **options):
     base_model = AutoModelForCausalLM.from_pretrained((ADAPTERS / adapter).parent / "base_model", dtype=dtype)
-    return PeftModel.from_pretrained(base_model, ADAPTERS / adapter, is_trainable=True, **options)
+    model = PeftModel.from_pretrained(base_model, ADAPTERS / adapter, is_trainable=True, **options)
+    # PEFT would look up the corpus's placeholder name on the hub at every save.
+    model.active_peft_config.base_model_name_or_path = base_model.name_or_path
+    return model
 
 
 def create_tiny_dataset():
