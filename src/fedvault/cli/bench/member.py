@@ -16,16 +16,19 @@ from fedvault.errors import FedvaultError
 
 @dataclass(frozen=True)
 class MemberTimes:
-    """Unix times of the call, of its certificate, and of holding the verified model."""
+    """Unix times of the call, of its certificate, and of holding the verified model, and the stages."""
 
     submitted_at: float
     saved_at: float
     model_at: float
+    stages: list[tuple[float, str]]
 
 
 class Member:
     def __init__(self, home: Path, member_index: int, timeout: float) -> None:
-        self._client, self._member_index, self._timeout = Client(home), member_index, timeout
+        self._member_index, self._timeout = member_index, timeout
+        self._stages: list[tuple[float, str]] = []
+        self._client = Client(home, lambda stage: self._stages.append((time.time(), stage)))
         self._model = self._client.get_model(timeout=timeout)
         self._buffer = PayloadLayout(self._model.spec).create_buffer()
 
@@ -40,12 +43,13 @@ class Member:
     def run_round(self, submit_at: float) -> MemberTimes:
         round_number = self._model.next_round
         del self._model
+        self._stages.clear()
         time.sleep(max(0.0, submit_at - time.time()))
         submitted_at = time.time()
         self._client.submit_update(self._update, round_number, timeout=self._timeout)
         saved_at = time.time()
         self._model = self._client.wait_for_model(round_number, self._timeout)
-        return MemberTimes(submitted_at, saved_at, time.time())
+        return MemberTimes(submitted_at, saved_at, time.time(), self._stages)
 
 
 def serve_member(connection: Connection, home: Path, member_index: int, timeout: float) -> None:

@@ -58,6 +58,7 @@ class Benchmark:
         self.cluster, self._auditor, self._members, self._timeout = cluster, auditor, members, timeout
         self.genesis = auditor.home.genesis
         self._model = auditor.get_model(timeout=timeout)
+        self.member_times: list[MemberTimes] = []
         self._prepare_members()
 
     def _send_calls(self, method_name: str, arguments: Iterable[tuple[object, ...]]) -> None:
@@ -120,7 +121,7 @@ class Benchmark:
         self._send_calls("run_round", [(start + delay,) for delay in delays])
         if during_round:
             during_round(start)
-        times = self._receive_results()
+        times = self.member_times = self._receive_results()
         cpu_seconds: dict[str, float] = defaultdict(float)
         for (role, pid), seconds in zip(processes, start_seconds, strict=True):
             cpu_seconds[role] += max(0.0, usage.read_cpu_seconds(pid) - seconds)

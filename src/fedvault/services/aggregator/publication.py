@@ -80,6 +80,7 @@ async def _certify(
         request = StoreShard(attested, index, candidate.table)
         command = commands.Store(endpoint, request, workers.shards_offset + index * shard_bytes, shard_bytes)
         receipt: Receipt = await workers.workers[index % len(workers.workers)].call(command, Receipt)
+        logger.debug("stored a shard of the model")
         return receipt
 
     storage = candidate.outcome.round_config.storage
@@ -96,6 +97,7 @@ async def publish(
     """
     async with start_tasks(attestations.share(candidate.manifest)):
         attested = await attestations.wait_for_threshold(candidate.manifest)
+        logger.debug("has enough attestations")
         signers = {item.member for item in attested.attestations}
         uploaders = [name for name in context.ledger.head.config.aggregators if name in signers]
         rank = uploaders.index(context.home.name) if context.home.name in uploaders else len(uploaders)

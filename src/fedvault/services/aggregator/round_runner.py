@@ -71,7 +71,9 @@ class RoundRunner:
     async def _assess(self, member: str) -> Assessment:
         loader = await self._create_loader(member)
         await asyncio.shield(self._preparation)
+        logger.debug("reading an update")
         assessment = await self._accumulator.assess_update(loader)
+        logger.debug("added an update")
         if assessment.reason:
             logger.warning("excluding %s from round %d: %s", member, self._round_number, assessment.reason)
         return assessment
@@ -86,6 +88,7 @@ class RoundRunner:
         for member in self._assessments.keys() - members:
             self._assessments[member].cancel()
         if round_state.phase == "closed":
+            logger.debug("saw the close")
             self._closed.set()
         # A complete round almost always closes unchanged, so its model is computed while the close commits.
         is_final = self._closed.is_set() or is_round_complete(round_state, self._config, head.config)
@@ -115,10 +118,12 @@ class RoundRunner:
                 await self._accumulator.write_model(outcome, offset)
             elif not await self._load_initial_model():
                 return
+            logger.debug("computed the model")
             fingerprint = self._models[offset] = await workers.compute_fingerprint(
                 offset, workers.model_layout.length
             )
             candidate = await encode_model(self._context, workers, outcome, offset, fingerprint)
+        logger.debug("encoded the model")
         await self._closed.wait()
         await publish(self._context, self._workers, self._attestations, candidate)
 
