@@ -86,7 +86,7 @@ def format_report(report: dict[str, Any]) -> Iterator[str]:
             yield f"burst round time: {_format_values([item['round_seconds'] for item in rounds])}"
         close_to_model = [item["close_to_model_seconds"] for item in rounds]
         yield f"{arrivals} close-to-model: {_format_values(close_to_model)}"
-        yield f"{arrivals} time to saved: median {median(saved):.3f} s, max {max(saved):.3f} s of {len(saved)}"
+        yield f"{arrivals} time to saved: p50 {median(saved):.3f} s, max {max(saved):.3f} s, n={len(saved)}"
         cpu_seconds = (f"{median(item['cpu_seconds'][role] for item in rounds):.2f}" for role in ROLES)
         cpu_rows.append([f"CPU s per {arrivals} round", *cpu_seconds])
     memory_row = ["largest process", *(format_bytes(report["peak_memory_bytes"][role]) for role in ROLES)]
