@@ -37,7 +37,7 @@ def _check_round_number(round_number: int) -> int:
     return operator.index(round_number)
 
 
-def _check_text(name: str, text: str, max_bytes: int) -> None:
+def check_text(name: str, text: str, max_bytes: int) -> None:
     encoded = text.encode(errors="ignore")
     if len(encoded) > max_bytes or encoded.decode() != text:
         raise InvalidInputError(f"{name} must be valid text of at most {max_bytes} bytes in UTF-8")
@@ -142,7 +142,7 @@ class Client:
         self, round_number: int, reason: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Revocation:
         """Withdraw this member's update. After the round's close, this changes no model."""
-        _check_text("reason", reason, MAX_REASON_BYTES)
+        check_text("reason", reason, MAX_REASON_BYTES)
         return self.run(
             submission.revoke_update(self.session, _check_round_number(round_number), reason), timeout
         )
@@ -164,7 +164,7 @@ class Client:
         self, round_number: int, member: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Update:
         """Return a certified update. Auditors may read any, and a member its own."""
-        _check_text("member", member, MAX_NAME_BYTES)
+        check_text("member", member, MAX_NAME_BYTES)
         return self.run(
             blob_reads.get_update(self.session, _check_round_number(round_number), member), timeout
         )

@@ -67,7 +67,7 @@ class Challenger:
         probes = dict([secrets.choice(list(self.suspects.items()))]) if self.suspects else {}
         if others := [node_id for node_id in candidates if node_id not in self.suspects]:
             node_id = secrets.choice(others)
-            probes[node_id] = self._select_shared_blob(node_id)
+            probes[node_id] = self._select_shared_blob(node_id) if node.may_read_peers else None
         # Its own pool, because kept connections between all pairs of nodes would cost memory for nothing.
         pool = ConnectionPool(node.key)
         try:

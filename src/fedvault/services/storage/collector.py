@@ -52,7 +52,7 @@ class Collector:
 
     async def _is_copied(self, key: ShardKey, entry: BlobEntry) -> bool:
         holder = self._node.replica.config.nodes.get(entry.holders[key.shard_index])
-        if holder is not None and holder.state == "active":
+        if self._node.may_read_peers and holder is not None and holder.state == "active":
             with suppress(FedvaultError):
                 await self._rebuilder.download_shard(entry.blob, key.shard_index, holder.endpoint)
                 return True
@@ -74,7 +74,8 @@ class Collector:
         elif verdict is Verdict.DELETE or (entry is not None and await self._is_copied(key, entry)):
             await self._delete_shard(key)
         else:
-            self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS, clear_sender=False)
+            delay = RETRY_SECONDS if self._node.may_read_peers else PENDING_RETRY_SECONDS
+            self._database.postpone_unassigned(key, time.time() + delay, clear_sender=False)
 
     async def _check_with_ledger(self, ledger: LedgerClient, key: ShardKey) -> None:
         """Ask the validators, so that a lost or corrupt row of the local database cannot delete a shard."""

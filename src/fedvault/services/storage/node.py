@@ -56,6 +56,15 @@ class Node:
         assert self.replica.node_id is not None, "the node is not ready"
         return self.replica.node_id
 
+    @property
+    def may_read_peers(self) -> bool:
+        """Other nodes refuse reads from the nodes of a suspended or removed member."""
+        return self.organization in self.replica.config.active_members
+
+    @property
+    def can_repair_in_place(self) -> bool:
+        return self.may_read_peers and self.replica.config.nodes[self.node_id].state == "active"
+
     def _create_ledger_client(self, pool: ConnectionPool) -> LedgerClient:
         cache_path: Path = self.files.directory.with_name("head")
         return LedgerClient(self.genesis, pool, self.organization, cache_path)

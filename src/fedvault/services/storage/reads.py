@@ -31,6 +31,10 @@ class Reads:
         )
         self._model_lock = asyncio.Lock()
 
+    def _is_owner_active(self, peer: Identity) -> bool:
+        """A suspended or removed member has old keys, so its servers must not get ciphertext."""
+        return peer.organization in self._node.replica.config.active_members
+
     def _check_reader(self, peer: Identity, blob: Blob) -> None:
         """The header is the reader's claim here. A shard is served only if its shard root commits to it."""
         header = blob.header
@@ -39,7 +43,8 @@ class Reads:
             or header.member == peer.organization
             or self._node.replica.config.update_readers == "members"
         )
-        if peer.role == "validator" or (peer.role == "member" and not is_member_allowed):
+        is_allowed = {"validator": False, "member": is_member_allowed, "storage": self._is_owner_active(peer)}
+        if not is_allowed.get(peer.role, True):
             raise RefusedError(f"{peer.name} may not read {describe_blob(header)}")
 
     def _find_shard(self, blob: Blob, shard_index: int) -> ShardKey | None:
@@ -107,7 +112,7 @@ class Reads:
         return Reply(shard.table if request.include_table else b"", shard.data[start:end])
 
     async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> Reply:
-        if peer.role not in ("validator", "storage"):
+        if peer.role not in ("validator", "storage") or not self._is_owner_active(peer):
             raise RefusedError(f"{peer.name} may not challenge a storage node")
         stripes = range(request.stripe, request.stripe + 1)
         key = await self._get_shard_key(request.blob, request.shard_index, stripes)

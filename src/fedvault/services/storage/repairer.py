@@ -89,7 +89,7 @@ class Repairer:
         return now + min(max(MIN_RETRY_SECONDS, (now - self._failing_since) / 2), MAX_RETRY_SECONDS)
 
     def _is_repairable_in_place(self, assignment: Assignment) -> bool:
-        return assignment.is_damaged and self._node.replica.config.nodes[self._node.node_id].state == "active"
+        return assignment.is_damaged and self._node.can_repair_in_place
 
     async def _repair_blob(self, assignment: Assignment) -> None:
         node, entry, start_time = self._node, assignment.entry, time.monotonic()

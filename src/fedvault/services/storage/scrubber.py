@@ -102,7 +102,7 @@ class Scrubber:
         """Return whether the shard was repaired at the next attempt."""
         node = self._node
         while (assignment := self._database.find_assignment(position)) and assignment.is_damaged:
-            if assignment.retry_at > time.time() or node.replica.config.nodes[node.node_id].state != "active":
+            if assignment.retry_at > time.time() or not node.can_repair_in_place:
                 return False
             await asyncio.sleep(REPAIR_POLL_SECONDS)
         return True

@@ -67,8 +67,11 @@ class Turns:
         return node_id not in self._unreachable
 
     def is_own_turn(self, entry: BlobEntry) -> bool:
-        nodes, now = self._node.replica.config.nodes, time.monotonic()
-        order = sorted(entry.holders, key=lambda node_id: _STATE_ORDER[nodes[node_id].state])
+        if not self._node.may_read_peers:
+            return False
+        config, now = self._node.replica.config, time.monotonic()
+        order = [node_id for node_id in entry.holders if config.node_owners[node_id].state == "active"]
+        order.sort(key=lambda node_id: _STATE_ORDER[config.nodes[node_id].state])
         idle_seconds, skipped_count = now - self._start_time, 0
         for node_id in order[: order.index(self._node.node_id)]:
             if not self._is_reachable(node_id, now):

@@ -20,6 +20,7 @@ from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.signatures import SigningKey
+from fedvault.formats.storage_requests import ReportNode, ScanBlobs, StorageLedgerRequest
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.network.loop import stop_process
@@ -30,10 +31,11 @@ from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.queries import QUERY_WAIT_MS, LedgerQueries
+from fedvault.services.validator.storage_monitor import StorageMonitor
 
 VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
 
-ClientRequest = requests.SubmitRecord | requests.ReadBarrier | requests.LedgerRead
+ClientRequest = requests.SubmitRecord | requests.ReadBarrier | requests.LedgerRead | StorageLedgerRequest
 
 logger = logging.getLogger(__name__)
 
@@ -95,6 +97,7 @@ class Validator:
         self._peers.set_config(self._config)
         self._queries = LedgerQueries(ledger)
         self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
+        self._storage = StorageMonitor(ledger, self._queries, self._signing_key, self._driver.submit_record)
         self._stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     def _select_identity(self) -> tuple[SigningKey, str | None]:
@@ -117,6 +120,7 @@ class Validator:
         )
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
+            stack.push_async_callback(self._storage.close)
             stack.push_async_callback(server.close)
             if self._address:
                 await server.start(self._address)
@@ -194,6 +198,8 @@ class Validator:
                 case requests.ReadBarrier(epoch):
                     await self._driver.wait_for_barrier()
                     return prover.create_head_proof(ledger, epoch)
+                case ReportNode() | ScanBlobs():
+                    return await self._storage.answer(sender, request)
                 case _:
                     return await self._queries.answer(request)
         except CorruptDatabaseError as error:

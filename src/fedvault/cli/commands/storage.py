@@ -1,0 +1,124 @@
+"""`fedvault storage status`, `locate` and `scrub`."""
+
+from collections.abc import Iterator
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from fedvault.cli.client import open_client
+from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.output import format_bytes, format_records, format_table, print_result, show_progress
+from fedvault.errors import IntegrityError
+
+if TYPE_CHECKING:
+    from fedvault.client.storage_admin import NodeStatus, StorageStatus
+
+
+def _list_problems(node: "NodeStatus") -> list[str]:
+    conditions = {
+        str(node.state): node.state != "active",
+        "unreachable or recovering": node.state != "lost" and not node.is_reachable,
+        f"{node.damaged_count} damaged": node.damaged_count,
+        "full": node.is_full,
+        f"failed the probes of {node.suspected_by} node(s)": node.is_reachable and node.suspected_by,
+    }
+    return [text for text, is_true in conditions.items() if is_true]
+
+
+def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
+    problems = f"{status.degraded_count} degraded, {status.unreadable_count} unreadable"
+    yield f"Blobs: {status.blob_count}, {problems}"
+    repair = status.repair
+    if not repair.pending_shard_count:
+        yield "Repair: nothing to do" + (
+            "; a node that is only down moves no data" if status.degraded_count else ""
+        )
+    else:
+        pending = f"Repair: {repair.pending_shard_count} shards ({format_bytes(repair.pending_bytes)}) to go"
+        if repair.remaining_seconds is None:
+            yield f"{pending}; none restored in the last 30 s"
+        else:
+            remaining = timedelta(seconds=min(round(repair.remaining_seconds), 10**9))
+            yield f"{pending} at {format_bytes(repair.bytes_per_second)}/s, {remaining} remaining"
+    for blob in status.invalid_blobs:
+        yield f"Invalid encoding, not repairable: round {blob.round}, {blob.member or 'the model'}"
+    used_bytes = sum(node.used_bytes or 0 for node in status.nodes)
+    reachable_count = sum(node.is_reachable for node in status.nodes)
+    yield f"Nodes: {reachable_count} of {len(status.nodes)} reachable, {format_bytes(used_bytes)} used"
+    rows = [
+        (
+            node.name,
+            node.region,
+            node.shard_count,
+            *(None if size is None else format_bytes(size) for size in (node.used_bytes, node.free_bytes)),
+            ", ".join(_list_problems(node)) or "healthy",
+        )
+        for node in status.nodes
+        if show_all or _list_problems(node)
+    ]
+    if rows:
+        yield ""
+        yield from format_table(["node", "region", "shards", "used", "free", "condition"], rows)
+
+
+@click.group()
+def storage() -> None:
+    """Inspect and verify the stored shards."""
+
+
+@storage.command("status", epilog=format_examples("storage status --home ~/north", "storage status --all"))
+@click.option("--all", "show_all", is_flag=True, help="List the healthy nodes too.")
+@client_options(120)
+def show_status(show_all: bool, home: Path, timeout: float) -> None:
+    """Show degraded blobs, the progress of repair, and nodes with a problem."""
+    from msgspec import to_builtins
+
+    from fedvault.client.storage_admin import get_storage_status
+
+    with open_client(home) as client:
+        status = client.run(get_storage_status(client.session), timeout)
+    print_result(to_builtins(status), _format_status(status, show_all))
+
+
+@storage.command(
+    "locate", epilog=format_examples("storage locate --round 7 --member north", "storage locate --round 7")
+)
+@click.option("--round", "round_number", type=ROUND_NUMBER, required=True, metavar="N")
+@click.option("--member", metavar="NAME", default="", help="The sender. Without it, the round's model.")
+@client_options()
+def locate_shards(round_number: int, member: str, home: Path, timeout: float) -> None:
+    """List the nodes that now hold the shards of an update or model."""
+    from msgspec import to_builtins
+
+    from fedvault.client import api, storage_admin
+
+    api.check_text("member", member, api.MAX_NAME_BYTES)
+    with open_client(home) as client:
+        shards = to_builtins(
+            client.run(storage_admin.locate_shards(client.session, round_number, member), timeout)
+        )
+    print_result({"shards": shards}, format_records(shards, ["index", "node", "region", "state"]))
+
+
+@storage.command(
+    "scrub", epilog=format_examples("storage scrub --home ~/north", "storage scrub --node north-storage-2")
+)
+@click.option("--node", "names", metavar="NAME", multiple=True, help="By default, the member's own nodes.")
+@client_options(86_400)
+def scrub_nodes(names: tuple[str, ...], home: Path, timeout: float) -> None:
+    """Verify every shard now, and wait until the damaged ones are repaired."""
+    from msgspec import to_builtins
+
+    from fedvault.client import storage_admin
+    from fedvault.client.api import Client
+
+    with Client(home) as client, show_progress("Scrubbing") as report:
+        results = client.run(storage_admin.scrub_nodes(client.session, names, report), timeout)
+    if failures := [result for result in results if result.repaired_count < result.damaged_count]:
+        counts = ", ".join(f"{item.damaged_count - item.repaired_count} on {item.node}" for item in failures)
+        raise IntegrityError(f"damaged shards remain, and their repair will be retried: {counts}")
+    nodes = to_builtins(results)
+    keys = ["node", "checked_count", "damaged_count", "repaired_count"]
+    print_result({"nodes": nodes}, format_records(nodes, keys))

@@ -1,0 +1,256 @@
+"""Storage health, shard locations, scrubs and node states."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+import msgspec
+
+from fedvault.client.blob_reads import locate_blob
+from fedvault.client.ledger_client import Head
+from fedvault.client.session import Session
+from fedvault.client.tasks import gather_all, set_stage
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.formats import storage_requests as storage
+from fedvault.formats.config import Config, Endpoint, StorageNode
+from fedvault.formats.encoding import Tag
+from fedvault.formats.repair import NodeState, NodeStateChange, NodeStateRecord
+
+REPORT_TIMEOUT_SECONDS = 8.0
+SCAN_HEDGE_SECONDS = 2.0
+SCRUB_POLL_MS = 1000
+SCRUB_TIMEOUT_SECONDS = 30.0
+SCRUB_RETRY_SECONDS = 0.5
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    """The counts are None for a node that did not report. `suspected_by` nodes saw it fail a probe."""
+
+    name: str
+    member: str
+    region: str
+    state: NodeState
+    is_reachable: bool
+    suspected_by: int
+    shard_count: int | None = None
+    damaged_count: int | None = None
+    used_bytes: int | None = None
+    free_bytes: int | None = None
+    is_full: bool | None = None
+
+
+class RepairStatus(msgspec.Struct, frozen=True):
+    """Pending shards are damaged, or on a lost or draining node. A node that is only down causes none."""
+
+    pending_shard_count: int
+    pending_bytes: int
+    bytes_per_second: float
+    remaining_seconds: float | None
+
+
+class InvalidBlob(msgspec.Struct, frozen=True, order=True):
+    round: int
+    member: str
+
+
+class StorageStatus(msgspec.Struct, frozen=True):
+    """`degraded_count` includes `unreadable_count`. `invalid_blobs` contradict their own shard root."""
+
+    blob_count: int
+    degraded_count: int
+    unreadable_count: int
+    missing_shard_count: int
+    repair: RepairStatus
+    invalid_blobs: list[InvalidBlob]
+    nodes: list[NodeStatus]
+
+
+class ShardLocation(msgspec.Struct, frozen=True):
+    index: int
+    node: str
+    member: str
+    region: str
+    state: NodeState
+    generation: int
+
+
+class ScrubResult(msgspec.Struct, frozen=True):
+    node: str
+    checked_count: int
+    damaged_count: int
+    repaired_count: int
+
+
+class NodeStateResult(msgspec.Struct, frozen=True):
+    """`ledger_index` is None if the node already had the state."""
+
+    node: str
+    state: NodeState
+    ledger_index: int | None
+
+
+def find_node(config: Config, name: str) -> StorageNode:
+    for node in config.nodes.values():
+        if node.name == name:
+            return node
+    raise InvalidInputError(f"no storage node is named {name!r}; `fedvault storage status --all` lists them")
+
+
+async def _get_report(session: Session, node: StorageNode, head: Head) -> storage.NodeReport | None:
+    with suppress(FedvaultError):
+        request = storage.GetNodeReport(head.header.height)
+        return await session.pool.call(
+            node.endpoint, request, storage.NodeReport, timeout=REPORT_TIMEOUT_SECONDS
+        )
+    return None
+
+
+async def _scan_blobs(
+    session: Session, head: Head, reports: dict[int, storage.NodeReport]
+) -> list[storage.HealthPage]:
+    unavailable = [node_id for node_id in head.config.nodes if node_id not in reports]
+    damaged: list[tuple[int, storage.BlobName]] = []
+    for node_id, report in sorted(reports.items(), key=lambda item: item[1].damaged_count):
+        if len(damaged) + max(report.damaged_count, len(report.damaged)) > storage.MAX_LISTED_SHARDS:
+            # Too many to list: the node is rebuilding an empty disk, and all its shards count as missing.
+            unavailable.append(node_id)
+        else:
+            damaged += [(node_id, name) for name in report.damaged]
+    validators, pages = session.ledger.validators, []
+    first: storage.BlobName | None = storage.BlobName(0, "")
+    while first is not None:
+        remaining = tuple(item for item in damaged if item[1].round_number >= first.round_number)
+        request = storage.ScanBlobs(first, head.header.height, tuple(unavailable), remaining)
+
+        async def request_page(
+            endpoint: Endpoint, wait_ms: int, request: storage.ScanBlobs = request
+        ) -> storage.HealthPage:
+            page: storage.HealthPage = await validators.call(endpoint, request, storage.HealthPage)
+            return page
+
+        pages.append(await validators.ask_any(request_page, SCAN_HEDGE_SECONDS))
+        first = pages[-1].next
+    return pages
+
+
+async def get_storage_status(session: Session) -> StorageStatus:
+    """Ask every node for its report, and one validator to count the blobs that the reports affect.
+
+    Unlike a read, these figures have no proof.
+    """
+    head = await session.ledger.read_barrier()
+    config = head.config
+    set_stage("asking the storage nodes")
+    asked = [node for node in config.nodes.values() if node.state != "lost"]
+    replies = await gather_all(_get_report(session, node, head) for node in asked)
+    reports = {node.node_id: report for node, report in zip(asked, replies, strict=True) if report}
+    set_stage("counting blobs")
+    pages = await _scan_blobs(session, head, reports)
+    nodes = []
+    for node_id, node in config.nodes.items():
+        owner, report = config.node_owners[node_id], reports.get(node_id)
+        suspected_by = sum(node_id in other.suspected_nodes for other in reports.values())
+        fields = ("shard_count", "damaged_count", "used_bytes", "free_bytes", "is_full") if report else ()
+        details = {field: getattr(report, field) for field in fields}
+        nodes.append(
+            NodeStatus(node.name, owner.name, owner.region, node.state, bool(report), suspected_by, **details)
+        )
+    pending_bytes = sum(page.pending_bytes for page in pages)
+    rate = sum(report.repair_rate for report in reports.values()) if pending_bytes else 0.0
+    repair = RepairStatus(
+        sum(page.pending_shard_count for page in pages),
+        pending_bytes,
+        rate,
+        pending_bytes / rate if rate else None,
+    )
+    invalid = {
+        InvalidBlob(name.round_number, name.member) for item in reports.values() for name in item.invalid
+    }
+    return StorageStatus(
+        sum(page.blob_count for page in pages),
+        sum(page.degraded_count for page in pages),
+        sum(page.unreadable_count for page in pages),
+        sum(page.missing_shard_count for page in pages),
+        repair,
+        sorted(invalid),
+        nodes,
+    )
+
+
+async def locate_shards(session: Session, round_number: int, member: str) -> list[ShardLocation]:
+    """Return the current holders of the member's update or, for MODEL_MEMBER, of the round's model."""
+    head, entry = await locate_blob(session.ledger, round_number, member)
+    while not set(entry.holders) <= head.config.nodes.keys():
+        head = await session.ledger.read_barrier()
+    locations = []
+    for index, node_id in enumerate(entry.holders):
+        node, owner = head.config.nodes[node_id], head.config.node_owners[node_id]
+        locations.append(
+            ShardLocation(index, node.name, owner.name, owner.region, node.state, entry.generations[index])
+        )
+    return locations
+
+
+async def scrub_nodes(
+    session: Session, names: Sequence[str] = (), on_progress: Callable[[int, int], None] | None = None
+) -> list[ScrubResult]:
+    """Verify every shard of the named nodes, by default the member's own, and wait for their repairs.
+
+    `on_progress` is called with the checked and the total shard count.
+    """
+    config = (await session.ledger.read_barrier()).config
+    nodes = [find_node(config, name) for name in dict.fromkeys(names)]
+    if not names:
+        if (member := config.members_by_name.get(session.home.name)) is None:
+            raise InvalidInputError(f"{session.home.name!r} has no storage nodes; name one with --node")
+        nodes = [node for node in member.storage_nodes if node.state != "lost"]
+    set_stage("scrubbing")
+    reports: dict[str, storage.ScrubReport] = {}
+
+    async def scrub_node(node: StorageNode) -> ScrubResult:
+        report = None
+        while report is None or not report.is_complete:
+            request = storage.RunScrub(report.scrub_id if report else None, SCRUB_POLL_MS)
+            try:
+                report = reports[node.name] = await session.pool.call(
+                    node.endpoint, request, storage.ScrubReport, timeout=SCRUB_TIMEOUT_SECONDS
+                )
+            except FedvaultError as error:
+                # Another scrub is in progress, or has replaced this one's report.
+                if error.code not in ("no_capacity", "not_found"):
+                    raise type(error)(f"{node.name}: {error}", error.code) from error
+                report = None
+                await asyncio.sleep(SCRUB_RETRY_SECONDS)
+            if on_progress:
+                items = reports.values()
+                on_progress(
+                    sum(item.checked_count for item in items), sum(item.shard_count for item in items)
+                )
+        return ScrubResult(node.name, report.checked_count, report.damaged_count, report.repaired_count)
+
+    return await gather_all(map(scrub_node, nodes))
+
+
+async def set_node_state(session: Session, name: str, state: NodeState) -> NodeStateResult:
+    """Commit the state of one of the member's own nodes, signed with its admin key."""
+    while True:
+        config = (await session.ledger.read_barrier()).config
+        node = find_node(config, name)
+        owner = config.node_owners[node.node_id]
+        if owner.name != session.home.name:
+            raise RefusedError(
+                f"{name} belongs to {owner.name!r}, and this is the home of {session.home.name!r}"
+            )
+        if node.state == state:
+            return NodeStateResult(name, state, None)
+        if (node.state, state) == ("lost", "draining"):
+            raise RefusedError(f"{name} is lost, so its shards are already being rebuilt elsewhere")
+        change = NodeStateChange(node.node_id, state, owner.sequence)
+        key = session.home.load_signing_key("admin", owner.admin_key)
+        record = NodeStateRecord(change, key.sign(Tag.NODE_STATE, session.genesis.consortium_id, change))
+        try:
+            return NodeStateResult(name, state, (await session.ledger.submit_record(record)).ledger_index)
+        except RefusedError as error:
+            # Another change by this member took the sequence number.
+            if error.code != "replay":
+                raise

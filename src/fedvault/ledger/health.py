@@ -1,0 +1,51 @@
+"""Counts of degraded and unreadable blobs, from the ledger's table of holders."""
+
+from collections import defaultdict
+
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import decode
+from fedvault.formats.state import BlobEntry
+from fedvault.formats.storage_requests import BlobName, HealthPage, ScanBlobs
+from fedvault.ledger.store import LedgerStore
+from fedvault.ledger.tables import Table, build_key
+from fedvault.shards.geometry import Geometry
+
+# A page blocks the validator's event loop, so it is kept to about 10 ms.
+PAGE_SIZE = 2000
+
+
+def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> HealthPage:
+    lost = {node.node_id for node in config.nodes.values() if node.state == "lost"}
+    inactive = {node.node_id for node in config.nodes.values() if node.state != "active"}
+    unavailable = lost.union(request.unavailable_nodes)
+    damaged = defaultdict(set)
+    for node_id, name in request.damaged:
+        damaged[name.round_number, name.member].add(node_id)
+    start = build_key(Table.BLOB, request.first.round_number, request.first.member)
+    rows = store.scan_values(start, build_key(Table.BLOB, 2**63), PAGE_SIZE + 1)
+    entries = [decode(value, BlobEntry) for _, value in rows]
+    degraded_count = unreadable_count = missing_shard_count = pending_shard_count = pending_bytes = 0
+    for entry in entries[:PAGE_SIZE]:
+        header = entry.blob.header
+        missing, pending = unavailable.intersection(entry.holders), inactive.intersection(entry.holders)
+        if damaged_nodes := damaged.get((header.round_number, header.member)):
+            missing |= damaged_nodes.intersection(entry.holders)
+            pending |= damaged_nodes.intersection(entry.holders)
+        degraded_count += bool(missing)
+        unreadable_count += len(missing) > header.code.parity_shards
+        missing_shard_count += len(missing)
+        if pending:
+            pending_shard_count += len(pending)
+            pending_bytes += len(pending) * Geometry(header).shard_bytes
+    next_name = None
+    if len(entries) > PAGE_SIZE:
+        next_name = BlobName(entries[-1].blob.header.round_number, entries[-1].blob.header.member)
+    return HealthPage(
+        min(len(entries), PAGE_SIZE),
+        degraded_count,
+        unreadable_count,
+        missing_shard_count,
+        pending_shard_count,
+        pending_bytes,
+        next_name,
+    )

@@ -1,0 +1,153 @@
+"""Node loss, drain and repair on a running cluster."""
+
+import threading
+from collections import Counter
+
+import pytest
+
+from tests.cluster.harness import wait_until
+from tests.support.storage import (
+    SMALL_CODE,
+    get_gauge,
+    get_owner,
+    get_storage_status,
+    list_shard_files,
+    locate_shards,
+    read_fingerprints,
+    set_node_states,
+    wait_for_full_redundancy,
+)
+
+REGIONS = ["a", "a", "b", "b", "c", "c", "d", "d"]
+
+
+@pytest.fixture
+def create_store(create_cluster):
+    def create(round_count=2, storage_nodes=1, **storage):
+        members = [{"name": f"member-{index:02}", "region": region} for index, region in enumerate(REGIONS)]
+        cluster = create_cluster(members, storage_nodes=storage_nodes, storage=SMALL_CODE | storage)
+        for _ in range(round_count):
+            cluster.run_round()
+        return cluster
+
+    return create
+
+
+def test_lost_region_is_repaired_and_two_more_nodes_can_be_lost(create_store):
+    cluster = create_store()
+    expected = read_fingerprints(cluster, [1, 2])
+    lost = ["member-00-storage-0", "member-01-storage-0"]
+    cluster.wipe(*lost)
+    status = cluster.run_cli("storage", "status")
+    assert (status["blob_count"], status["unreadable_count"]) == (19, 0)
+    assert status["degraded_count"] > 0 and status["repair"]["pending_shard_count"] == 0
+
+    for name in lost:
+        assert cluster.run_cli("node", "declare-lost", name, home=get_owner(name))["state"] == "lost"
+    cluster.run_round()
+    assert wait_for_full_redundancy(cluster).blob_count == 28
+    for round_number, member in expected:
+        holders = locate_shards(cluster, round_number, member)
+        assert len(set(holders) - set(lost)) == 5
+        assert max(Counter(REGIONS[int(name[7:9])] for name in holders).values()) <= 2
+
+    cluster.kill("member-02-storage-0", "member-04-storage-0")
+    assert read_fingerprints(cluster, [1, 2]) == expected
+
+
+def test_repair_survives_killed_repairers_new_holders_and_validators(create_store):
+    cluster = create_store(storage_nodes=2)
+    expected = read_fingerprints(cluster, [1, 2])
+    holders = locate_shards(cluster, 1, "member-00")
+    lost, first_repairer = holders[4], holders[0]
+    cluster.wipe(lost)
+    cluster.kill(first_repairer)
+    set_node_states(cluster, [lost], "lost")
+    others = [name for name in cluster.list_names("storage") if name not in holders]
+    cluster.kill("member-01-validator", "member-02-validator", *others[:3])
+    wait_until(lambda: lost not in locate_shards(cluster, 1, "member-00"), interval=0.2)
+    cluster.start(first_repairer, "member-01-validator", "member-02-validator", *others[:3])
+    wait_for_full_redundancy(cluster)
+    assert first_repairer in locate_shards(cluster, 1, "member-00")
+    assert read_fingerprints(cluster, [1, 2]) == expected
+
+
+def test_drained_node_deletes_its_copies_and_can_be_reinstated(create_store):
+    cluster = create_store()
+    expected = read_fingerprints(cluster, [1, 2])
+    name = locate_shards(cluster, 1)[0]
+    file_names = {path.name for path in list_shard_files(cluster, name)}
+    cluster.run_cli("node", "drain", name, home=get_owner(name))
+    assert get_storage_status(cluster).degraded_count == 0
+    wait_for_full_redundancy(cluster)
+    wait_until(lambda: not list_shard_files(cluster, name))
+    assert {path.name for path in list_shard_files(cluster, name, "trash")} >= file_names
+    assert read_fingerprints(cluster, [1, 2]) == expected
+
+    assert cluster.run_cli("node", "reinstate", name, home=get_owner(name))["state"] == "active"
+    cluster.run_round()
+    assert list_shard_files(cluster, name)
+
+
+def test_lost_nodes_that_return_are_the_last_source(create_store):
+    cluster = create_store(round_count=1, storage_nodes=2)
+    expected = read_fingerprints(cluster, [1])
+    lost = locate_shards(cluster, 1, "member-00")[:3]
+    cluster.kill(*lost)
+    set_node_states(cluster, lost, "lost")
+    assert get_storage_status(cluster).unreadable_count > 0
+    cluster.start(*lost)
+    wait_for_full_redundancy(cluster)
+    cluster.kill(*lost)
+    assert read_fingerprints(cluster, [1]) == expected
+
+
+def test_only_a_long_silence_is_declared_lost(create_store):
+    cluster = create_store(round_count=1, lost_after_seconds=10)
+    silent, restarted = locate_shards(cluster, 1)[:2]
+    cluster.kill(silent)
+    cluster.restart(restarted)
+    status = wait_for_full_redundancy(cluster)
+    assert [node.name for node in status.nodes if node.state != "active"] == [silent]
+    assert "node_loss" in [record.kind for record in cluster.get_client().list_records()]
+    assert locate_shards(cluster, 1)[1] == restarted
+
+
+def test_node_that_discards_its_shards_is_caught_by_challenges(create_store):
+    cluster = create_store(round_count=1, lost_after_seconds=2)
+    name = locate_shards(cluster, 1)[0]
+    # The node stays ready and signs receipts, but no shard can be stored or read under a regular file.
+    bucket = cluster.get_data_directory(name) / "shards" / "0"
+    bucket.rename(bucket.with_name("discarded"))
+    bucket.touch()
+    wait_until(
+        lambda: [node.name for node in get_storage_status(cluster).nodes if node.state == "lost"] == [name],
+        interval=0.2,
+    )
+    assert cluster.get_status(name).state == "ready"
+    assert (
+        sum(get_gauge(cluster, other, "failed_probes_total") for other in cluster.list_names("storage")) > 0
+    )
+    wait_for_full_redundancy(cluster)
+
+
+def test_node_commands_need_the_owner_and_tolerate_concurrency(cluster):
+    name = "member-00-storage-0"
+    refusal = cluster.run_cli("node", "declare-lost", name, home="member-01", expected_status=3)
+    assert refusal["error"] == "unauthorized"
+    assert "storage-9" in cluster.run_cli("node", "drain", "storage-9", expected_status=2)["message"]
+    arguments = ("storage", "locate", "--round", 5, "--member", "member-00")
+    assert cluster.run_cli(*arguments, expected_status=3)["error"] == "not_found"
+
+    names = cluster.list_names("storage", "member-00")
+    threads = [threading.Thread(target=set_node_states, args=(cluster, [item], "lost")) for item in names]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert [node.name for node in get_storage_status(cluster).nodes if node.state == "lost"] == names
+    assert cluster.run_cli("node", "declare-lost", name, home="member-00")["ledger_index"] is None
+    wait_for_full_redundancy(cluster)
+    shards = cluster.run_cli("storage", "locate", "--round", 0)["shards"]
+    assert [shard["index"] for shard in shards] == list(range(6))
+    assert not {shard["node"] for shard in shards} & set(names)

@@ -1,0 +1,59 @@
+"""Inspection of a local cluster's storage."""
+
+from fedvault.client import storage_admin
+from tests.cluster.harness import TIMEOUT, wait_until
+
+# 7 members with 2 nodes each and 3+2 shards, so that 2 members can be lost and repaired.
+SMALL_CODE = {"data_shards": 3, "parity_shards": 2}
+
+
+def get_storage_status(cluster):
+    client = cluster.get_client()
+    return client.run(storage_admin.get_storage_status(client.session), TIMEOUT)
+
+
+def locate_shards(cluster, round_number, member=""):
+    """Return the holders' names in shard order."""
+    client = cluster.get_client()
+    locations = client.run(storage_admin.locate_shards(client.session, round_number, member), TIMEOUT)
+    return [location.node for location in locations]
+
+
+def get_owner(node_name):
+    return node_name.rpartition("-storage-")[0]
+
+
+def set_node_states(cluster, names, state):
+    for name in names:
+        client = cluster.get_client(get_owner(name))
+        client.run(storage_admin.set_node_state(client.session, name, state), TIMEOUT)
+
+
+def wait_for_full_redundancy(cluster):
+    def get_healthy_status():
+        status = get_storage_status(cluster)
+        return status if not status.degraded_count and not status.repair.pending_shard_count else None
+
+    return wait_until(get_healthy_status, interval=0.2)
+
+
+def list_shard_files(cluster, name, directory="shards"):
+    return sorted((cluster.get_data_directory(name) / directory).rglob("*.shard"))
+
+
+def get_gauge(cluster, name, gauge):
+    return cluster.get_status(name).gauges.get(gauge, 0)
+
+
+def read_fingerprints(cluster, round_numbers):
+    """Read and verify every update and model of the rounds."""
+    client = cluster.get_client()
+    return {
+        (round_number, member): (
+            client.get_update(round_number, member, timeout=TIMEOUT)
+            if member
+            else client.get_model(round_number, timeout=TIMEOUT)
+        ).fingerprint
+        for round_number in round_numbers
+        for member in ("", *cluster.members)
+    }
