@@ -32,7 +32,7 @@ def create_canonical_anchor(
         epoch_parent = _trim_votes(proof.commit, keys)
         keys = proof.next_validator_keys
         epochs.append(EpochProof(epoch_parent, keys))
-    # A Verifier ignores the commit proof of a header that it already trusts, so that proof is fixed here.
+    # A header that the anchor already proves does not get a second, different proof.
     return Anchor(tuple(epochs), epoch_parent if header == epoch_parent.header else _trim_votes(commit, keys))
 
 

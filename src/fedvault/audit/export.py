@@ -19,9 +19,11 @@ from fedvault.audit.reports import RoundsReport, create_rounds_report
 from fedvault.audit.rounds import RoundVerifier, list_payloads
 from fedvault.audit.verify import derive_rounds
 from fedvault.client import blob_reads, ledger_reads
+from fedvault.client.session import Session
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import CommitProof, RecordProof
+from fedvault.formats.round_records import ModelRecord
 
 MAX_CONCURRENT_READS = 6
 MAX_CONCURRENT_READ_BYTES = 2**28
@@ -62,6 +64,17 @@ def _write_round_ledger(
     return proof, rounds
 
 
+async def _read_model(session: Session, round_number: int) -> memoryview:
+    """Return the certified bytes without parsing them, as a wrong model need not match the spec."""
+    found = await blob_reads.find_certified(session.ledger, round_number, MODEL_MEMBER)
+    record = found.proof.record
+    if not isinstance(record, ModelRecord) or (model := record.attested.manifest.model) is None:
+        raise IntegrityError(f"round {round_number} is named as a parent, but has no model")
+    config = await session.wait_for_group_key("models", model.key_generation, round_number)
+    content_key = session.keyring.get_model_key(config, model)
+    return await blob_reads.read_payload(session, model.blob, found.holders, content_key, model.fingerprint)
+
+
 def _read_payloads(
     cluster: LiveCluster, payloads: Mapping[tuple[int, str], bytes]
 ) -> Generator[tuple[bytes, memoryview], None, None]:
@@ -71,7 +84,7 @@ def _read_payloads(
     async def read_payload(fingerprint: bytes) -> tuple[bytes, memoryview]:
         round_number, member = keys_by_fingerprint[fingerprint]
         if member == MODEL_MEMBER:
-            return fingerprint, (await blob_reads.get_model(cluster.session, round_number)).payload
+            return fingerprint, await _read_model(cluster.session, round_number)
         return fingerprint, (await blob_reads.get_update(cluster.session, round_number, member)).payload
 
     window_size = max(

@@ -12,7 +12,6 @@ from fedvault.audit import bundle
 from fedvault.audit.anchors import create_canonical_anchor
 from fedvault.disk.files import create_directory, stage_directory, sync_descriptor, write_file
 from fedvault.errors import InvalidInputError
-from fedvault.formats import merkle
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import BlockBatch, EpochProof, RecordProof
 from fedvault.formats.config import Config
@@ -60,16 +59,21 @@ def open_blocks_file(directory: Path) -> Iterator[BinaryIO]:
         sync_descriptor(file.fileno(), path)
 
 
+def extract_peaks(leaf_index: int, leaf_count: int, path: Sequence[bytes]) -> tuple[bytes, ...]:
+    """Return the peaks of the leaves before `leaf_index`: the left siblings on its Merkle `path`."""
+    # Above the level where the path joins that of the last leaf, it has only left siblings.
+    join_level = (leaf_index ^ (leaf_count - 1)).bit_length()
+    siblings = [digest for level, digest in enumerate(path) if level >= join_level or leaf_index >> level & 1]
+    return tuple(reversed(siblings))
+
+
 def create_opening(batch: BlockBatch, state: State, configs: Iterable[Config]) -> bundle.Opening:
     """`batch` ends with the block that opened the round, and is anchored at a later block."""
     header = batch.blocks[-1].header
-    # The left siblings on a leaf's path are the peaks of the tree of all earlier leaves, smallest first.
-    ranges = merkle._get_sibling_ranges(header.height, batch.anchor.commit.header.height)
-    siblings = zip(ranges, batch.history_path, strict=True)
-    peaks = [digest for (start, _), digest in siblings if start < header.height][::-1]
+    peaks = extract_peaks(header.height, batch.anchor.commit.header.height, batch.history_path)
     configs_by_digest = {config.digest: config for config in configs}
     return bundle.Opening(
-        header, state, tuple(configs_by_digest[digest] for digest in sorted(configs_by_digest)), tuple(peaks)
+        header, state, tuple(configs_by_digest[digest] for digest in sorted(configs_by_digest)), peaks
     )
 
 

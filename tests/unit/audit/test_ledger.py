@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.verify import verify_export
+from fedvault.audit.writer import extract_peaks
+from fedvault.formats import merkle
 from fedvault.formats.round_records import EvidenceRecord
 from fedvault.ledger import chain
 from tests.support.bundles import AuditedConsortium
@@ -109,3 +111,13 @@ def test_evidence_that_a_quorum_forged_is_not_attributed_to_the_genesis_key(tmp_
     commit_unchecked(consortium, EvidenceRecord(first, replace(second, signature=bytes(64))))
     report = verify_export(consortium.export_record(tmp_path / "evidence", 1), consortium.genesis)
     assert not report.signed_by_genesis_key
+
+
+def test_history_peaks_follow_from_a_path_in_any_later_tree():
+    get_node = merkle.create_node_getter([create_digest(index) for index in range(70)])
+    for leaf_count in range(1, 71):
+        for leaf_index in range(leaf_count):
+            path = merkle.create_path(get_node, leaf_index, leaf_count)
+            assert list(extract_peaks(leaf_index, leaf_count, path)) == merkle.get_peaks(
+                get_node, 0, leaf_index
+            )
