@@ -77,7 +77,10 @@ class StatusProbe:
     """Asks running processes for their status, as the cluster's auditor."""
 
     def __init__(self, cluster: ClusterDirectory) -> None:
-        self._pool = ConnectionPool(Home(cluster.auditor_home).load_signing_key("client"))
+        home = Home(cluster.auditor_home)
+        self._pool = ConnectionPool(
+            home.load_signing_key("client"), load_keys=lambda: home.load_signing_keys("client")
+        )
 
     async def fetch_status(self, process: Process, timeout: float = STATUS_TIMEOUT_SECONDS) -> Status | None:
         # The key is not pinned because it may be in rotation. Another consortium's server refuses our key.

@@ -2,7 +2,8 @@
 
 import math
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Literal
 
@@ -167,11 +168,26 @@ def _is_same_proposal(submitted: Record, committed: Record) -> bool:
     return getattr(submitted, "proposal", None) == getattr(committed, "proposal", None)
 
 
+@contextmanager
+def _explain_own_exit(name: str, proposal: formats.Proposal) -> Iterator[None]:
+    """The approval that executes a member's own exit also ends its access to the result."""
+    try:
+        yield
+    except RefusedError as error:
+        if {formats.SetState(name, "suspended"), formats.SetState(name, "removed")}.isdisjoint(
+            proposal.changes
+        ):
+            raise
+        raise RefusedError(
+            f"the validators refuse {name!r}, as they do once this proposal is executed: {error}", error.code
+        ) from error
+
+
 async def approve_proposal(session: Session, number: int) -> ProposalStatus:
     """Return once the approval counts or the proposal is executed; raise RefusedError if it is closed."""
     ledger, name = session.ledger, session.home.name
+    status = await get_proposal(ledger, number)
     while True:
-        status = await get_proposal(ledger, number)
         if status.state == "closed":
             raise RefusedError(f"proposal {number} has been withdrawn or has expired", "not_found")
         if status.state == "executed" or (
@@ -181,10 +197,11 @@ async def approve_proposal(session: Session, number: int) -> ProposalStatus:
         ledger.head.config.get_active_member(name)
         key = load_admin_key(session.home, ledger.head.config)
         signature = key.sign(Tag.APPROVAL, session.genesis.consortium_id, status.proposal)
-        # The reply may prove another member's approval, so only the next status shows that this one counts.
-        await ledger.submit_record(
-            formats.ApprovalRecord(status.proposal, name, signature), _is_same_proposal
-        )
+        record = formats.ApprovalRecord(status.proposal, name, signature)
+        with _explain_own_exit(name, status.proposal):
+            await ledger.submit_record(record, _is_same_proposal)
+            # The reply may prove another member's approval, so only the status shows that this one counts.
+            status = await get_proposal(ledger, number)
 
 
 async def withdraw_proposal(session: Session, number: int) -> ProposalStatus:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
@@ -37,12 +37,13 @@ class Node:
         replica: LedgerReplica,
         files: ShardFiles,
         start_task: Callable[[Coroutine[Any, Any, Any]], object],
+        load_keys: Callable[[], Sequence[SigningKey]] = tuple,
     ) -> None:
         self.organization, self.key, self.replica, self.files = organization, key, replica, files
-        self.start_task = start_task
+        self.start_task, self._load_keys = start_task, load_keys
         self.genesis, self.database = replica.genesis, replica.database
         self.consortium_id = self.genesis.consortium_id
-        self.pool = ConnectionPool(key)
+        self.pool = ConnectionPool(key, load_keys=load_keys)
         self.ledger = self._create_ledger_client(self.pool)
         self.follower = LedgerFollower(self.ledger, replica)
         self.cache, self.pacer, self.quota = ShardCache(), Pacer(), Quota(replica, files)
@@ -72,7 +73,7 @@ class Node:
     @asynccontextmanager
     async def connect_to_all_validators(self) -> AsyncIterator[LedgerClient]:
         """Yield a client for a rare quorum read. Kept connections from every node would burden validators."""
-        pool = ConnectionPool(self.key)
+        pool = ConnectionPool(self.key, load_keys=self._load_keys)
         try:
             yield self._create_ledger_client(pool)
         finally:

@@ -29,18 +29,18 @@ def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> in
 class LedgerReplica:
     """Applies committed blocks with the ledger's own rules, and records their effect on this node.
 
-    `public_keys` are all the keys that the node has had. `node_id` is None until the ledger names one.
+    A node's name outlasts its keys. `node_id` is None until the ledger has a node with `node_name`.
     """
 
     def __init__(
         self,
         genesis: Genesis,
-        public_keys: Sequence[bytes],
+        node_name: str,
         database: AssignmentDatabase,
         get_file_size: Callable[[ShardKey], int | None],
     ) -> None:
         self.genesis, self.database = genesis, database
-        self._public_keys, self._get_file_size = public_keys, get_file_size
+        self._node_name, self._get_file_size = node_name, get_file_size
         self.header, self.state = proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis)
         self.config = self.round_config = genesis.config
         if (checkpoint := database.get_property("checkpoint")) is not None:
@@ -49,14 +49,14 @@ class LedgerReplica:
 
     def _restore_checkpoint(self, checkpoint: bytes) -> None:
         try:
-            owner, self.header, self.state = decode(checkpoint, tuple[tuple[bytes, bytes], Header, State])
+            owner, self.header, self.state = decode(checkpoint, tuple[tuple[bytes, str], Header, State])
             if (configs := self.database.get_property("configs")) is not None:
                 self.config, self.round_config = decode(configs, tuple[Config, Config])
             proofs.verify_state(self.header, self.state)
         except FedvaultError as error:
             raise sqlite3.DatabaseError(f"the checkpoint is corrupt: {error}") from error
         # Another node's shards would look unassigned, and be collected.
-        if owner[0] != self.genesis.consortium_id or owner[1] not in self._public_keys:
+        if owner != (self.genesis.consortium_id, self._node_name):
             raise InvalidInputError("the data directory belongs to another storage node or consortium")
         digests = self.state.config_digest, self.state.round.config_digest
         if (self.config.digest, self.round_config.digest) != digests:
@@ -64,7 +64,7 @@ class LedgerReplica:
 
     def _find_node_id(self, config: Config) -> int | None:
         nodes = config.nodes.values()
-        return next((node.node_id for node in nodes if node.endpoint.public_key in self._public_keys), None)
+        return next((node.node_id for node in nodes if node.name == self._node_name), None)
 
     def apply_blocks(self, blocks: Sequence[Block]) -> None:
         """Apply, atomically, verified blocks that start just above `header`."""
@@ -90,7 +90,7 @@ class LedgerReplica:
                 proofs.verify_state(header, state)
             except IntegrityError as error:
                 raise AssertionError(f"the rules need history to reach height {header.height}") from error
-            owner = (self.genesis.consortium_id, self._public_keys[-1])
+            owner = (self.genesis.consortium_id, self._node_name)
             self.database.put_property("checkpoint", (owner, header, state))
             if transition.config is not self.config or transition.round_config is not self.round_config:
                 self.database.put_property("configs", (transition.config, transition.round_config))

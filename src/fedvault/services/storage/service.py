@@ -2,17 +2,16 @@
 
 import asyncio
 import errno
-import itertools
 import logging
 import sqlite3
 from contextlib import closing
+from functools import partial
 
 from fedvault.disk.assignments import AssignmentDatabase, discard_database
 from fedvault.disk.shard_buffers import BufferPool
 from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.config import Endpoint
-from fedvault.formats.signatures import SigningKey
 from fedvault.services.runtime import ServiceOptions
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.replica import LedgerReplica
@@ -21,7 +20,6 @@ from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServe
 DATABASE_FILE_NAME = "assignments.sqlite"
 # Three shards of a 60 MB update. The cache returns a round's buffers here when the round ends.
 MAX_IDLE_BUFFER_BYTES = 20 * 2**20
-KEY_ATTEMPT_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -34,27 +32,24 @@ def _get_endpoint(replica: LedgerReplica) -> Endpoint | None:
     return None if replica.node_id is None else replica.config.nodes[replica.node_id].endpoint
 
 
-async def _catch_up(node: Node, has_other_keys: bool) -> None:
+async def _catch_up(node: Node) -> None:
     """An old disk looks like an intact one, so every start catches up past a read barrier."""
     while True:
         try:
-            async with asyncio.timeout(KEY_ATTEMPT_SECONDS if has_other_keys else None):
-                async with node.connect_to_all_validators() as ledger:
-                    head = await ledger.read_barrier()
-        except (TimeoutError, FedvaultError) as error:
-            logger.warning("cannot read the ledger yet: %s", str(error) or "timeout")
+            async with node.connect_to_all_validators() as ledger:
+                head = await ledger.read_barrier()
+        except FedvaultError as error:
+            logger.warning("cannot read the ledger yet: %s", error)
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
-            if has_other_keys:
-                raise _RestartRequested from None
         else:
             await node.follower.wait_for_height(head.header.height, None)
             if node.replica.node_id is not None:
                 return
-            logger.warning("the ledger has no storage node with this key yet")
+            logger.warning("the ledger has no storage node with this name yet")
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
-async def _serve(options: ServiceOptions, node: Node, has_other_keys: bool) -> None:
+async def _serve(options: ServiceOptions, node: Node) -> None:
     storage_server, replica = StorageServer(node), node.replica
     endpoint = _get_endpoint(replica)
     ledger_changed = asyncio.Event()
@@ -69,11 +64,11 @@ async def _serve(options: ServiceOptions, node: Node, has_other_keys: bool) -> N
                 if options.listen_address or getattr(error.__cause__, "errno", None) == errno.EADDRINUSE:
                     raise
                 logger.warning("%s; looking for a newer address in the ledger", error)
-                await _catch_up(node, has_other_keys)
+                await _catch_up(node)
                 if _get_endpoint(replica) == endpoint:
                     raise
                 raise _RestartRequested from None
-        await _catch_up(node, has_other_keys)
+        await _catch_up(node)
         current = _get_endpoint(replica)
         if current and current == endpoint and current.public_key == node.key.public_key:
             logger.info("ready at height %d", replica.header.height)
@@ -87,27 +82,25 @@ async def _serve(options: ServiceOptions, node: Node, has_other_keys: bool) -> N
         await node.pool.close()
 
 
-async def _run_once(options: ServiceOptions, attempt: int) -> None:
+async def _run_once(options: ServiceOptions) -> None:
     home, genesis = options.home, options.home.genesis
-    keys = [SigningKey(seed) for seed in home.load_secrets(options.key_name)]
     files = ShardFiles(options.data_directory, genesis.consortium_id, BufferPool(MAX_IDLE_BUFFER_BYTES))
     with closing(AssignmentDatabase(options.data_directory / DATABASE_FILE_NAME)) as database:
-        replica = LedgerReplica(genesis, [key.public_key for key in keys], database, files.get_size)
-        # The replica may predate a key rotation, so attempts alternate with the newest key.
+        replica = LedgerReplica(genesis, f"{home.name}-{options.key_name}", database, files.get_size)
         endpoint = _get_endpoint(replica)
-        key = next((key for key in keys if endpoint and key.public_key == endpoint.public_key), keys[-1])
-        key = keys[-1] if attempt % 2 else key
+        key = home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
+        load_keys = partial(home.load_signing_keys, options.key_name)
         async with asyncio.TaskGroup() as group:
-            await _serve(options, Node(home.name, key, replica, files, group.create_task), len(keys) > 1)
+            await _serve(options, Node(home.name, key, replica, files, group.create_task, load_keys))
 
 
 async def run_storage_node(options: ServiceOptions) -> None:
     """Serve until cancelled. Raise FedvaultError if the node cannot start."""
     path = options.data_directory / DATABASE_FILE_NAME
-    for attempt in itertools.count():
+    while True:
         try:
             try:
-                await _run_once(options, attempt)
+                await _run_once(options)
             except BaseExceptionGroup as group:
                 raise group.exceptions[0] from None
         except _RestartRequested:
