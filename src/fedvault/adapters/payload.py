@@ -3,7 +3,6 @@
 import math
 from typing import Any, TypeAlias
 
-import ml_dtypes
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -16,13 +15,17 @@ Array: TypeAlias = NDArray[Any]
 DATA_ALIGNMENT = 64
 HEADER_LENGTH_BYTES = 8
 # A spec has one of the first three. float64 is only read from members' files and converted.
-DTYPES: dict[str, np.dtype[Any]] = {
-    "float32": np.dtype("<f4"),
-    "float16": np.dtype("<f2"),
-    "bfloat16": np.dtype(ml_dtypes.bfloat16),
-    "float64": np.dtype("<f8"),
-}
 SAFETENSORS_DTYPES = {"float32": "F32", "float16": "F16", "bfloat16": "BF16", "float64": "F64"}
+
+
+def get_dtype(name: str) -> np.dtype[Any]:
+    """Return the little-endian dtype for a key of SAFETENSORS_DTYPES."""
+    if name == "bfloat16":
+        # This import takes over 0.5 s, so only bfloat16 data pays for it.
+        import ml_dtypes
+
+        return np.dtype(ml_dtypes.bfloat16)
+    return np.dtype({"float16": "<f2", "float32": "<f4", "float64": "<f8"}[name])
 
 
 def allocate_buffer(length: int) -> memoryview:
@@ -37,7 +40,7 @@ class PayloadLayout:
 
     def __init__(self, spec: AdapterSpec, dtype: str | None = None) -> None:
         dtype = dtype or spec.dtype
-        self.dtype = DTYPES[dtype]
+        self.dtype = get_dtype(dtype)
         self._tensors: list[tuple[str, tuple[int, ...], int, int]] = []
         entries = {}
         start = 0

@@ -12,7 +12,7 @@ import numpy as np
 from fedvault.adapters.config import check_config, read_config
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory
 from fedvault.adapters.names import normalize_names
-from fedvault.adapters.payload import DTYPES, Array, PayloadLayout
+from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.adapters.sources import TensorSource, open_tensor_file, wrap_tensors
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
@@ -23,7 +23,7 @@ _LISTED_NAME_COUNT = 3
 _DOUBLED_PREFIX = "base_model.model.base_model.model."
 _GATHER_HINT = "With DeepSpeed ZeRO-3 or FSDP, gather the parameters before saving"
 # The bits of infinity in each 16-bit dtype. Without its sign bit, a finite value is lower and NaN is higher.
-_INFINITY_BITS = {DTYPES["float16"]: 0x7C00, DTYPES["bfloat16"]: 0x7F80}
+_INFINITY_BITS = {"float16": 0x7C00, "bfloat16": 0x7F80}
 
 
 class _LossyConversionError(InvalidInputError):
@@ -94,7 +94,7 @@ def _find_first_index(mask: Array) -> tuple[int, ...]:
 
 
 def _check_finite(name: str, values: Array) -> None:
-    infinity_bits = _INFINITY_BITS.get(values.dtype)
+    infinity_bits = _INFINITY_BITS.get(values.dtype.name)
     if infinity_bits is None:
         is_finite = np.isfinite(values).all()
     else:  # np.isfinite is not vectorized for 16-bit dtypes.
@@ -152,7 +152,7 @@ def _build_from_sources(
         return _fill_payload(sources, PayloadLayout(actual_spec), output, check_finite=False)
     except _LossyConversionError:
         # Rounding would turn a refused adapter into a valid update that the member did not train.
-        has_float64 = any(source.dtype == DTYPES["float64"] for source in sources.values())
+        has_float64 = any(source.dtype == np.float64 for source in sources.values())
         layout = PayloadLayout(actual_spec, "float64" if has_float64 else "float32")
         return _fill_payload(sources, layout, output, check_finite=False)
 

@@ -16,7 +16,7 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
-from fedvault.adapters.payload import DTYPES, HEADER_LENGTH_BYTES, SAFETENSORS_DTYPES, Array
+from fedvault.adapters.payload import HEADER_LENGTH_BYTES, SAFETENSORS_DTYPES, Array, get_dtype
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Unsigned
 
@@ -24,8 +24,7 @@ MAX_HEADER_BYTES = 16 << 20
 MAX_DIMENSIONS = 8
 
 _GIT_LFS_PREFIX = b"version https://git-lfs"
-_DTYPES_BY_CODE = {code: DTYPES[name] for name, code in SAFETENSORS_DTYPES.items()}
-_SUPPORTED_DTYPES = frozenset(DTYPES.values())
+_DTYPE_NAMES_BY_CODE = {code: name for name, code in SAFETENSORS_DTYPES.items()}
 
 
 class TensorSource(Protocol):
@@ -40,7 +39,8 @@ class TensorSource(Protocol):
 
 
 def _create_dtype_error(key: str, dtype: object) -> InvalidInputError:
-    return InvalidInputError(f"tensor {key} has dtype {dtype}, expected one of {', '.join(DTYPES)}")
+    expected = ", ".join(SAFETENSORS_DTYPES)
+    return InvalidInputError(f"tensor {key} has dtype {dtype}, expected one of {expected}")
 
 
 @dataclass(slots=True)
@@ -102,9 +102,9 @@ def _index_file(descriptor: int, file_size: int) -> dict[str, TensorSource]:
     tensors: dict[str, TensorSource] = {}
     start = 0
     for key, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):
-        dtype = _DTYPES_BY_CODE.get(entry.dtype)
-        if dtype is None:
+        if entry.dtype not in _DTYPE_NAMES_BY_CODE:
             raise _create_dtype_error(key, entry.dtype)
+        dtype = get_dtype(_DTYPE_NAMES_BY_CODE[entry.dtype])
         if len(entry.shape) > MAX_DIMENSIONS:
             raise InvalidInputError(
                 f"tensor {key} has {len(entry.shape)} dimensions, expected at most {MAX_DIMENSIONS}"
@@ -158,7 +158,7 @@ def convert_tensor(key: str, value: Any) -> Array:
         )
     try:
         if value.dtype == torch.bfloat16:
-            return np.asarray(value.detach().view(torch.int16).numpy(force=True)).view(DTYPES["bfloat16"])
+            return np.asarray(value.detach().view(torch.int16).numpy(force=True)).view(get_dtype("bfloat16"))
         return np.asarray(value.numpy(force=True))
     except (TypeError, RuntimeError) as error:
         raise InvalidInputError(
@@ -172,7 +172,7 @@ def wrap_tensors(tensors: Mapping[str, Any]) -> dict[str, TensorSource]:
     for key, value in tensors.items():
         array = convert_tensor(key, value)
         dtype = array.dtype if array.dtype.isnative else array.dtype.newbyteorder()
-        if dtype not in _SUPPORTED_DTYPES:
+        if dtype.name not in SAFETENSORS_DTYPES:
             raise _create_dtype_error(key, dtype)
         sources[key] = _ArrayTensor(array.shape, dtype, array)
     return sources

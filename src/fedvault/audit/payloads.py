@@ -20,7 +20,7 @@ from typing import Self
 import numpy as np
 from blake3 import blake3
 
-from fedvault.adapters.payload import DTYPES, PayloadLayout, allocate_buffer
+from fedvault.adapters.payload import PayloadLayout, allocate_buffer, get_dtype
 from fedvault.aggregation import kernels
 from fedvault.audit.bundle import open_regular_file
 from fedvault.audit.checks import Check, CheckError
@@ -95,7 +95,7 @@ _range_buffers: list[memoryview] = []
 
 
 def _read_range(payload: PayloadFile, start: int, count: int, buffer: memoryview) -> memoryview:
-    item_bytes = DTYPES[payload.dtype].itemsize
+    item_bytes = get_dtype(payload.dtype).itemsize
     data = buffer[: count * item_bytes]
     # A short file leaves arbitrary bytes in `data`. Its fingerprint or its range digest then fails.
     with open(payload.path, "rb", buffering=0) as file:
@@ -111,10 +111,10 @@ def compute_range(computation: Computation, start: int, buffers: list[memoryview
     for payload, buffer in zip(files, buffers, strict=False):
         data = _read_range(payload, start, count, buffer)
         digests.append(blake3(data).digest())
-        arrays.append(np.frombuffer(data, DTYPES[payload.dtype]))
+        arrays.append(np.frombuffer(data, get_dtype(payload.dtype)))
     parent, *updates = arrays
     inputs, measurements = updates[: len(computation.inputs)], []
-    output = np.empty(count if computation.has_model else 0, DTYPES["float32"])
+    output = np.empty(count if computation.has_model else 0, get_dtype("float32"))
     # Nothing is verified yet, so any value may be non-finite.
     with np.errstate(all="ignore"):
         if computation.has_model and computation.divisor is None:

@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from fedvault.adapters.config import check_config
 from fedvault.adapters.names import normalize_name
-from fedvault.adapters.payload import DTYPES, PayloadLayout
+from fedvault.adapters.payload import SAFETENSORS_DTYPES, PayloadLayout, get_dtype
 from fedvault.adapters.reader import build_payload, create_spec
 from fedvault.adapters.sources import open_tensor_file
 from fedvault.errors import InvalidInputError
@@ -93,13 +93,13 @@ def test_layout_matches_only_its_own_payloads():
         assert not layout.matches(other)
 
 
-@pytest.mark.parametrize("source_dtype", DTYPES)
+@pytest.mark.parametrize("source_dtype", SAFETENSORS_DTYPES)
 @pytest.mark.parametrize("spec_dtype", ["float32", "float16", "bfloat16"])
 @pytest.mark.parametrize("value", [1.5, -0.0, 1 + 2**-10, 2.0**20, 2.0**-30, 0.1, 1e300, np.nan, -np.inf])
 def test_conversion_is_exact_or_refused(source_dtype, spec_dtype, value):
     with np.errstate(all="ignore"):
-        source = np.array([0.0, value]).astype(DTYPES[source_dtype])
-        converted = source.astype(np.float64).astype(DTYPES[spec_dtype])
+        source = np.array([0.0, value]).astype(get_dtype(source_dtype))
+        converted = source.astype(np.float64).astype(get_dtype(spec_dtype))
     spec = create_vector_spec(spec_dtype)
     if np.isfinite(float(source[1])) and float(converted[1]) == float(source[1]):
         assert build_payload({"x": source}, spec) == PayloadLayout(spec).header + converted.tobytes()

@@ -217,7 +217,7 @@ def test_existing_output_is_kept(consortium, directory):
     assert verify_export(directory, consortium.genesis).round == 2
 
 
-def test_verification_imports_no_network_code():
+def test_verification_imports_no_network_code_and_no_unused_dtype():
     script = "import sys, fedvault.audit.verify; print(*sys.modules)"
     modules = subprocess.run(
         [sys.executable, "-c", script], capture_output=True, check=True, text=True
@@ -229,6 +229,7 @@ def test_verification_imports_no_network_code():
         "fedvault.shards",
         "ssl",
         "asyncio",
+        "ml_dtypes",
     )
     assert "fedvault.ledger.rules" in modules.split()
     assert [name for name in modules.split() if name.startswith(forbidden)] == []
