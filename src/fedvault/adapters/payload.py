@@ -24,7 +24,8 @@ def get_dtype(name: str) -> np.dtype[Any]:
         # This import takes over 0.5 s, so only bfloat16 data pays for it.
         import ml_dtypes
 
-        return np.dtype(ml_dtypes.bfloat16)
+        dtype: np.dtype[Any] = np.dtype(ml_dtypes.bfloat16)
+        return dtype
     return np.dtype({"float16": "<f2", "float32": "<f4", "float64": "<f8"}[name])
 
 
