@@ -147,8 +147,7 @@ class Node:
                 self._execute_effect(effect)
             if cut_index is not None:
                 return self.crash()
-            ledger = self.replica.ledger
-            if len(self.keys) > 1 and not ledger.is_catching_up and self._select_key(ledger) is not self.key:
+            if len(self.keys) > 1 and self._select_key(self.replica.ledger) is not self.key:
                 self.pending_crash = Crash(simulation.now_ms, (self.index,), downtime_ms=10)
                 return self.crash()
             if timer.time_ms > local_ms:

@@ -27,6 +27,7 @@ SMALL_LIMITS = {
     "fedvault.consensus.simplex.VIEW_WINDOW": 2,
     "fedvault.consensus.block_tree.MAX_CERTIFICATES_PER_MESSAGE": 5,
     "fedvault.ledger.chain.MAX_BLOCK_RECORDS": 2,
+    "fedvault.consensus.pool.BACKGROUND_BYTES_PER_BLOCK": 200,
 }
 
 

@@ -20,6 +20,10 @@ SAMPLE = [
     (5, 0, 50),
     (6, 0, 50),
     (40, 2, 3),
+    # These once failed. Their schedules change with the code, so each bug also has a test of its own.
+    (4, 217, 218),
+    (4, 2062, 2063),
+    (7, 15, 16),
 ]
 MAX_SEARCHED_SEEDS = 1000
 

@@ -146,7 +146,10 @@ class Validator:
         if config is not self._config:
             self._config = config
             self._peers.set_config(config)
-        if config is not self._identity_config and not self._ledger.is_catching_up:
+        # An address is adopted only after catching up, since a historic one may be unusable. A key cannot
+        # wait: the rest of the chain may depend on this validator's vote under that key.
+        is_key_current = self._signing_key.public_key in config.validator_keys
+        if config is not self._identity_config and not (self._ledger.is_catching_up and is_key_current):
             self._identity_config = config
             key, address = self._select_identity()
             is_changed = (key.public_key, address) != (self._signing_key.public_key, self._address)
