@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
 from fedvault.formats import merkle
@@ -187,19 +188,22 @@ class Ledger:
                 raise IntegrityError(f"height {anchor.height} is past the end of epoch {anchor.epoch}")
             verifier = verifier.copy_at_epoch(anchor.epoch)
         verifier.verify_batch(batch, min(first_height, head_height + 1))
-        snapshot = self.head
+        snapshots = [self.head]
         for block in batch.blocks[head_height + 1 - first_height :]:
+            snapshot = snapshots[-1]
             try:
                 child = self.execute_block(snapshot, block, verify_signatures=False)
             except FedvaultError as error:
                 raise AssertionError(f"committed block {block.header.height} is invalid: {error}") from error
             if snapshot is not self.head:
-                # One overlay for the whole batch keeps each table lookup independent of the batch size.
+                # One overlay directly on the head keeps each table lookup independent of the batch size.
                 snapshot.writes.update(child.writes)
-                child.writes, snapshot.writes = snapshot.writes, {}
-            snapshot = child
+                child.writes, child.parent, snapshot.writes = snapshot.writes, self.head, {}
+            snapshots.append(child)
+        for parent, child in pairwise(snapshots):
+            child.parent = parent
         return self._append(
-            snapshot, batch.anchor.commit, self.verifier.epoch_proofs[self.head.state.epoch :]
+            snapshots[-1], batch.anchor.commit, self.verifier.epoch_proofs[self.head.state.epoch :]
         )
 
     def _append(
