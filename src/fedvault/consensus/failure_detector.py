@@ -4,9 +4,8 @@ from fedvault.consensus.settings import Settings
 
 
 class FailureDetector:
-    """A peer is down from a lost connection, a missed proposal or a long silence until its next message.
-
-    A peer that reports that it does not vote is down until it reports otherwise or sends a vote.
+    """A peer is down from a lost connection, a missed proposal or vote, or a long silence until its next
+    message. One that reports that it does not vote is down until it reports otherwise or sends a vote.
     """
 
     def __init__(self, settings: Settings) -> None:
@@ -15,6 +14,8 @@ class FailureDetector:
         self._suspected: set[bytes] = set()
         self._non_voting: set[bytes] = set()
         self._silence_ms = 0
+        # The start and end of a period in which every live peer sends a vote.
+        self._vote_period_ms: tuple[int, int] | None = None
         self.heartbeat_interval_ms = settings.min_heartbeat_interval_ms
 
     def set_peers(self, keys: tuple[bytes, ...], now_ms: int) -> None:
@@ -37,6 +38,18 @@ class FailureDetector:
             self._non_voting.discard(key)
         else:
             self._non_voting.add(key)
+
+    def expect_votes(self, now_ms: int, margin_ms: int) -> None:
+        """A quorum has just voted, so every live peer votes within `margin_ms` of `now_ms`."""
+        self._vote_period_ms = self._vote_period_ms or (now_ms - margin_ms, now_ms + margin_ms)
+
+    def suspect_missing_voters(self, now_ms: int) -> None:
+        """This finds a whole unreachable region at once, before each of its leaders has cost a timeout."""
+        if self._vote_period_ms and now_ms >= self._vote_period_ms[1]:
+            start_ms, self._vote_period_ms = self._vote_period_ms[0], None
+            self._suspected.update(
+                key for key, time_ms in self._last_message_ms.items() if time_ms < start_ms
+            )
 
     def suspect_peer(self, key: bytes) -> None:
         if key in self._last_message_ms:

@@ -61,6 +61,7 @@ class Simplex:
         if certificate := self._tally.add_vote(signer, vote):
             self._add_certificate(certificate)
             context = self._context
+            context.detector.expect_votes(context.now_ms, context.timeout.duration_ms // 2)
             if self._is_relayed(vote) and self._validators.get_leader(vote.view) == context.own_key:
                 context.send(self._validators.peers, certificate)
 
@@ -162,6 +163,7 @@ class Simplex:
         """Rules 4 and 7. Return whether the view timer has just expired."""
         context, tree, view = self._context, self.tree, self.tree.view
         self._broadcast_overdue_votes()
+        context.detector.suspect_missing_voters(context.now_ms)
         if not self._voter.can_vote(view, VoteKind.NULLIFY):
             return False
         leader, has_proposal = self._validators.get_leader(view), view in self.proposals

@@ -124,6 +124,20 @@ def test_leader_that_is_down_is_skipped_without_a_timeout(harness):
     assert harness.get_vote_kinds(2) == {NULLIFY}
 
 
+def test_validators_that_miss_a_vote_are_considered_down():
+    harness = ReplicaHarness(10)
+    harness.advance_time(10)
+    harness.now_ms += 300
+    for signer in range(1, 7):
+        harness.receive(signer, harness.create_vote(signer, NULLIFY, 2))
+    harness.now_ms += 249
+    harness.receive(7, harness.create_vote(7, NULLIFY, 2))
+    assert harness.replica.get_gauges()["down_validators"] == 0
+    harness.now_ms += 1
+    harness.handle_events()
+    assert harness.replica.get_gauges()["down_validators"] == 2
+
+
 def test_relayed_vote_goes_to_all_if_the_leader_sends_no_certificate():
     harness = ReplicaHarness(settings=Settings(votes_through_leader=True))
     harness.propose(harness.create_update(1))
