@@ -7,11 +7,13 @@ next multiple of 4096, the chunks. Zero bytes pad every part.
 
 import contextlib
 import errno
+import fcntl
 import os
 import re
 import secrets
 import struct
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -121,6 +123,17 @@ class ShardFiles:
         self._direct_flag = 0
         return os.open(path, flags, 0o600)
 
+    def _transfer(self, descriptor: int, operation: Callable[..., int], *arguments: object) -> int:
+        """Some filesystems accept O_DIRECT in `open`, and refuse it, or our alignment, only here."""
+        try:
+            return operation(descriptor, *arguments)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+        self._direct_flag = 0
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, fcntl.fcntl(descriptor, fcntl.F_GETFL) & ~os.O_DIRECT)
+        return operation(descriptor, *arguments)
+
     def create_image(self, blob: Blob, shard_index: int, table: bytes) -> ShardImage:
         """Return an image whose `data` the caller fills. Raise ShardHashError for a wrong `table`."""
         verify_table(self._consortium_id, blob, table)
@@ -146,7 +159,7 @@ class ShardFiles:
             try:
                 offset = 0
                 while offset < len(image.contents):
-                    offset += os.write(descriptor, image.contents[offset:])
+                    offset += self._transfer(descriptor, os.write, image.contents[offset:])
                 sync_descriptor(descriptor, path)
             finally:
                 os.close(descriptor)
@@ -169,7 +182,9 @@ class ShardFiles:
                     buffer = self.buffers.allocate(max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES))
                     read_bytes = 0
                     while offset + read_bytes < end:
-                        count = os.preadv(descriptor, [buffer[read_bytes:]], offset + read_bytes)
+                        count = self._transfer(
+                            descriptor, os.preadv, [buffer[read_bytes:]], offset + read_bytes
+                        )
                         if count == 0 or count % BLOCK_BYTES:
                             raise DamagedShardError(f"{key.file_name} is truncated")
                         read_bytes += count
@@ -225,7 +240,8 @@ class ShardFiles:
                 with contextlib.suppress(OSError):
                     if match := _FILE_NAME.fullmatch(entry.name):
                         key = ShardKey(int(match[1]), bytes.fromhex(match[2]), int(match[3]), int(match[4]))
-                        sizes[key] = entry.stat().st_size
+                        if key.round_number // ROUNDS_PER_BUCKET == bucket:
+                            sizes[key] = entry.stat().st_size
                     elif entry.name.endswith(".tmp") and not entry.name.endswith(self._temporary_suffix):
                         os.unlink(entry.path)
         return sizes

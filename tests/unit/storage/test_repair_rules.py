@@ -1,0 +1,168 @@
+import pytest
+from msgspec.structs import replace
+
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
+from fedvault.formats.encoding import Tag
+from fedvault.formats.repair import NodeStateRecord
+from fedvault.formats.storage_requests import BlobName, ScanBlobs
+from fedvault.ledger import health
+from fedvault.ledger.transition import DuplicateRecordError
+from tests.support.consortium import Consortium, get_key
+from tests.support.repair import (
+    create_loss_record,
+    create_move,
+    create_relocation_record,
+    create_state_record,
+    get_entry,
+)
+
+MEMBER = "member-00"
+
+
+class Store:
+    """Member i has nodes 2i and 2i + 1, in region i % 6. The update of MEMBER is on nodes 0, 2 and 4."""
+
+    def __init__(self):
+        self.consortium = consortium = Consortium(8)
+        self.ledger = ledger = consortium.create_ledger()
+        update = consortium.create_update(ledger.head, MEMBER)
+        receipts = consortium.create_receipts(ledger.head, update.signed.statement.blob, [0, 2, 4])
+        self.commit(replace(update, receipts=receipts))
+
+    @property
+    def entry(self):
+        return get_entry(self.ledger, 1, MEMBER)
+
+    def commit(self, record):
+        self.consortium.commit(self.ledger, record)
+        return record
+
+    def set_state(self, node_id, state):
+        return self.commit(create_state_record(self.consortium, self.ledger.head, node_id, state))
+
+    def create_relocation(self, *targets, entry=None):
+        arguments = (self.consortium, self.ledger.head, entry or self.entry)
+        return create_relocation_record(*arguments, *(create_move(*arguments, *target) for target in targets))
+
+
+@pytest.fixture
+def store():
+    return Store()
+
+
+def test_only_the_owner_changes_a_node_state(store):
+    record = create_state_record(store.consortium, store.ledger.head, 2, "lost")
+    for name, key_name in (("member-00", "admin"), ("member-01", "submit"), ("member-01", "storage-0")):
+        signature = get_key(name, key_name).sign(
+            Tag.NODE_STATE, store.consortium.consortium_id, record.change
+        )
+        with pytest.raises(RefusedError):
+            store.ledger.check_record(NodeStateRecord(record.change, signature))
+    with pytest.raises(RefusedError):
+        store.ledger.check_record(replace(record, change=replace(record.change, node_id=99)))
+    store.commit(record)
+    assert store.ledger.head.config.nodes[2].state == "lost"
+
+
+def test_state_changes_and_loss_votes_cannot_be_replayed(store):
+    withheld = create_state_record(store.consortium, store.ledger.head, 3, "lost")
+    votes = create_loss_record(store.consortium, store.ledger.head, 2)
+    declaration = store.set_state(2, "lost")
+    store.set_state(2, "active")
+    with pytest.raises(DuplicateRecordError):
+        store.ledger.check_record(declaration)
+    for record in (withheld, votes):
+        with pytest.raises(RefusedError):
+            store.ledger.check_record(record)
+
+
+def test_loss_needs_a_quorum_and_leaves_room_for_a_blob(store):
+    with pytest.raises(IntegrityError):
+        store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 2, range(5)))
+    for node_id in range(11):
+        store.commit(create_loss_record(store.consortium, store.ledger.head, node_id))
+    with pytest.raises(RefusedError, match="cannot hold 3 shards"):
+        store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 11))
+
+
+@pytest.mark.parametrize("state", ["lost", "draining"])
+def test_relocation_replaces_the_holder_and_increments_the_generation(store, state):
+    store.set_state(0, state)
+    store.set_state(2, state)
+    record = store.commit(store.create_relocation((0, 1), (1, 6)))
+    assert (store.entry.holders, store.entry.generations) == ((1, 6, 4), (1, 1, 0))
+    with pytest.raises(DuplicateRecordError):
+        store.ledger.check_record(record)
+
+
+@pytest.mark.parametrize(
+    "targets",
+    [
+        pytest.param([(1, 6)], id="holder is active"),
+        pytest.param([(0, 2)], id="node has another shard"),
+        pytest.param([(0, 3)], id="member cap"),
+        pytest.param([(0, 14)], id="region cap"),
+        pytest.param([(0, 8)], id="new holder is draining"),
+        pytest.param([(0, 6), (0, 10)], id="one shard twice"),
+    ],
+)
+def test_invalid_moves_are_refused(store, targets):
+    store.set_state(0, "lost")
+    store.set_state(8, "draining")
+    store.ledger.check_record(store.create_relocation((0, 6)))
+    with pytest.raises(FedvaultError):
+        store.ledger.check_record(store.create_relocation(*targets))
+
+
+def test_receipt_of_an_earlier_generation_cannot_be_reused(store):
+    store.set_state(0, "lost")
+    outdated = store.create_relocation((0, 8))
+    store.commit(store.create_relocation((0, 6)))
+    store.set_state(6, "lost")
+    with pytest.raises(RefusedError, match="outdated"):
+        store.ledger.check_record(outdated)
+    (move,) = outdated.relocations[0].moves
+    with pytest.raises(FedvaultError, match="receipt"):
+        store.ledger.check_record(
+            create_relocation_record(store.consortium, store.ledger.head, store.entry, move)
+        )
+
+
+def test_malformed_relocations_are_refused(store):
+    store.set_state(0, "lost")
+    record = store.create_relocation((0, 6))
+    (move,) = record.relocations[0].moves
+    arguments = (store.consortium, store.ledger.head, store.entry)
+    for invalid in (
+        replace(record, repairer_id=1),
+        replace(record, repairer_id=99),
+        store.create_relocation((0, 6), entry=replace(store.entry, holders=(0, 2, 10))),
+        create_relocation_record(*arguments, replace(move, shard_index=3)),
+    ):
+        with pytest.raises(RefusedError):
+            store.ledger.check_record(invalid)
+    with pytest.raises(InvalidInputError, match="at most 64"):
+        store.ledger.check_record(create_relocation_record(*arguments, *[move] * 65))
+
+
+def test_health_counts_each_missing_shard_once(store, monkeypatch):
+    def scan(unavailable=(), damaged=()):
+        request = ScanBlobs(
+            BlobName(1, ""), 0, unavailable, tuple((item, BlobName(1, MEMBER)) for item in damaged)
+        )
+        page = health.scan_blobs(store.ledger.store, store.ledger.head.config, request)
+        return page.degraded_count, page.unreadable_count, page.missing_shard_count, page.pending_shard_count
+
+    store.set_state(4, "draining")
+    assert scan(unavailable=(1,), damaged=(3,)) == (0, 0, 0, 1)
+    store.set_state(0, "lost")
+    assert scan(unavailable=(0,), damaged=(0,)) == (1, 0, 1, 2)
+    assert scan(unavailable=(2,)) == (1, 1, 2, 2)
+    assert scan(damaged=(2,)) == (1, 1, 2, 3)
+
+    monkeypatch.setattr(health, "PAGE_SIZE", 1)
+    first = health.scan_blobs(
+        store.ledger.store, store.ledger.head.config, ScanBlobs(BlobName(0, ""), 0, (), ())
+    )
+    last = health.scan_blobs(store.ledger.store, store.ledger.head.config, ScanBlobs(first.next, 0, (), ()))
+    assert (first.blob_count, first.next, last.blob_count, last.next) == (1, BlobName(1, MEMBER), 1, None)
