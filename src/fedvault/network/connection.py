@@ -132,7 +132,7 @@ class Connection(ABC):
 
     def _fail(self, error: Exception) -> None:
         if isinstance(error, OSError | FedvaultError):
-            self.close(UnavailableError(str(error)))
+            self.close(error if isinstance(error, UnavailableError) else UnavailableError(str(error)))
         else:
             self.close(report_exception(error))
 
