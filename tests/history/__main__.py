@@ -1,0 +1,92 @@
+"""`python -m tests.history run` does everything on one machine; the other commands are its steps."""
+
+import signal
+import sys
+import threading
+from pathlib import Path
+
+import click
+
+PATH = click.Path(path_type=Path)
+home_option = click.option("--home", type=PATH, required=True)
+history_option = click.option("--history", type=PATH, required=True, help="The history's directory.")
+
+
+def check_directory(history, clock_skew=0.0):
+    from tests.history.payloads import PayloadStore
+    from tests.history.promises import check_history
+    from tests.history.records import read_history
+    from tests.history.report import format_report
+
+    events = read_history(history)
+    violations = check_history(events, PayloadStore(history), clock_skew)
+    click.echo(format_report(events, violations))
+    sys.exit(any(violations.values()))
+
+
+@click.group(help=__doc__)
+def main():
+    pass
+
+
+@main.command("run")
+@click.argument("directory", type=PATH)
+@click.option("--seed", default=0, show_default=True)
+@click.option("--members", default=7, show_default=True)
+@click.option("--seconds", default=120.0, show_default=True, help="The total time with faults.")
+@click.option("--phase-seconds", default=120.0, show_default=True, help="The time between two recoveries.")
+def run_all(directory, seed, members, seconds, phase_seconds):
+    """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
+    from tests.history.run import Scenario, run_scenario
+
+    scenario = Scenario(seed, members, seconds=seconds, phase_seconds=phase_seconds)
+    run_scenario(directory.absolute(), scenario, click.echo)
+    check_directory(directory / "history")
+
+
+@main.command("load")
+@home_option
+@history_option
+@click.option("--seed", default=0, help="A restarted process needs the same seed.")
+@click.option("--until-stdin-closes", is_flag=True, help="End with the parent process.")
+def send_load(home, history, seed, until_stdin_closes):
+    """Send one member's or auditor's traffic until SIGTERM."""
+    from tests.history.load import run_load
+
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=stop_event.set).start())
+    if until_stdin_closes:
+        threading.Thread(target=lambda: (sys.stdin.read(), stop_event.set()), daemon=True).start()
+    run_load(home, history, seed, stop_event)
+
+
+@main.command("read-back")
+@home_option
+@history_option
+def read_everything(home, history):
+    """Read the ledger and every blob with an auditor's home, after the load has stopped."""
+    from tests.history.readback import read_back
+
+    read_back(home, history)
+
+
+@main.command("scan")
+@home_option
+@history_option
+@click.argument("data_directories", nargs=-1, required=True, type=click.Path(exists=True))
+def scan_directories(home, history, data_directories):
+    """Search the DATA_DIRECTORIES of validators and storage nodes for plaintext."""
+    from tests.history.readback import scan_disks
+
+    scan_disks(home, history, data_directories)
+
+
+@main.command("check")
+@history_option
+@click.option("--clock-skew", default=0.0, help="The largest difference of two machines' clocks, in seconds.")
+def check_promises(history, clock_skew):
+    """Check the history files below the directory against every promise."""
+    check_directory(history, clock_skew)
+
+
+main()

@@ -1,0 +1,246 @@
+"""Seeded faults for a local cluster.
+
+Outages may exceed every tolerance. Damage to disks may not, because no system survives that: between two
+calls of `reset_damage`, at most f validators and either `parity_shards` storage nodes or one region's nodes
+lose data. The seed fixes the sequence of draws, but not their timing against the rounds.
+"""
+
+import math
+import random
+import shutil
+import time
+
+ROLES = ("validator", "storage", "aggregator")
+FAULT_WEIGHTS = {
+    "kill": 20,
+    "pause": 14,
+    "stop": 4,
+    "wipe": 9,
+    "rollback": 9,
+    "corrupt": 9,
+    "kill_client": 8,
+    "partition": 8,
+    "lose_nodes": 2,
+    "no_quorum": 2,
+    "split": 2,
+    "kill_role": 1,
+    "kill_all": 1,
+}
+
+
+def corrupt_files(directory, generator):
+    """Flip bits in, truncate, overwrite or delete some files, and return what was done."""
+    paths = sorted(path for path in directory.rglob("*") if path.is_file() and path.stat().st_size)
+    # Most of a storage node's files are shards, so its few other files get a draw of their own.
+    top_level = [path for path in paths if path.parent == directory]
+    chosen = generator.sample(paths, min(len(paths), generator.choice([1, 3, 30])))
+    chosen += generator.sample(top_level, min(len(top_level), generator.randint(0, 1)))
+    actions = []
+    for path in dict.fromkeys(chosen):
+        content = bytearray(path.read_bytes())
+        action = generator.choice(["flip", "flip", "truncate", "zero", "delete"])
+        offset = generator.randrange(len(content))
+        if action == "flip":
+            for index in (
+                offset,
+                *(generator.randrange(len(content)) for _ in range(generator.randrange(8))),
+            ):
+                content[index] ^= 1 << generator.randrange(8)
+        elif action == "truncate":
+            del content[offset:]
+        elif action == "zero":
+            content[offset : offset + 4096] = bytes(len(content[offset : offset + 4096]))
+        path.unlink() if action == "delete" else path.write_bytes(content)
+        actions.append(f"{action} {path.relative_to(directory)} at {offset}")
+    return actions
+
+
+class FaultInjector:
+    """`system` is a System. Each `_inject_*` returns the affected names and a function that ends the fault."""
+
+    def __init__(self, system, seed, max_fault_seconds):
+        self.system, self.cluster, self.writer = system, system.cluster, system.writer
+        self.generator, self.max_fault_seconds = random.Random(seed), max_fault_seconds
+        config = self.cluster.genesis.config
+        self.processes = {process.name: process for process in self.cluster.select_processes()}
+        self.fault_limit = (len(config.members) - 1) // 3
+        self.tolerances = {
+            "validator": self.fault_limit,
+            "storage": config.storage.code.parity_shards,
+            "aggregator": len(config.aggregators) - config.aggregator_threshold,
+        }
+        self.active_faults, self.snapshots, self.lost_nodes = [], {}, set()
+        self.reset_damage()
+
+    def reset_damage(self):
+        """Call this once every damaged process has recovered."""
+        self.damage_budgets = self.tolerances | {"aggregator": math.inf}
+
+    def _list_names(self, role=None):
+        """Return the processes that are under no fault."""
+        busy = self.lost_nodes.union(*(names for _, names, _ in self.active_faults))
+        return [
+            name for name, item in self.processes.items() if role in (None, item.role) and name not in busy
+        ]
+
+    def _choose_names(self, role, candidates=None, max_count=math.inf):
+        """Return some processes of `role`, which keeps its outages within the tolerance."""
+        available = self._list_names(role)
+        total_count = sum(item.role == role for item in self.processes.values())
+        down_count = total_count - len(available) - (len(self.lost_nodes) if role == "storage" else 0)
+        candidates = [name for name in available if candidates is None or name in candidates]
+        limit = min(self.tolerances[role] - down_count, len(candidates), max_count)
+        if limit < 1:
+            return []
+        return self.generator.sample(candidates, self.generator.choice([1, self.generator.randint(1, limit)]))
+
+    def _choose_role(self):
+        return self.generator.choices(ROLES, [3, 3, 2])[0]
+
+    def _inject_kill(self, names=None):
+        names = self._choose_names(self._choose_role()) if names is None else names
+        self.system.kill_processes(names)
+        return names, lambda: self.system.start_processes(names)
+
+    def _inject_stop(self):
+        names = self._choose_names(self._choose_role())
+        self.system.kill_processes(names, is_graceful=True)
+        return names, lambda: self.system.start_processes(names)
+
+    def _inject_pause(self, names=None):
+        names = self._choose_names(self._choose_role()) if names is None else names
+        self.cluster.pause(*names)
+        return names, lambda: self.cluster.resume(*names)
+
+    def _damage_disks(self, damage, candidates=None):
+        role = self._choose_role()
+        names = self._choose_names(role, candidates, self.damage_budgets[role])
+        self.damage_budgets[role] -= len(names)
+        self.system.kill_processes(names)
+        for name in names:
+            details = damage(name, self.cluster.get_data_directory(name))
+            self.writer.record_event("damage_disk", {"name": name}, details)
+        return names, lambda: self.system.start_processes(names, is_damaged=True)
+
+    def _inject_wipe(self):
+        return self._damage_disks(lambda name, _: self.cluster.wipe(name))
+
+    def _inject_corrupt(self):
+        seed = self.generator.random()
+        return self._damage_disks(lambda name, path: corrupt_files(path, random.Random(f"{seed}:{name}")))
+
+    def _inject_rollback(self):
+        def restore_snapshot(name, directory):
+            shutil.rmtree(directory)
+            self.snapshots.pop(name).rename(directory)
+
+        return self._damage_disks(restore_snapshot, self.snapshots)
+
+    def create_snapshots(self):
+        """Copy some data directories, each as a crash would leave it, for a later rollback."""
+        for role in ROLES:
+            candidates = [name for name in self._list_names(role) if name not in self.snapshots]
+            missing_count = self.tolerances[role] - sum(
+                self.processes[x].role == role for x in self.snapshots
+            )
+            for name in self.generator.sample(candidates, max(0, min(missing_count, len(candidates)))):
+                self.snapshots[name] = self.cluster.directory / "snapshots" / name
+                self.system.copy_data_directory(name, self.snapshots[name])
+
+    def _inject_kill_client(self):
+        member = self.generator.choice(self.cluster.members)
+        names = [member] if self.system.kill_client(member) else []
+        return names, lambda: self.system.start_client(member)
+
+    def _inject_lose_nodes(self):
+        """Destroy up to 8 nodes of one region for good, and let their owners declare them lost."""
+        members = self.cluster.genesis.config.members
+        region = self.generator.choice(sorted({member.region for member in members}))
+        available = self._list_names("storage")
+        # Each member keeps a node, so that there are always enough slots for a blob.
+        names = [
+            node.name
+            for member in members
+            for node in member.storage_nodes[1:]
+            if member.region == region and node.name in available
+        ]
+        spare_count = len(members) // 2 - len(self.lost_nodes)
+        names = self.generator.sample(names, max(0, min(8, len(names), spare_count)))
+        if self.damage_budgets["storage"] < self.tolerances["storage"] or not names:
+            return [], None
+        # A region holds at most `parity_shards` shards of a blob, which is the whole budget.
+        self.damage_budgets["storage"] = 0
+        self.lost_nodes.update(names)
+        self.system.destroy_nodes(names)
+        return names, lambda: None
+
+    def _cut_members(self, members, mode):
+        if any("network" in names for _, names, _ in self.active_faults):
+            return [], None
+        self.system.set_partition(members, mode)
+        names = [name for name in self._list_names() if self.processes[name].member in members]
+        return ["network", *names], lambda: self.system.set_partition([])
+
+    def _inject_partition(self):
+        members = self.cluster.genesis.config.members
+        region = self.generator.choice(members).region
+        chosen = self.generator.choice(
+            [
+                [member.name for member in members if member.region == region],
+                [self.processes[name].member for name in self._choose_names("validator")],
+            ]
+        )
+        mode = self.generator.choice(["stall", "stall", "reset", "inbound"])
+        return self._cut_members(chosen, mode) if chosen else ([], None)
+
+    def _mark_no_quorum(self, names, undo):
+        if not names:
+            return [], None
+        event_id = self.writer.begin_event("no_quorum", {})
+        return names, lambda: (self.writer.end_event(event_id), undo())
+
+    def _inject_split(self):
+        members = self.generator.sample(self.cluster.members, len(self.cluster.members) // 2)
+        return self._mark_no_quorum(*self._cut_members(members, self.generator.choice(["stall", "reset"])))
+
+    def _inject_no_quorum(self):
+        available = self._list_names("validator")
+        if len(available) <= self.fault_limit:
+            return [], None
+        inject = self.generator.choice([self._inject_kill, self._inject_pause])
+        return self._mark_no_quorum(*inject(self.generator.sample(available, self.fault_limit + 1)))
+
+    def _inject_kill_role(self):
+        return self._inject_kill(self._list_names(self._choose_role()))
+
+    def _inject_kill_all(self):
+        self.end_faults()
+        return self._mark_no_quorum(*self._inject_kill(self._list_names()))
+
+    def inject_fault(self, kind):
+        names, undo = getattr(self, f"_inject_{kind}")()
+        duration = self.generator.uniform(0, self.max_fault_seconds)
+        if names:
+            event_id = self.writer.begin_event("fault", {"kind": kind, "names": names})
+            end_fault = lambda: (undo(), self.writer.end_event(event_id))  # noqa: E731
+            self.active_faults.append((time.monotonic() + duration, names, end_fault))
+
+    def end_faults(self, until=math.inf):
+        for fault in sorted(self.active_faults, key=lambda fault: fault[0]):
+            if fault[0] <= until:
+                fault[2]()
+                self.active_faults.remove(fault)
+
+    def run_phase(self, seconds, mean_gap_seconds, required_kinds=()):
+        """Inject overlapping faults, `required_kinds` first, for `seconds`; then end them all."""
+        self.create_snapshots()
+        end_time, required_kinds = time.monotonic() + seconds, list(required_kinds)
+        while required_kinds or time.monotonic() < end_time:
+            next_time = time.monotonic() + self.generator.expovariate(1 / mean_gap_seconds)
+            while time.monotonic() < next_time:
+                self.end_faults(time.monotonic())
+                self.system.observe_processes()
+                time.sleep(0.1)
+            drawn = self.generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))[0]
+            self.inject_fault(required_kinds.pop(0) if required_kinds else drawn)
+        self.end_faults()

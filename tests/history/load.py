@@ -1,0 +1,135 @@
+"""The traffic of one member or auditor. It needs only that home, and it may be killed and restarted."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from fedvault import Client
+from tests.history.payloads import create_update
+from tests.history.recorder import RETRYABLE_CODES, Recorder
+from tests.history.records import HistoryWriter
+
+CALL_TIMEOUT_SECONDS = 8.0
+RETRY_DELAY_SECONDS = 0.2
+SLOW_MEMBER_STRIDE = 10
+
+
+class Load:
+    def __init__(self, recorder, seed, stop_event):
+        self.recorder, self.seed, self.stop_event = recorder, seed, stop_event
+        self.name = recorder.writer.client
+        config = recorder.client.home.genesis.config
+        self.members = [member.name for member in config.members]
+        self.deadline_seconds = config.rounds.deadline_seconds
+        self.round_number, self.ledger_index = 1, 0
+
+    def retry_call(self, function, *arguments, **options):
+        """Repeat the call while its error is retryable, as an application would."""
+        while True:
+            value, error = function(*arguments, **options)
+            if error not in RETRYABLE_CODES or self.stop_event.wait(RETRY_DELAY_SECONDS):
+                return value
+
+    def _submit_later(self, delay, tensors, round_number, skip_checks):
+        time.sleep(delay)
+        self.retry_call(self.recorder.submit_update, tensors, round_number, skip_checks)
+
+    def _revoke_later(self, delay, round_number):
+        time.sleep(delay)
+        self.retry_call(self.recorder.revoke_update, round_number)
+
+    def run_round(self, parent, executor):
+        round_number = self.round_number = parent.next_round
+        seed_text = f"{self.seed}:{self.name}:{round_number}"
+        generator = random.Random(seed_text)
+        # Rare behaviors occur about once per round in a consortium of any size.
+        rare_probability = min(0.2, 1 / len(self.members))
+        is_invalid, is_scaled, is_conflicting, is_revoked, is_late_conflict = (
+            generator.random() < rare_probability * weight for weight in (0.4, 1, 0.7, 1.5, 0.3)
+        )
+        update = create_update(parent.tensors, seed_text, 0.05 if is_scaled else 1e-3)
+        other_update = create_update(parent.tensors, f"{seed_text}:other")
+        if is_invalid:
+            update[min(update)].reshape(-1)[-1] = generator.choice([np.nan, np.inf, 1000.0])
+        is_slow = self.members.index(self.name) % SLOW_MEMBER_STRIDE == 3
+        mean_delay = self.deadline_seconds * (0.5 if is_slow else 0.05)
+        self.stop_event.wait(generator.expovariate(1 / mean_delay))
+        if is_conflicting:
+            executor.submit(self._submit_later, generator.uniform(0, 0.05), other_update, round_number, True)
+        if generator.random() < 0.1:
+            self.recorder.submit_update(update, round_number, is_invalid, generator.uniform(0.005, 0.3))
+        if generator.random() < 0.05:
+            executor.submit(self._submit_later, 0, update, round_number, is_invalid)
+        certificate = self.retry_call(self.recorder.submit_update, update, round_number, is_invalid)
+        if certificate:
+            self.ledger_index = certificate.ledger_index
+        if is_revoked:
+            delay = generator.choice([0, generator.uniform(0, 1.2 * self.deadline_seconds)])
+            executor.submit(self._revoke_later, delay, round_number)
+        if generator.random() < rare_probability:
+            self.recorder.submit_update(other_update, round_number)
+        self.retry_call(self.recorder.wait_for_model, round_number)
+        if generator.random() < 0.05:
+            self.recorder.submit_update(update, round_number, is_invalid)
+        if is_late_conflict:
+            self.recorder.submit_update(other_update, round_number, True)
+
+    def run_rounds(self):
+        with ThreadPoolExecutor(8) as executor:
+            while not self.stop_event.is_set():
+                if parent := self.retry_call(self.recorder.get_model):
+                    self.run_round(parent, executor)
+                else:
+                    self.stop_event.wait(RETRY_DELAY_SECONDS)
+
+    def run_reads(self, mean_interval):
+        generator, recorder = random.Random(f"{self.seed}:{self.name}:{time.time()}"), self.recorder
+        is_auditor = self.name not in self.members
+        while not self.stop_event.wait(generator.expovariate(1 / mean_interval)):
+            # The newest rounds are where "not found" and "latest" can be stale.
+            recent = max(1, self.round_number + generator.choice([-1, 0, 0, 1]))
+            number = generator.choice([recent, generator.randint(1, self.round_number)])
+            member = generator.choice(self.members)
+            first_index = max(0, self.ledger_index - 20)
+            choice = generator.random()
+            if choice < 0.35:
+                recorder.get_update(number, member if is_auditor else self.name)
+            elif choice < 0.5:
+                recorder.get_model(number)
+            elif choice < 0.6:
+                recorder.get_model()
+            elif choice < 0.7:
+                recorder.get_round(number)
+            elif choice < 0.87:
+                if current := recorder.get_round()[0]:
+                    self.round_number = current.round_number
+                    self.ledger_index = max([self.ledger_index, *(u.ledger_index for u in current.updates)])
+            elif choice < 0.9:
+                recorder.list_evidence()
+            elif choice < 0.97 or not is_auditor:
+                recorder.list_records(None, first_index)
+            else:
+                recorder.list_records(member, first_index)
+
+
+def run_load(home, history_directory, seed, stop_event):
+    """Send traffic until `stop_event` is set. Calls in progress then end at their timeouts."""
+    with Client(home) as client:
+        writer = HistoryWriter(history_directory, client.home.name)
+        load = Load(Recorder(client, writer, CALL_TIMEOUT_SECONDS), seed, stop_event)
+        is_member = load.name in load.members
+        intervals = [len(load.members) / 8] if is_member else [0.5] * 3
+        readers = [threading.Thread(target=load.run_reads, args=[interval]) for interval in intervals]
+        for reader in readers:
+            reader.start()
+        try:
+            if is_member:
+                load.run_rounds()
+            stop_event.wait()
+        finally:
+            stop_event.set()
+            for reader in readers:
+                reader.join()

@@ -1,0 +1,91 @@
+"""Payloads and the aggregation rule, written from docs/adapters.md and docs/arithmetic.md. Float32 only."""
+
+import json
+import math
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+# Updates leave the first MARKER_LENGTH of every MARKER_STRIDE elements unchanged. So the bytes of those
+# elements of model 0 occur in every update and model, and a disk scan needs to search only for them.
+MARKER_STRIDE, MARKER_LENGTH, MARKER_COUNT = 64, 6, 8
+
+
+def encode_payload(tensors):
+    entries, offset = {}, 0
+    for name in sorted(tensors):
+        end = offset + 4 * tensors[name].size
+        entries[name] = {"dtype": "F32", "shape": list(tensors[name].shape), "data_offsets": [offset, end]}
+        offset = end
+    header = json.dumps(entries, separators=(",", ":"), ensure_ascii=False).encode()
+    header += b" " * (-(8 + len(header)) % 64)
+    data = b"".join(tensors[name].astype("<f4").tobytes() for name in entries)
+    return len(header).to_bytes(8, "little") + header + data
+
+
+def decode_elements(payload):
+    offset = 8 + int.from_bytes(payload[:8], "little")
+    return np.frombuffer(payload, "<f4", offset=offset).astype(np.float64)
+
+
+def compute_fingerprint(payload):
+    return blake3(payload).hexdigest()
+
+
+def compute_json_digest(value):
+    return blake3(json.dumps(value, sort_keys=True).encode()).hexdigest()[:32]
+
+
+def create_update(parent_tensors, seed_text, scale=1e-3):
+    """Return the parent plus noise that depends only on `seed_text`, so a restarted client repeats it."""
+    generator = np.random.default_rng(list(blake3(seed_text.encode()).digest()))
+    tensors = {}
+    for name in sorted(parent_tensors):
+        parent = parent_tensors[name]
+        noise = generator.standard_normal(parent.size, np.float32) * np.float32(scale)
+        noise[np.arange(parent.size) % MARKER_STRIDE < MARKER_LENGTH] = 0
+        tensors[name] = parent + noise.reshape(parent.shape)
+    return tensors
+
+
+def list_markers(initial_tensors):
+    runs = [
+        tensor.reshape(-1)[start : start + MARKER_LENGTH]
+        for _, tensor in sorted(initial_tensors.items())
+        for start in range(0, tensor.size - MARKER_LENGTH, MARKER_STRIDE)
+    ]
+    markers = [run.tobytes() for run in runs if run.all()]
+    assert markers, "model 0 has no run of nonzero elements to search for"
+    return markers[:: math.ceil(len(markers) / MARKER_COUNT)]
+
+
+def find_exclusion_reason(parent, update):
+    if not np.isfinite(update).all():
+        return "non_finite"
+    return "out_of_range" if (np.abs(update - parent) >= 128).any() else None
+
+
+def compute_clipped_mean(parent, updates, weights):
+    """Return the float64 model and each update's clip factor."""
+    norms = [float(np.linalg.norm(update - parent)) for update in updates]
+    nonzero = sorted(norm for norm in norms if norm)
+    bound = 2 * nonzero[(len(nonzero) - 1) // 2] if nonzero else math.inf
+    factors = [bound / norm if norm > bound else 1.0 for norm in norms]
+    total = sum(w * c * (update - parent) for update, w, c in zip(updates, weights, factors, strict=True))
+    return parent + total / sum(weights), factors
+
+
+class PayloadStore:
+    """The payloads that the final read returned, by the hash of their bytes."""
+
+    def __init__(self, history_directory):
+        self.directory = Path(history_directory) / "payloads"
+
+    def save(self, payload):
+        self.directory.mkdir(parents=True, exist_ok=True)
+        (self.directory / compute_fingerprint(payload)).write_bytes(payload)
+
+    def get(self, fingerprint):
+        path = self.directory / fingerprint
+        return path.read_bytes() if path.exists() else None

@@ -1,0 +1,268 @@
+"""One check for each promise of docs/promises.md. Each yields a description of every violation."""
+
+import math
+
+import numpy as np
+
+from tests.history import payloads
+from tests.history.freshness import check_freshness
+from tests.history.recorder import RETRYABLE_CODES
+from tests.history.reference import Reference
+
+MAX_TIMEOUT_OVERRUN_SECONDS = 30.0
+CONTENT_REASONS = {"non_finite", "out_of_range"}
+EXPECTED_REFUSALS = {
+    "submit": {"conflict", "round_closed", "round_not_open"},
+    "revoke": {"not_found"},
+    "get_model": {"not_found"},
+    "wait_for_model": {"not_found"},
+    "get_update": {"not_found"},
+    "get_round": {"not_found"},
+}
+
+
+def check_durability(reference):
+    """What was reported as saved or revoked is on the final ledger, and every certified blob is readable."""
+    if not reference.log or not reference.select_succeeded("submit"):
+        yield "the history has no final ledger or no saved update"
+    for event in reference.select_succeeded("submit", "revoke"):
+        arguments = event.arguments
+        update = reference.updates.get((arguments["round"], arguments["member"]), {})
+        expected = {"round": arguments["round"], "member": arguments["member"]}
+        if event.operation == "revoke":
+            expected |= {"ledger_index": update.get("revoked_index")}
+        else:
+            expected |= {"fingerprint": update.get("fingerprint"), "ledger_index": update.get("ledger_index")}
+        if event.result != expected or arguments.get("fingerprint") != expected.get("fingerprint"):
+            yield f"the final ledger has {update}: {event}"
+    blobs = {f"the update {key}": update for key, update in reference.updates.items()}
+    blobs |= {f"model {number}": state["model"] for number, state in reference.rounds.items()}
+    for name, blob in blobs.items():
+        if blob and reference.payloads.get(blob["fingerprint"]) is None:
+            yield f"{name} is certified, but the final read did not return it"
+    for event in reference.events:
+        if event.arguments.get("is_final") and not event.succeeded:
+            yield f"a final read failed: {event}"
+
+
+def check_reads(reference):
+    """A read returns the certified bytes and the certified description of what was requested."""
+    for event in reference.select_succeeded("get_update"):
+        key = event.arguments["round"], event.arguments["member"]
+        fingerprint = reference.get_fingerprint(*key)
+        expected = {
+            "round": key[0],
+            "member": key[1],
+            "fingerprint": fingerprint,
+            "content_hash": fingerprint,
+            "ledger_index": reference.get_index("update", *key),
+        }
+        if event.result != expected:
+            yield f"expected {expected}: {event}"
+    for event in reference.select_succeeded("get_model", "wait_for_model"):
+        number, result = event.arguments["round"], event.result
+        manifest = (
+            reference.get_parent(result["next_round"]) if number is None else reference.get_manifest(number)
+        ) or {}
+        expected = {
+            "round": manifest.get("round"),
+            "fingerprint": manifest.get("fingerprint"),
+            "content_hash": manifest.get("fingerprint"),
+            "manifest_digest": payloads.compute_json_digest(manifest),
+        }
+        if not expected.items() <= result.items():
+            yield f"expected {expected}: {event}"
+    for event in reference.select("wait_for_model"):
+        if event.error == "not_found" and reference.get_manifest(event.arguments["round"]):
+            yield f"the round has a model: {event}"
+    for event in reference.select_succeeded("get_round"):
+        shown = event.result
+        final = reference.rounds.get(shown["round"], {})
+        is_consistent = event.arguments["round"] in (None, shown["round"])
+        is_consistent &= shown["close_index"] in (None, final.get("close_index"))
+        is_consistent &= shown["model"] == (final.get("model") if shown["state"] == "ended" else None)
+        for update in shown["updates"]:
+            expected = reference.updates.get((shown["round"], update["member"]), {})
+            is_consistent &= update in (expected, expected | {"revoked_index": None})
+        if not is_consistent:
+            yield f"the round differs from its final state: {event}"
+
+
+def check_conflicts(reference):
+    """One update per member and round. A conflict is evidence, a retry is not, and a refusal is final."""
+    for (kind, number, member), indexes in reference.indexes.items():
+        if kind in ("update", "evidence", "close", "model") and len(indexes) > 1:
+            yield f"records {indexes} are all of kind {kind} for round {number} and member {member}"
+    for (number, member), events in reference.submissions.items():
+        certified = reference.get_fingerprint(number, member)
+        fingerprints = {event.arguments["fingerprint"] for event in events}
+        has_evidence = reference.get_index("evidence", number, member) < math.inf
+        for event in events:
+            arguments = event.arguments
+            if event.error in ("conflict", "round_closed") and arguments["fingerprint"] == certified:
+                yield f"the refused update is certified: {event}"
+            if event.error == "conflict" and len(fingerprints) < 2:
+                yield f"the member sent only one update: {event}"
+            if event.error == "conflict" and arguments["skip_checks"] and not has_evidence:
+                yield f"the conflict left no evidence: {event}"
+    for item in reference.evidence:
+        events = reference.submissions.get((item["round"], item["member"]), [])
+        is_deliberate = any(event.arguments["skip_checks"] for event in events)
+        fingerprints = {event.arguments["fingerprint"] for event in events}
+        if item["kind"] != "conflicting_updates" or len(fingerprints) < 2 or not is_deliberate:
+            yield f"evidence against a party that signed no conflict: {item}"
+    listed = [item["ledger_index"] for item in reference.evidence]
+    if listed != [entry["index"] for entry in reference.log if entry["kind"].endswith("evidence")]:
+        yield f"the evidence list has the records {listed}, which differ from the ledger's"
+    for event in reference.select_succeeded("list_evidence"):
+        if event.result != reference.evidence[: len(event.result)]:
+            yield f"the list is not a prefix of the final one: {event}"
+
+
+def _check_model(reference, number, state, genesis):
+    close_index = reference.get_index("close", number)
+    candidates = {
+        update["member"]: update["fingerprint"]
+        for update in state["updates"]
+        if reference.get_index("revocation", number, update["member"]) > close_index
+    }
+    manifest, parent_manifest = state["model"], reference.get_parent(number)
+    excluded = {item["member"]: item["reason"] for item in state["excluded"]}
+    if any(update["ledger_index"] > close_index for update in state["updates"]):
+        yield "an update was certified after the close"
+    if excluded.keys() - candidates.keys():
+        yield f"the exclusions {excluded} are not all in the input set"
+    usable = {member: fingerprint for member, fingerprint in candidates.items() if member not in excluded}
+    if (manifest is not None) != (len(usable) >= genesis["min_updates"]):
+        yield f"{len(usable)} inputs are usable, and the manifest is {manifest}"
+    if manifest is None:
+        return
+    inputs = manifest["inputs"]
+    if sorted((item["member"], item["fingerprint"]) for item in inputs) != sorted(usable.items()):
+        yield f"the inputs are {[item['member'] for item in inputs]}, expected {list(usable)}"
+        return
+    if manifest["parent"] != parent_manifest["fingerprint"]:
+        yield f"the parent is {manifest['parent']}, expected {parent_manifest['fingerprint']}"
+    stored = [parent_manifest["fingerprint"], manifest["fingerprint"], *candidates.values()]
+    stored = list(map(reference.payloads.get, stored))
+    if None in stored:
+        yield "a payload is missing, so the model cannot be recomputed"
+        return
+    parent, model, *updates = map(payloads.decode_elements, stored)
+    updates = dict(zip(candidates, updates, strict=True))
+    for member, update in updates.items():
+        reason = payloads.find_exclusion_reason(parent, update)
+        # An exclusion for another reason is attested, and the content does not decide it.
+        if excluded.get(member) in (None, *CONTENT_REASONS) and excluded.get(member) != reason:
+            yield f"the exclusion reason of {member} is {excluded.get(member)}, expected {reason}"
+            return
+    weights = [genesis["weights"][item["member"]] for item in inputs]
+    expected, factors = payloads.compute_clipped_mean(
+        parent, [updates[item["member"]] for item in inputs], weights
+    )
+    if [item["weight"] for item in inputs] != weights:
+        yield f"the weights differ from {weights}"
+    if not np.allclose([item["clip_factor"] for item in inputs], factors, rtol=1e-12, atol=0):
+        yield f"the clip factors differ from {factors}"
+    # Half a float32 step, and the fixed-point rounding of 2**-56 per input.
+    if not (np.abs(model - expected) <= np.abs(expected) * 2.0**-24 + 1e-14).all():
+        yield f"the model differs from the float64 result by {np.abs(model - expected).max()}"
+
+
+def check_models(reference):
+    """A model is the clipped mean of exactly the round's certified, unrevoked and valid updates."""
+    genesis = reference.select("genesis")[-1].arguments
+    for number, state in sorted(reference.rounds.items()):
+        if number and state["state"] == "ended":
+            yield from (f"round {number}: {text}" for text in _check_model(reference, number, state, genesis))
+
+
+def check_quorum(reference, clock_skew):
+    """While no quorum can communicate, no new update is reported as saved."""
+    for outage in reference.select("no_quorum"):
+        for events in reference.submissions.values():
+            if events[0].start > outage.start + clock_skew:
+                for event in events:
+                    if event.succeeded and event.end < outage.end - clock_skew:
+                        yield f"saved between {outage.start:.3f} and {outage.end:.3f}: {event}"
+
+
+def check_authenticity(reference):
+    """Every certified update and revocation was sent by that member for that round."""
+    for key, update in reference.updates.items():
+        sent = {event.arguments["fingerprint"] for event in reference.submissions.get(key, [])}
+        if update["fingerprint"] not in sent:
+            yield f"{key} has the certified update {update['fingerprint']}, but the member sent {sent}"
+    revoked = {(event.arguments["round"], event.arguments["member"]) for event in reference.select("revoke")}
+    for (kind, *key), indexes in reference.indexes.items():
+        update = reference.updates.get(tuple(key), {})
+        if kind == "update" and update.get("ledger_index") not in indexes:
+            yield f"record {indexes} is missing from its round"
+        if kind == "revocation" and (tuple(key) not in revoked or update.get("revoked_index") not in indexes):
+            yield f"the revocation {indexes} was not requested, or its round shows {update}"
+
+
+def check_repair(reference):
+    """After each loss of shards, every blob gets all its shards back."""
+    for event in reference.select("await_repair"):
+        if not event.succeeded or event.result["degraded_count"] or event.result["unreadable_count"]:
+            yield f"the repair did not finish: {event}"
+
+
+def check_confidentiality(reference):
+    """No validator or storage node has plaintext on its disk."""
+    scans = reference.select_succeeded("scan_disk")
+    if not any(event.result["byte_count"] for event in scans):
+        yield "the history has no scan of a disk"
+    yield from (f"found plaintext: {event}" for event in scans if event.result["plaintext_files"])
+
+
+def check_agreement(reference):
+    """Every log that any validator served at any time is a prefix of the final one."""
+    if [entry["index"] for entry in reference.log] != list(range(len(reference.log))):
+        yield "the indexes of the final ledger are not consecutive from 0"
+    for event in reference.select_succeeded("list_records"):
+        first_index = event.arguments["first_index"]
+        expected = reference.log[first_index : first_index + event.result["count"]]
+        if event.result["digest"] != payloads.compute_json_digest(expected):
+            yield f"the log is not a prefix of the final one: {event}"
+
+
+def check_progress(reference):
+    """Once faults stop, every process becomes ready and rounds end. No process exits by itself."""
+    for event in reference.select("await_progress"):
+        if not event.succeeded:
+            yield f"no progress after the faults ended: {event}"
+    yield from (f"a process exited by itself: {event}" for event in reference.select("unexpected_exit"))
+
+
+def check_errors(reference):
+    """A call ends by its timeout, with a result, a retryable error or a refusal that applies to it."""
+    for event in reference.events:
+        if "timeout" not in event.arguments or event.end == math.inf:
+            continue
+        if event.error not in {None, *RETRYABLE_CODES, *EXPECTED_REFUSALS.get(event.operation, ())}:
+            yield f"unexpected error: {event}"
+        overrun = event.end - event.start - event.arguments["timeout"]
+        if overrun > MAX_TIMEOUT_OVERRUN_SECONDS and not event.arguments.get("is_ready"):
+            yield f"the call outlasted its timeout by {overrun:.1f} s: {event}"
+
+
+def check_history(events, payload_store, clock_skew=0.0):
+    """Return the violations by check name. `clock_skew` bounds the difference of two clients' clocks."""
+    reference = Reference(events, payload_store)
+    checks = {
+        "durability": check_durability(reference),
+        "reads": check_reads(reference),
+        "conflicts": check_conflicts(reference),
+        "models": check_models(reference),
+        "quorum": check_quorum(reference, clock_skew),
+        "authenticity": check_authenticity(reference),
+        "repair": check_repair(reference),
+        "confidentiality": check_confidentiality(reference),
+        "freshness": check_freshness(reference, clock_skew),
+        "agreement": check_agreement(reference),
+        "progress": check_progress(reference),
+        "errors": check_errors(reference),
+    }
+    return {name: list(violations) for name, violations in checks.items()}

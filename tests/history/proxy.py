@@ -1,0 +1,145 @@
+"""Loopback TCP proxies that partition a local cluster by member.
+
+A server listens on SERVER_HOST, and a proxy on its advertised address. The auditor is on the majority side.
+"""
+
+import asyncio
+import json
+import os
+import resource
+import subprocess
+import sys
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import uvloop
+
+SERVER_HOST = "127.0.0.2"
+PORTS_PER_PROXY = 50
+REPOSITORY = Path(__file__).parents[2]
+
+
+class Relay(asyncio.Protocol):
+    """One direction of a connection. Its transport reads only while the other one can take the bytes."""
+
+    def __init__(self, proxy, port, other=None):
+        self.proxy, self.port, self.other = proxy, port, other
+        self.transport, self.is_full, self.is_cut = None, False, False
+        self.early_data = b""
+
+    def connection_made(self, transport):
+        self.transport = transport
+        if self.other is None:
+            host = transport.get_extra_info("peername") or ("",)
+            self.source = int(host[0].split(".")[3]) - 1 if host[0].startswith("127.0.1.") else None
+            self.proxy.relays.add(self)
+            self.task = asyncio.create_task(self._connect_server())
+
+    async def _connect_server(self):
+        try:
+            _, self.other = await asyncio.get_running_loop().create_connection(
+                lambda: Relay(self.proxy, self.port, self), SERVER_HOST, self.port
+            )
+        except OSError:
+            self.transport.abort()
+            return
+        self.apply_partition()
+
+    def apply_partition(self):
+        if self.other is None:
+            return
+        isolated, mode = self.proxy.isolated, self.proxy.mode
+        is_target_isolated = self.proxy.owners[self.port] in isolated
+        self.is_cut = self.other.is_cut = (self.source in isolated) != is_target_isolated and (
+            is_target_isolated or mode != "inbound"
+        )
+        if self.transport.is_closing() or (self.is_cut and mode == "reset"):
+            self.transport.abort()
+            self.other.transport.abort()
+        self.forward_data()
+        self.other.forward_data()
+
+    def forward_data(self):
+        if self.transport.is_closing() or (self.other and self.other.transport.is_closing()):
+            return
+        if self.other is None or self.is_cut or self.other.is_full:
+            self.transport.pause_reading()
+        else:
+            data, self.early_data = self.early_data, b""
+            self.transport.resume_reading()
+            self.other.transport.write(data)
+
+    def data_received(self, data):
+        self.early_data += data
+        self.forward_data()
+
+    def pause_writing(self):
+        self.is_full = True
+
+    def resume_writing(self):
+        self.is_full = False
+        self.other.forward_data()
+
+    def connection_lost(self, error):
+        self.proxy.relays.discard(self)
+        if self.other:
+            self.other.transport.close()
+
+
+class Proxy:
+    def __init__(self, owners):
+        self.owners, self.relays, self.isolated, self.mode = owners, set(), set(), "stall"
+
+    async def serve(self):
+        loop = asyncio.get_running_loop()
+        for port in self.owners:
+            await loop.create_server(lambda port=port: Relay(self, port), "127.0.0.1", port, backlog=4096)
+        print(flush=True)
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            isolated, self.mode = json.loads(line)
+            self.isolated = set(isolated)
+            for relay in list(self.relays):
+                relay.apply_partition()
+            print(flush=True)
+
+
+def create_environment():
+    """Return the variables with which a server or client connects from its member's address."""
+    paths = [Path(__file__).parent / "source_binding", REPOSITORY, os.environ.get("PYTHONPATH")]
+    return {"PYTHONPATH": os.pathsep.join(map(str, filter(None, paths))), "OPENBLAS_NUM_THREADS": "1"}
+
+
+@contextmanager
+def run_proxies(cluster):
+    """Put the servers of a stopped cluster behind proxies, and yield set_partition(members, mode).
+
+    The mode `stall` holds the bytes until the partition ends, `reset` closes the connections, and `inbound`
+    stalls only the connections that others open to `members`.
+    """
+    from msgspec.structs import replace
+
+    owners, processes = [], cluster.read_processes()
+    for process in processes:
+        port = int(process.address.rpartition(":")[2])
+        owners.append((port, cluster.members.index(process.member)))
+        cluster.add_processes(replace(process, address=f"{SERVER_HOST}:{port}"))
+    with ExitStack() as stack:
+        proxies = []
+        for start in range(0, len(owners), PORTS_PER_PROXY):
+            command = [sys.executable, __file__, json.dumps(owners[start : start + PORTS_PER_PROXY])]
+            proxy = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            proxies.append(stack.enter_context(proxy))
+            assert proxy.stdout.readline(), "a proxy exited at its start"
+
+        def set_partition(members, mode="stall"):
+            for proxy in proxies:
+                print(json.dumps([list(map(cluster.members.index, members)), mode]), file=proxy.stdin)
+                proxy.stdin.flush()
+                assert proxy.stdout.readline(), "a proxy exited"
+
+        yield set_partition
+
+
+if __name__ == "__main__":
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    uvloop.run(Proxy(dict(json.loads(sys.argv[1]))).serve())

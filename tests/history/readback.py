@@ -1,0 +1,62 @@
+"""The final reads, after the faults and the load have ended: the whole ledger, every blob and every disk."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fedvault import Client
+from tests.history.payloads import PayloadStore, encode_payload, list_markers
+from tests.history.recorder import Recorder
+from tests.history.records import HistoryWriter
+
+READ_TIMEOUT_SECONDS = 120.0
+THREAD_COUNT = 8
+ROUND_RECORD_KINDS = {"update", "revocation", "close", "model", "evidence", "attestation_evidence"}
+
+
+def _read_round(recorder, store, round_number):
+    state, _ = recorder.get_round(round_number)
+    for entry in state.updates if state else []:
+        if update := recorder.get_update(round_number, entry.member)[0]:
+            store.save(encode_payload(update.tensors))
+    if state and state.model and (model := recorder.get_model(round_number)[0]):
+        store.save(encode_payload(model.tensors))
+
+
+def read_back(auditor_home, history_directory):
+    """Read everything, without retries. Rounds that change meanwhile are read again."""
+    store = PayloadStore(history_directory)
+    with Client(auditor_home) as client, ThreadPoolExecutor(THREAD_COUNT) as executor:
+        writer = HistoryWriter(history_directory, "readback")
+        recorder = Recorder(client, writer, READ_TIMEOUT_SECONDS, is_final=True)
+        config = client.home.genesis.config
+        weights = {member.name: member.weight for member in config.members}
+        assert config.rule == "clipped_mean", f"rule={config.rule} has no reference computation"
+        writer.record_event("genesis", {"weights": weights, "min_updates": config.rounds.min_updates})
+        list(executor.map(recorder.list_records, weights))
+        read_count = 0
+        while log := recorder.read_ledger()[0]:
+            numbers = {entry.round_number for entry in log[read_count:] if entry.kind in ROUND_RECORD_KINDS}
+            if not numbers:
+                break
+            read_count = len(log)
+            recorder.list_evidence()
+            list(executor.map(lambda number: _read_round(recorder, store, number), sorted(numbers)))
+
+
+def scan_disks(home, history_directory, data_directories):
+    """Search validators' and storage nodes' files for the plaintext that every update and model contains."""
+    with Client(home) as client:
+        markers = list_markers(client.get_model(0, timeout=READ_TIMEOUT_SECONDS).tensors)
+        writer = HistoryWriter(history_directory, f"scan-{client.home.name}")
+    for directory in map(Path, data_directories):
+        byte_count, matches = 0, []
+        for path in directory.rglob("*"):
+            try:
+                content = path.read_bytes()
+            except (IsADirectoryError, FileNotFoundError):
+                continue  # A running node may delete a file after the listing.
+            byte_count += len(content)
+            if any(marker in content for marker in markers):
+                matches.append(str(path))
+        result = {"byte_count": byte_count, "plaintext_files": matches}
+        writer.record_event("scan_disk", {"directory": str(directory)}, result)

@@ -1,0 +1,115 @@
+"""The public client's calls, each appended to the history. Every method returns (value, error code)."""
+
+from tests.history.payloads import compute_fingerprint, compute_json_digest, encode_payload
+
+RETRYABLE_CODES = {"timeout", "no_quorum", "no_capacity", "unavailable"}
+
+
+def _convert_to_json(value):
+    return value.to_json()
+
+
+def _describe_model(model):
+    return {
+        "round": model.round_number,
+        "next_round": model.next_round,
+        "fingerprint": model.fingerprint,
+        "content_hash": compute_fingerprint(encode_payload(model.tensors)),
+        "manifest_digest": compute_json_digest(model.manifest.to_json()),
+    }
+
+
+def _describe_update(update):
+    return update.to_json() | {"content_hash": compute_fingerprint(encode_payload(update.tensors))}
+
+
+def _describe_log(entries):
+    return {"count": len(entries), "digest": compute_json_digest([entry.to_json() for entry in entries])}
+
+
+class Recorder:
+    """`labels` are added to the arguments of every event."""
+
+    def __init__(self, client, writer, timeout, **labels):
+        self.client, self.writer, self.timeout, self.labels = client, writer, timeout, labels
+
+    def _call(self, operation, arguments, function, describe=_convert_to_json, start=None):
+        arguments = {"timeout": self.timeout} | arguments | self.labels
+        return self.writer.record_call(
+            operation, arguments, lambda: function(timeout=arguments["timeout"]), describe, start
+        )
+
+    def submit_update(self, tensors, round_number, skip_checks=False, timeout=None):
+        arguments = {
+            "round": round_number,
+            "member": self.writer.client,
+            "fingerprint": compute_fingerprint(encode_payload(tensors)),
+            "skip_checks": skip_checks,
+            "timeout": timeout or self.timeout,
+        }
+        return self._call(
+            "submit",
+            arguments,
+            lambda timeout: self.client.submit_update(
+                tensors, round_number=round_number, timeout=timeout, skip_checks=skip_checks
+            ),
+        )
+
+    def revoke_update(self, round_number):
+        return self._call(
+            "revoke",
+            {"round": round_number, "member": self.writer.client},
+            lambda timeout: self.client.revoke_update(round_number, reason="load test", timeout=timeout),
+        )
+
+    def get_model(self, round_number=None):
+        return self._call(
+            "get_model",
+            {"round": round_number},
+            lambda timeout: self.client.get_model(round_number, timeout=timeout),
+            _describe_model,
+        )
+
+    def wait_for_model(self, round_number):
+        return self._call(
+            "wait_for_model",
+            {"round": round_number},
+            lambda timeout: self.client.wait_for_model(round_number, timeout=timeout),
+            _describe_model,
+        )
+
+    def get_update(self, round_number, member):
+        return self._call(
+            "get_update",
+            {"round": round_number, "member": member},
+            lambda timeout: self.client.get_update(round_number, member=member, timeout=timeout),
+            _describe_update,
+        )
+
+    def get_round(self, round_number=None):
+        return self._call(
+            "get_round",
+            {"round": round_number},
+            lambda timeout: self.client.get_round(round_number, timeout=timeout),
+        )
+
+    def list_evidence(self):
+        return self._call(
+            "list_evidence", {}, self.client.list_evidence, lambda items: list(map(_convert_to_json, items))
+        )
+
+    def list_records(self, validator=None, first_index=0, restarted_at=None):
+        """`restarted_at` is when `validator`, which now reports `ready`, started from a damaged disk."""
+        return self._call(
+            "list_records",
+            {"validator": validator, "first_index": first_index, "is_ready": restarted_at is not None},
+            lambda timeout: self.client.list_records(validator, first_index=first_index, timeout=timeout),
+            _describe_log,
+            restarted_at,
+        )
+
+    def read_ledger(self):
+        """Record every entry of the log. The last such event is the reference for all other events."""
+        return self._call(
+            "read_ledger", {}, self.client.list_records, lambda items: list(map(_convert_to_json, items))
+        )

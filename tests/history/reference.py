@@ -1,0 +1,53 @@
+"""The final ledger, against which every other event is checked."""
+
+import math
+from collections import defaultdict
+
+
+class Reference:
+    """`rounds` maps each round number to its final `round show`; `log` is the final `ledger log`."""
+
+    def __init__(self, events, payloads):
+        self.events, self.payloads = events, payloads
+        self._by_operation = defaultdict(list)
+        for event in events:
+            self._by_operation[event.operation].append(event)
+        final = [event for event in events if event.arguments.get("is_final") and event.succeeded]
+        logs = [event.result for event in final if event.operation == "read_ledger"]
+        self.log = logs[-1] if logs else []
+        self.rounds = {
+            event.result["round"]: event.result for event in final if event.operation == "get_round"
+        }
+        evidence = [event.result for event in final if event.operation == "list_evidence"]
+        self.evidence = evidence[-1] if evidence else []
+        self.updates = {
+            (number, update["member"]): update
+            for number, state in self.rounds.items()
+            for update in state["updates"]
+        }
+        self.indexes = defaultdict(list)
+        for entry in self.log:
+            self.indexes[entry["kind"], entry["round"], entry["member"]].append(entry["index"])
+        self.submissions = defaultdict(list)
+        for event in self.select("submit"):
+            self.submissions[event.arguments["round"], event.arguments["member"]].append(event)
+
+    def select(self, *operations):
+        return [event for operation in operations for event in self._by_operation[operation]]
+
+    def select_succeeded(self, *operations):
+        return [event for event in self.select(*operations) if event.succeeded]
+
+    def get_index(self, kind, round_number, member=None):
+        """Return the record's ledger index; infinity if it never committed."""
+        return self.indexes.get((kind, round_number, member), [math.inf])[0]
+
+    def get_manifest(self, round_number):
+        return self.rounds.get(round_number, {}).get("model")
+
+    def get_parent(self, round_number):
+        """Return the manifest of the last model before that round."""
+        return next(filter(None, map(self.get_manifest, range(round_number - 1, -1, -1))), None)
+
+    def get_fingerprint(self, round_number, member):
+        return self.updates.get((round_number, member), {}).get("fingerprint")

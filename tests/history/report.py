@@ -1,0 +1,38 @@
+"""What a history covered, and its violations, as text."""
+
+from collections import Counter
+
+from tests.history.reference import Reference
+
+MAX_EXAMPLE_COUNT = 5
+
+
+def _format_counts(values):
+    return ", ".join(f"{name} {count}" for name, count in sorted(Counter(values).items())) or "none"
+
+
+def format_report(events, violations):
+    reference = Reference(events, None)
+    lines = [f"records: {_format_counts(entry['kind'] for entry in reference.log)}"]
+    for operation in sorted({event.operation for event in events if "timeout" in event.arguments}):
+        outcomes = [e.error or ("ok" if e.succeeded else "killed") for e in reference.select(operation)]
+        lines.append(f"{operation}: {_format_counts(outcomes)}")
+    ended = [state for state in reference.rounds.values() if state["state"] == "ended"]
+    revocation_order = [
+        "before the close" if indexes[0] < reference.get_index("close", number) else "after the close"
+        for (kind, number, _), indexes in reference.indexes.items()
+        if kind == "revocation"
+    ]
+    lines += [
+        f"rounds: {_format_counts('with a model' if state['model'] else 'without' for state in ended)}",
+        f"exclusions: {_format_counts(item['reason'] for state in ended for item in state['excluded'])}",
+        f"revocations: {_format_counts(revocation_order)}",
+        f"faults: {_format_counts(event.arguments['kind'] for event in reference.select('fault'))}",
+    ]
+    for operation in ("await_progress", "await_repair"):
+        durations = [f"{event.end - event.start:.1f}" for event in reference.select(operation)]
+        lines.append(f"{operation} seconds: {' '.join(durations)}")
+    for name, texts in violations.items():
+        lines.append(f"{name}: {f'FAILED, {len(texts)} violations' if texts else 'passed'}")
+        lines += [f"  {text}" for text in texts[:MAX_EXAMPLE_COUNT]]
+    return "\n".join(lines)

@@ -1,0 +1,91 @@
+"""A whole run on one machine: load, phases of faults, recovery after each phase, and the final reads."""
+
+import json
+import random
+import shutil
+import time
+from dataclasses import dataclass
+
+from tests.cluster.harness import run_cluster
+from tests.history.faults import FaultInjector
+from tests.history.proxy import run_proxies
+from tests.history.readback import read_back, scan_disks
+from tests.history.system import System
+
+LAYOUT = {
+    "dtype": "float32",
+    "tensors": [
+        [f"base_model.model.model.layers.{layer}.self_attn.q_proj.lora_{factor}.weight", shape]
+        for layer in range(2)
+        for factor, shape in (("A", [4, 256]), ("B", [256, 4]))
+    ],
+}
+
+
+@dataclass
+class Scenario:
+    """`seconds` counts only the phases with faults. `required_kinds` are injected first, in order."""
+
+    seed: int
+    member_count: int = 7
+    storage_node_count: int = 4
+    seconds: float = 120
+    phase_seconds: float = 120
+    mean_gap_seconds: float = 3
+    max_fault_seconds: float = 12
+    deadline_seconds: float = 4
+    required_kinds: tuple[str, ...] = ()
+
+
+def write_layout(path):
+    path.write_text(json.dumps(LAYOUT))
+    return path
+
+
+def _run_phases(system, scenario, report_progress):
+    injector = FaultInjector(system, scenario.seed, scenario.max_fault_seconds)
+    remaining_seconds, required_kinds = scenario.seconds, scenario.required_kinds
+    while system.await_progress() and system.await_repair() and remaining_seconds > 0:
+        report_progress(f"{time.strftime('%X')} recovered; {remaining_seconds:.0f} s of faults remain")
+        injector.reset_damage()
+        seconds = min(remaining_seconds, scenario.phase_seconds)
+        injector.run_phase(seconds, scenario.mean_gap_seconds, required_kinds)
+        remaining_seconds, required_kinds = remaining_seconds - seconds, ()
+    return injector
+
+
+def run_scenario(directory, scenario, report_progress=lambda text: None):
+    """Write the history to `directory`/history and the servers' logs to `directory`/logs."""
+    history_directory = directory / "history"
+    history_directory.mkdir(parents=True)
+    generator = random.Random(scenario.seed)
+    members = [
+        {"name": f"member-{index:02}", "weight": generator.randint(1, 9000)}
+        for index in range(scenario.member_count)
+    ]
+    with (
+        run_cluster(
+            directory / "cluster",
+            members,
+            storage_nodes=scenario.storage_node_count,
+            layout=write_layout(directory / "layout.json"),
+            start=False,
+            rounds={"deadline_seconds": scenario.deadline_seconds, "grace_seconds": 1.0},
+        ) as cluster,
+        run_proxies(cluster) as set_partition,
+        System(cluster, set_partition, history_directory, scenario.seed) as system,
+    ):
+        try:
+            system.start_load()
+            injector = _run_phases(system, scenario, report_progress)
+            system.stop_load()
+            report_progress(f"{time.strftime('%X')} reading everything back")
+            # The final reads must succeed with as many further nodes down as the code tolerates.
+            nodes = sorted(name for name in system.running if system.processes[name].role == "storage")
+            system.kill_processes(generator.sample(nodes, injector.tolerances["storage"]))
+            read_back(cluster.auditor_home, history_directory)
+            names = [name for name, process in system.processes.items() if process.role != "aggregator"]
+            scan_disks(cluster.auditor_home, history_directory, map(cluster.get_data_directory, names))
+        finally:
+            cluster.kill()
+            shutil.move(cluster.directory / "logs", directory / "logs")

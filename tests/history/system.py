@@ -1,0 +1,180 @@
+"""A local cluster behind proxies, with one load process per member and one for the auditor."""
+
+import os
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fedvault import FedvaultError
+from fedvault.cluster.control import fetch_statuses
+from fedvault.cluster.directory import AUDITOR_NAME
+from tests.cluster.harness import run_cli, wait_until
+from tests.history.proxy import create_environment
+from tests.history.recorder import Recorder
+from tests.history.records import HistoryWriter
+
+RECOVERY_TIMEOUT_SECONDS = 240.0
+OBSERVATION_INTERVAL_SECONDS = 0.5
+
+
+class System:
+    """Use as a context manager, which ends the load processes."""
+
+    def __init__(self, cluster, set_partition, history_directory, seed):
+        self.cluster, self.set_partition, self.seed = cluster, set_partition, seed
+        self.writer = HistoryWriter(history_directory, "injector")
+        self.recorder = Recorder(cluster.get_client(), self.writer, RECOVERY_TIMEOUT_SECONDS)
+        self.processes = {process.name: process for process in cluster.select_processes()}
+        self.clients, self.running, self.restart_times = {}, set(), {}
+        self.damaged_nodes = set()
+        self.executor, self.pending = ThreadPoolExecutor(8), []
+        self._observed_at = 0.0
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception_info):
+        for name in list(self.clients):
+            self.kill_client(name)
+        self.executor.shutdown(cancel_futures=True)
+
+    def start_client(self, name):
+        command = [sys.executable, "-m", "tests.history", "load", "--home", self.cluster.get_home(name)]
+        command += ["--history", self.writer.directory, "--seed", str(self.seed), "--until-stdin-closes"]
+        with open(self.cluster.get_log_path(f"{name}-load"), "ab") as log:
+            self.clients[name] = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=os.environ | create_environment()
+            )
+
+    def kill_client(self, name):
+        if client := self.clients.pop(name, None):
+            client.kill()
+            client.communicate()
+        return client is not None
+
+    def start_load(self):
+        self.cluster.start(environment=create_environment())
+        self.running = set(self.processes)
+        for name in (*self.cluster.members, AUDITOR_NAME):
+            self.start_client(name)
+
+    def stop_load(self):
+        for client in self.clients.values():
+            client.stdin.close()
+        while self.clients:
+            name, client = self.clients.popitem()
+            if client.wait(RECOVERY_TIMEOUT_SECONDS):
+                self._record_exit(f"{name}-load")
+
+    def start_processes(self, names, is_damaged=False):
+        if is_damaged:
+            roles = {name: self.processes[name].role for name in names}
+            self.restart_times |= {name: time.time() for name in names if roles[name] == "validator"}
+            self.damaged_nodes |= {name for name in names if roles[name] == "storage"}
+        self.cluster.start(*names, wait=False, environment=create_environment())
+        self.running.update(names)
+
+    def kill_processes(self, names, is_graceful=False):
+        self._restart_exited(names)
+        self.running.difference_update(names)
+        if names:
+            (self.cluster.stop if is_graceful else self.cluster.kill)(*names)
+
+    def copy_data_directory(self, name, target):
+        def is_stopped():
+            tasks = Path(f"/proc/{self.cluster.get_pid(name)}/task").glob("*/stat")
+            return all(path.read_text().rpartition(") ")[2][0] == "T" for path in tasks)
+
+        self.cluster.pause(name)
+        wait_until(is_stopped, interval=0.005)
+        shutil.copytree(self.cluster.get_data_directory(name), target)
+        self.cluster.resume(name)
+
+    def _run_cli(self, *arguments, home=AUDITOR_NAME):
+        options = ["--home", self.cluster.get_home(home), "--json", "--timeout", RECOVERY_TIMEOUT_SECONDS]
+        return run_cli(*arguments, *options, expected_status=None)
+
+    def _run_as_owner(self, node, *arguments):
+        def run_command():
+            deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+            while (result := self._run_cli(*arguments, home=self.processes[node].member)).exit_status == 4:
+                if time.monotonic() > deadline:
+                    break
+            assert result.exit_status == 0, f"{arguments}: {result}"
+
+        self.pending.append(self.executor.submit(run_command))
+
+    def destroy_nodes(self, names):
+        self.kill_processes(names)
+        self.cluster.wipe(*names)
+        for name in names:
+            self.damaged_nodes.discard(name)
+            self._run_as_owner(name, "node", "declare-lost", name)
+
+    def _record_exit(self, name):
+        self.writer.record_event("unexpected_exit", {"name": name}, self.cluster.read_log(name)[-500:])
+
+    def _restart_exited(self, names):
+        for name in names:
+            if name in self.running and self.cluster.get_pid(name) is None:
+                self._record_exit(name)
+                self.start_processes([name])
+
+    def observe_processes(self):
+        """Record processes that exited, and the log of each damaged validator as soon as it is `ready`."""
+        if time.monotonic() < self._observed_at + OBSERVATION_INTERVAL_SECONDS:
+            return
+        self._restart_exited(list(self.running))
+        names = [name for name in self.restart_times if name in self.running]
+        statuses = (
+            fetch_statuses(self.cluster, [self.processes[name] for name in names], 0.3) if names else []
+        )
+        for name, status in zip(names, statuses, strict=True):
+            if status and status.state == "ready":
+                member, restarted_at = self.processes[name].member, self.restart_times.pop(name)
+                recorder = Recorder(self.recorder.client, self.writer, 10.0)
+                recorder.list_records(member, restarted_at=restarted_at)
+        self._observed_at = time.monotonic()
+
+    def await_progress(self):
+        """Return whether every process becomes ready and a round that opens after this call ends."""
+
+        def wait_for_round():
+            client = self.recorder.client
+            number = client.get_round(timeout=RECOVERY_TIMEOUT_SECONDS).round_number
+
+            def is_round_ended():
+                self.observe_processes()
+                try:
+                    return client.get_round(timeout=5).round_number > number + 1
+                except FedvaultError:
+                    return False
+
+            wait_until(is_round_ended, RECOVERY_TIMEOUT_SECONDS, 0.3)
+            self.cluster.start(*self.running, timeout=RECOVERY_TIMEOUT_SECONDS)
+            return number
+
+        return self.writer.record_call("await_progress", {}, wait_for_round, lambda value: value)[1] is None
+
+    def await_repair(self):
+        """Scrub the nodes with damaged disks; return whether every blob then gets all its shards."""
+
+        def wait_for_redundancy():
+            while self.damaged_nodes:
+                node = self.damaged_nodes.pop()
+                self._run_as_owner(node, "storage", "scrub", "--node", node)
+            while self.pending:
+                self.pending.pop().result()
+            deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+            while (status := self._run_cli("storage", "status").json).get("degraded_count", 1):
+                if time.monotonic() > deadline:
+                    break
+                self.observe_processes()
+                time.sleep(1)
+            return {key: status[key] for key in ("blob_count", "degraded_count", "unreadable_count")}
+
+        status, _ = self.writer.record_call("await_repair", {}, wait_for_redundancy, lambda value: value)
+        return status is not None and not status["degraded_count"]

@@ -1,0 +1,228 @@
+"""The checker accepts the history of a scripted session, and refuses each corruption of it."""
+
+import copy
+import time
+
+import numpy as np
+import pytest
+
+from tests.history import payloads
+from tests.history.promises import check_history
+from tests.history.readback import read_back, scan_disks
+from tests.history.recorder import Recorder
+from tests.history.records import Event, HistoryWriter, read_history
+from tests.history.run import write_layout
+
+OTHER_FINGERPRINT = "ab" * 32
+
+
+def record_session(cluster, directory):
+    """Round 1 has a conflict, a revoked update, a NaN and a clipped update. Round 2 is plain."""
+    auditor, *members = (
+        Recorder(cluster.get_client(name), HistoryWriter(directory, name), 120)
+        for name in ("auditor-0", *cluster.members)
+    )
+    for round_number in (1, 2):
+        parent, _ = auditor.get_model()
+        auditor.get_update(round_number, "member-00")
+        updates = [
+            payloads.create_update(parent.tensors, f"{round_number}:{index}", 1e-3 if index else 0.1)
+            for index in range(len(members) + 1)
+        ]
+        if round_number == 1:
+            updates[2][min(updates[2])][-1, -1] = np.nan
+        for index, member in enumerate(members):
+            member.submit_update(updates[index], round_number, skip_checks=round_number == 1 and index == 2)
+            if (round_number, index) == (1, 1):
+                member.submit_update(updates[index], round_number)
+                member.submit_update(updates[-1], round_number, skip_checks=True)
+                member.revoke_update(round_number)
+                auditor.get_round()
+        auditor.wait_for_model(round_number)
+        auditor.list_evidence()
+        auditor.list_records("member-01")
+    # A conflict after the end of its round is evidence too.
+    members[3].submit_update(updates[-1], 2, skip_checks=True)
+    read_back(cluster.auditor_home, directory)
+    scan_disks(cluster.auditor_home, directory, [cluster.get_data_directory("member-00-storage-0")])
+
+
+class History:
+    def __init__(self, events, store):
+        self.events, self.payloads = events, store
+
+    def find(self, operation, error=None, **arguments):
+        """Return the last such event."""
+        return next(
+            event
+            for event in reversed(self.events)
+            if (event.operation, event.error) == (operation, error)
+            and arguments.items() <= event.arguments.items()
+        )
+
+    def repeat_at_end(self, event):
+        self.events.append(repeated := copy.deepcopy(event))
+        repeated.start, repeated.end = time.time(), time.time()
+        return repeated
+
+    def get_final_round(self, round_number):
+        return self.find("get_round", round=round_number, is_final=True).result
+
+    def get_final_log(self):
+        return self.find("read_ledger").result
+
+
+def lose_saved_update(history):
+    history.get_final_round(2)["updates"].pop()
+
+
+def lose_payload(history):
+    del history.payloads[history.find("submit", round=2).result["fingerprint"]]
+
+
+def return_other_update(history):
+    history.find("get_update", round=1).result["content_hash"] = OTHER_FINGERPRINT
+
+
+def return_other_model(history):
+    history.find("wait_for_model", round=2).result = history.find("wait_for_model", round=1).result
+
+
+def certify_second_update(history):
+    log = history.get_final_log()
+    log.append(next(entry for entry in log if entry["kind"] == "update") | {"index": len(log)})
+
+
+def drop_evidence(history):
+    history.find("list_evidence", is_final=True).result.clear()
+    for entry in history.get_final_log():
+        entry["kind"] = entry["kind"].replace("evidence", "restart")
+
+
+def treat_retry_as_evidence(history):
+    retry = history.find("submit", round=1, member="member-01")
+    history.find("submit", "conflict", round=1).arguments["fingerprint"] = retry.arguments["fingerprint"]
+
+
+def include_revoked_update(history):
+    state = history.get_final_round(1)
+    revoked = next(update for update in state["updates"] if update["revoked_index"])
+    state["model"]["inputs"].append(revoked | {"weight": 1, "clip_factor": 1.0})
+
+
+def omit_input(history):
+    history.get_final_round(2)["model"]["inputs"].pop()
+
+
+def perturb_model_element(history):
+    fingerprint = history.get_final_round(2)["model"]["fingerprint"]
+    payload = history.payloads[fingerprint]
+    last_element = int.from_bytes(payload[-4:], "little") + 2
+    history.payloads[fingerprint] = payload[:-4] + last_element.to_bytes(4, "little")
+
+
+def skip_clipping(history):
+    history.get_final_round(2)["model"]["inputs"][0]["clip_factor"] = 1.0
+
+
+def exclude_for_wrong_reason(history):
+    history.get_final_round(1)["excluded"][0]["reason"] = "out_of_range"
+
+
+def save_without_quorum(history):
+    saved = history.find("submit", round=2)
+    history.events.append(Event("injector", "no_quorum", {}, saved.start - 1, saved.end + 1))
+
+
+def forge_update(history):
+    history.events.remove(history.find("submit", round=2, member="member-00"))
+
+
+def forge_revocation(history):
+    history.events.remove(history.find("revoke"))
+
+
+def leave_blob_degraded(history):
+    history.events.append(Event("injector", "await_repair", {}, 0, 1, {"degraded_count": 1}))
+
+
+def answer_stale_latest(history):
+    history.repeat_at_end(history.find("get_model", round=None))
+
+
+def answer_stale_not_found(history):
+    history.repeat_at_end(history.find("get_update", "not_found"))
+
+
+def answer_stale_round(history):
+    history.repeat_at_end(history.find("get_round", round=None))
+
+
+def report_ready_before_catching_up(history):
+    history.repeat_at_end(history.find("list_records", validator="member-01")).arguments["is_ready"] = True
+    history.events[-1].result = {"count": 1, "digest": payloads.compute_json_digest(history.get_final_log()[:1])}
+
+
+def fork_log(history):
+    history.get_final_log()[0]["digest"] = OTHER_FINGERPRINT
+
+
+def halt_rounds(history):
+    history.events.append(Event("injector", "await_progress", {}, 0, 240, error="timeout"))
+
+
+def raise_unexpected_error(history):
+    history.repeat_at_end(history.find("submit")).error = "invalid_input"
+
+
+CORRUPTIONS = {
+    "durability": [lose_saved_update, lose_payload],
+    "reads": [return_other_update, return_other_model],
+    "conflicts": [certify_second_update, drop_evidence, treat_retry_as_evidence],
+    "models": [
+        include_revoked_update,
+        omit_input,
+        perturb_model_element,
+        skip_clipping,
+        exclude_for_wrong_reason,
+    ],
+    "quorum": [save_without_quorum],
+    "authenticity": [forge_update, forge_revocation],
+    "repair": [leave_blob_degraded],
+    "freshness": [
+        answer_stale_latest,
+        answer_stale_not_found,
+        answer_stale_round,
+        report_ready_before_catching_up,
+    ],
+    "agreement": [fork_log],
+    "progress": [halt_rounds],
+    "errors": [raise_unexpected_error],
+}
+
+
+@pytest.fixture
+def small_cluster(create_cluster, tmp_path):
+    return create_cluster(5, layout=write_layout(tmp_path / "layout.json"))
+
+
+def test_each_corruption_fails_its_check(small_cluster, tmp_path):
+    directory = tmp_path / "history"
+    record_session(small_cluster, directory)
+    events = read_history(directory)
+    store = {path.name: path.read_bytes() for path in (directory / "payloads").iterdir()}
+    violations = check_history(events, store)
+    assert not any(violations.values()), violations
+    assert violations.keys() == {*CORRUPTIONS, "confidentiality"}
+    for check_name, corruptions in CORRUPTIONS.items():
+        for corrupt in corruptions:
+            history = History(copy.deepcopy(events), dict(store))
+            corrupt(history)
+            assert check_history(history.events, history.payloads)[check_name], corrupt.__name__
+
+    # The scan must find even one data shard of an unencrypted update.
+    payload = store[History(events, store).find("submit", round=2).result["fingerprint"]]
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "disk" / "shard").write_bytes(payload[: len(payload) // 10])
+    scan_disks(small_cluster.auditor_home, directory, [tmp_path / "disk"])
+    assert check_history(read_history(directory), store)["confidentiality"]

@@ -1,0 +1,27 @@
+"""A short seeded run with every kind of fault. `python -m tests.history run` is the long one."""
+
+from tests.history.faults import FAULT_WEIGHTS
+from tests.history.payloads import PayloadStore
+from tests.history.promises import check_history
+from tests.history.records import read_history
+from tests.history.report import format_report
+from tests.history.run import Scenario, run_scenario
+
+
+def test_promises_hold_under_random_faults(tmp_path):
+    scenario = Scenario(
+        seed=1,
+        member_count=4,
+        storage_node_count=3,
+        seconds=40,
+        phase_seconds=20,
+        mean_gap_seconds=1.5,
+        max_fault_seconds=3,
+        deadline_seconds=1.5,
+        required_kinds=tuple(FAULT_WEIGHTS),
+    )
+    run_scenario(tmp_path, scenario)
+    events = read_history(tmp_path / "history")
+    violations = check_history(events, PayloadStore(tmp_path / "history"))
+    assert not any(violations.values()), format_report(events, violations)
+    assert {"kill", "kill_all"} <= {event.arguments["kind"] for event in events if event.operation == "fault"}
