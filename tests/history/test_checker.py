@@ -160,7 +160,10 @@ def answer_stale_round(history):
 
 def report_ready_before_catching_up(history):
     history.repeat_at_end(history.find("list_records", validator="member-01")).arguments["is_ready"] = True
-    history.events[-1].result = {"count": 1, "digest": payloads.compute_json_digest(history.get_final_log()[:1])}
+    history.events[-1].result = {
+        "count": 1,
+        "digest": payloads.compute_json_digest(history.get_final_log()[:1]),
+    }
 
 
 def fork_log(history):

@@ -65,8 +65,11 @@ class _Submission:
             return None
         if entry.fingerprint == self.fingerprint:
             return results.Certificate(round_number, self.member, entry.fingerprint.hex(), entry.ledger_index)
-        if self.skip_checks and not self.signed and head.state.round.number == round_number:
-            return None
+        if self.skip_checks and not self.signed:
+            if head.state.round.number == round_number:
+                return None
+            # No node takes shards for an ended round, but evidence needs only the signed statement.
+            await self._prepare_upload(head)
         if self.signed:
             certified = (await self.ledger.get_record(entry.ledger_index)).record
             assert isinstance(certified, UpdateRecord)
