@@ -15,7 +15,9 @@ from fedvault.consensus.restart import RestartProtocol
 from fedvault.formats.config import compute_quorum
 from fedvault.formats.state import RoundState
 from fedvault.ledger import authorization, proofs, rounds
-from tests.simulation.scenario import SMALL_LIMITS, Crash, DropMessages, Partition, Scenario, ValidatorChange
+from fedvault.ledger.tables import Table, Tables
+from fedvault.ledger.transition import DuplicateRecordError
+from tests.simulation.scenario import SMALL_LIMITS, Crash, DropMessages, Scenario
 
 
 def ignore_call(*arguments):
@@ -55,6 +57,10 @@ def trust_known_header(verifier, anchor, verify_anchor=proofs.Verifier.verify_an
     return header if header == verifier._last_verified.header else verify_anchor(verifier, anchor)
 
 
+def hide_certified_blobs(tables, key, value_type, get=Tables.get):
+    return None if key.startswith(Table.BLOB.value) else get(tables, key, value_type)
+
+
 def answer_barrier_at_once(replica, barrier_id):
     replica._context.effects.append(BarrierReached(barrier_id))
 
@@ -87,10 +93,6 @@ PLANTED_BUGS = {
         "no progress|finalization is not for",
         (proofs.Verifier, "verify_anchor", trust_known_header),
     ),
-    "later_epoch_blocks_catch_up": (
-        "no progress",
-        (proofs.Verifier, "copy_at_epoch", lambda self, epoch: self),
-    ),
     "own_key_rotation_missed": (
         "no progress",
         (Replica, "list_bootstrap_sources", list_sources_unless_ready),
@@ -102,6 +104,12 @@ PLANTED_BUGS = {
         "promise 4",
         (RoundState, "get_input_set", lambda self: sorted(self.updates, key=lambda entry: entry.member)),
     ),
+    "second_update_certified": ("certified twice", (Tables, "get", hide_certified_blobs)),
+    "conflict_reported_as_saved": (
+        "false result",
+        (rounds, "ConflictError", lambda member, round_number, index: DuplicateRecordError(index)),
+    ),
+    "closed_round_accepts_updates": ("late update", (authorization, "check_statement", ignore_call)),
     "conflict_without_evidence": ("promise 3", (RecordPool, "_add_evidence", ignore_call)),
     "deadline_ignored": ("early close", (RoundCloser, "deadline_ms", 0)),
     "close_ignores_pending_records": ("censored record", (RoundCloser, "_has_pending_record", ignore_call)),
@@ -129,9 +137,6 @@ FOCUSED_SCENARIOS = {
             0: "flooding",
         },
         limits=SMALL_LIMITS,
-    ),
-    "later_epoch_blocks_catch_up": Scenario(
-        4, 3100, (Partition(0, (1,)), ValidatorChange(1000, "add")), {0: "hoarding"}
     ),
 }
 

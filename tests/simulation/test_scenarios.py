@@ -6,8 +6,11 @@ from types import FunctionType, ModuleType
 
 import pytest
 
+from fedvault.consensus.events import BatchFetched
 from fedvault.consensus.log_entries import VoteEntry
 from fedvault.consensus.messages import VoteKind
+from fedvault.ledger.proofs import Verifier
+from fedvault.ledger.prover import create_batch
 from tests.simulation.planted_bugs import plant_bug
 from tests.simulation.scenario import DISK_FAULTS, Crash, DropMessages, Partition, Scenario, ValidatorChange
 from tests.simulation.simulation import Simulation, use_hash_signatures
@@ -152,6 +155,27 @@ def test_key_rotation_completes_if_only_one_side_sees_the_finalization(lagging_i
     assert Simulation(scenario, 0).run().checker.head.state.epoch == 1
     with plant_bug("own_key_rotation_missed"), pytest.raises(AssertionError, match="no progress"):
         Simulation(scenario, 0).run()
+
+
+def run_hoarded_epoch_end():
+    """Only validator 0 can prove the epoch's end. It does so to the lagging validator, then goes silent."""
+    faults = (Partition(0, (1,)), ValidatorChange(1000, "add"))
+    simulation = Simulation(Scenario(4, 20_000, faults, {0: "hoarding"}), 0)
+    simulation.advance_time(20_000)
+    faulty, lagging, correct = simulation.nodes[:3]
+    assert (faulty.replica.validators.epoch, correct.replica.validators.epoch) == (1, 0)
+    lagging.handle_events([BatchFetched(create_batch(faulty.replica.ledger, 1, 0, max_bytes=1))])
+    faulty.pending_crash = Crash(0, (), downtime_ms=HOUR_MS)
+    faulty.crash()
+    simulation.network.heal()
+    simulation.check_progress()
+
+
+def test_proof_of_a_hoarded_epoch_end_does_not_halt_the_ledger(monkeypatch):
+    run_hoarded_epoch_end()
+    monkeypatch.setattr(Verifier, "copy_at_epoch", lambda verifier, epoch: verifier)
+    with pytest.raises(AssertionError, match="no progress"):
+        run_hoarded_epoch_end()
 
 
 def test_idle_ledger_makes_no_blocks_and_enters_no_views():

@@ -3,14 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import FedvaultError, IntegrityError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
 from fedvault.formats.blocks import Anchor, BlockBatch, CommitProof, EpochProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
+from fedvault.formats.governance import SetKey
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.proofs import Verifier
 from fedvault.ledger.store import MemoryStore
-from tests.support.governance import create_key_rotation
+from tests.support.consortium import get_key
+from tests.support.governance import create_edit, create_key_rotation
 
 
 def rotate_key(consortium, ledger, index):
@@ -48,6 +50,15 @@ def test_validator_set_must_derive_from_the_genesis(consortium, ledger):
     for forged in forgeries:
         with pytest.raises(IntegrityError):
             Verifier(consortium.genesis).verify_anchor(forged)
+
+
+def test_one_key_cannot_vote_for_two_members(consortium, ledger):
+    def create_edit_to(key):
+        return create_edit(consortium, ledger.head, "member-00", SetKey("validator", key.public_key))
+
+    ledger.check_record(create_edit_to(get_key("member-00", "unused")))
+    with pytest.raises(InvalidInputError):
+        ledger.check_record(create_edit_to(get_key("member-01", "validator")))
 
 
 def test_former_validators_cannot_extend_their_epoch(consortium, ledger):
