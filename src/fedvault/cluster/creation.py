@@ -1,5 +1,6 @@
 """Founding of a local cluster: one caller takes every organization's steps."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from fedvault.cluster.directory import CLUSTER_FILE_NAME, ClusterDirectory, Process
@@ -42,10 +43,15 @@ def count_ports(settings: Settings) -> int:
 
 
 def create_local_member(
-    cluster: ClusterDirectory, name: str, region: str, storage_node_count: int, base_port: int
+    cluster: ClusterDirectory,
+    name: str,
+    region: str,
+    storage_node_count: int,
+    base_port: int,
+    host: str = HOST,
 ) -> Member:
     """Create the home of a member that uses 2 + `storage_node_count` ports from `base_port`."""
-    validator, aggregator, *nodes = [f"{HOST}:{base_port + index}" for index in range(2 + storage_node_count)]
+    validator, aggregator, *nodes = [f"{host}:{base_port + index}" for index in range(2 + storage_node_count)]
     return create_member_home(cluster.get_member_home(name), name, region, validator, aggregator, nodes)
 
 
@@ -61,9 +67,17 @@ def list_processes(member: Member, *, is_aggregator: bool) -> list[Process]:
 
 
 def create_cluster(
-    directory: Path, settings: Settings, spec: AdapterSpec, model: Buffer, base_port: int
+    directory: Path,
+    settings: Settings,
+    spec: AdapterSpec,
+    model: Buffer,
+    base_port: int,
+    hosts: Sequence[str] = (),
 ) -> Genesis:
-    """Write a cluster to `directory`, which must be absent or empty. `model` is model 0's payload."""
+    """Write a cluster to `directory`, which must be absent or empty. `model` is model 0's payload.
+
+    `hosts` has each member's host name, if the members do not all run on this machine.
+    """
     last_base_port = 2**16 - count_ports(settings)
     if not 0 < base_port <= last_base_port:
         raise InvalidInputError(f"the base port is {base_port}, expected a value from 1 to {last_base_port}")
@@ -75,7 +89,14 @@ def create_cluster(
                 f"region-{chr(ord('a') + index % REGION_COUNT)}" if entry.region is None else entry.region
             )
             members.append(
-                create_local_member(cluster, entry.name, region, _count_storage_nodes(entry), port)
+                create_local_member(
+                    cluster,
+                    entry.name,
+                    region,
+                    _count_storage_nodes(entry),
+                    port,
+                    hosts[index] if hosts else HOST,
+                )
             )
             port += 2 + _count_storage_nodes(entry)
         auditor = create_auditor_home(cluster.auditor_home, cluster.auditor_home.name)
