@@ -5,6 +5,7 @@ import sys
 from types import FunctionType, ModuleType
 
 import pytest
+from msgspec.structs import replace
 
 from fedvault.consensus.events import BatchFetched
 from fedvault.consensus.log_entries import VoteEntry
@@ -158,13 +159,15 @@ def test_key_rotation_completes_if_only_one_side_sees_the_finalization(lagging_i
 
 
 def run_hoarded_epoch_end():
-    """Only validator 0 can prove the epoch's end. It does so to the lagging validator, then goes silent."""
+    """Only validator 0 can prove the epoch's end. It sends that proof in an invalid batch, then stops."""
     faults = (Partition(0, (1,)), ValidatorChange(1000, "add"))
     simulation = Simulation(Scenario(4, 20_000, faults, {0: "hoarding"}), 0)
     simulation.advance_time(20_000)
     faulty, lagging, correct = simulation.nodes[:3]
     assert (faulty.replica.validators.epoch, correct.replica.validators.epoch) == (1, 0)
-    lagging.handle_events([BatchFetched(create_batch(faulty.replica.ledger, 1, 0, max_bytes=1))])
+    batch = create_batch(faulty.replica.ledger, 1, 0, max_bytes=1)
+    lagging.handle_events([BatchFetched(replace(batch, history_path=()))])
+    assert (lagging.height, lagging.replica.ledger.verifier.epoch) == (0, 1)
     faulty.pending_crash = Crash(0, (), downtime_ms=HOUR_MS)
     faulty.crash()
     simulation.network.heal()
