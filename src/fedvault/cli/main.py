@@ -2,6 +2,7 @@
 
 import errno
 import importlib
+import os
 import sys
 from collections.abc import Sequence
 
@@ -100,4 +101,6 @@ def run_command(arguments: Sequence[str]) -> int:
 
 
 def main() -> None:
+    # No command uses BLAS, whose thread per core spins when numpy is imported.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.exit(run_command(sys.argv[1:]))
