@@ -46,6 +46,15 @@ def run_cli(*arguments, expected_status=0, timeout=600, **options):
     return CliResult(result.returncode, result.stdout, result.stderr)
 
 
+def write_small_layout(directory, column_count=64):
+    """Write a --layout file of one LoRA pair, and return its path."""
+    module = "base_model.model.layers.0.q_proj"
+    tensors = [[f"{module}.lora_A.weight", [4, column_count]], [f"{module}.lora_B.weight", [column_count, 4]]]
+    path = directory / "layout.json"
+    path.write_text(json.dumps({"dtype": "float32", "tensors": tensors}))
+    return path
+
+
 def wait_until(predicate, timeout=TIMEOUT, interval=0.05):
     """Return the first true result of `predicate`."""
     deadline = time.monotonic() + timeout

@@ -59,11 +59,16 @@ async def get_round(
     return results.Round.from_state(state, deadline_at, manifest)
 
 
-async def list_evidence(ledger: LedgerClient) -> list[results.Evidence]:
-    head = await ledger.read_barrier()
+async def list_evidence(
+    ledger: LedgerClient, first_index: int = 0, head: Head | None = None
+) -> list[results.Evidence]:
+    """Return the evidence from `first_index` on, as of `head`, by default after a read barrier."""
+    head = head or await ledger.read_barrier()
     entries: list[EvidenceEntry] = []
     while page := await ledger.run_query(
-        requests.EvidenceQuery(entries[-1].ledger_index + 1 if entries else 0), list[EvidenceEntry], head
+        requests.EvidenceQuery(entries[-1].ledger_index + 1 if entries else first_index),
+        list[EvidenceEntry],
+        head,
     ):
         entries += page
     return [

@@ -1,0 +1,105 @@
+"""The members' and auditors' commands, with their JSON results and exit statuses."""
+
+import json
+import os
+
+import pytest
+from blake3 import blake3
+
+from fedvault.cli.main import run_command
+from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
+
+TRAINED = ADAPTERS / "llama_f32" / "trained"
+EARLIER_CHECKPOINT = ADAPTERS / "llama_f32" / "trainer_output" / "checkpoint-2"
+DIVERGED = ADAPTERS / "llama_f32" / "diverged"
+CASES = json.loads((ADAPTERS / "cases.json").read_text())
+
+
+def test_round_through_the_commands(create_cluster, tmp_path):
+    cluster = create_cluster(5)
+    sender, revoker, diverged, *others = cluster.members
+
+    def get_error(*arguments, home=sender, expected_status=3):
+        return cluster.run_cli(*arguments, home=home, expected_status=expected_status)["error"]
+
+    initial = cluster.run_cli("model", "get", "--output", tmp_path / "parent", home=sender)
+    assert (initial["round"], initial["fingerprint"]) == (0, cluster.genesis.model_fingerprint.hex())
+    certificate = cluster.run_cli("submit", TRAINED, "--parent", tmp_path / "parent", home=sender)
+    assert certificate.keys() == {"round", "member", "fingerprint", "ledger_index"}
+    assert cluster.run_cli("submit", TRAINED, "--round", 1, home=sender) == certificate
+    assert get_error("submit", EARLIER_CHECKPOINT, "--round", 1) == "conflict"
+    assert cluster.run_cli("evidence", "list") == []
+    assert get_error("submit", EARLIER_CHECKPOINT, "--round", 1, "--skip-checks") == "conflict"
+    (evidence,) = cluster.run_cli("evidence", "list")
+    assert (evidence["kind"], evidence["member"], evidence["round"]) == ("conflicting_updates", sender, 1)
+    assert get_error("submit", TRAINED, "--round", 2, home=revoker) == "round_not_open"
+    assert get_error("submit", TRAINED, "--round", 1, home="auditor-0") == "unauthorized"
+    assert get_error("model", "get", "--round", 1, "--output", tmp_path / "early") == "not_found"
+    waiting = ("model", "get", "--round", 1, "--wait", "--output")
+    assert get_error(*waiting, tmp_path / "early", "--timeout", 0.5, expected_status=4) == "timeout"
+    assert not (tmp_path / "early").exists()
+
+    cluster.run_cli("submit", TRAINED, "--round", 1, home=revoker)
+    revocation = cluster.run_cli("revoke", "--round", 1, "--reason", "wrong data set", home=revoker)
+    assert get_error("submit", DIVERGED, "--round", 1, home=diverged, expected_status=2) == "invalid_input"
+    cluster.run_cli("submit", DIVERGED, "--round", 1, "--skip-checks", home=diverged)
+    current = cluster.run_cli("round", "show")
+    assert (current["round"], current["state"], current["model"]) == (1, "open", None)
+    assert [item["revoked_index"] for item in current["updates"]] == [None, revocation["ledger_index"], None]
+    for member in others:
+        cluster.run_cli("submit", TRAINED, "--round", 1, home=member)
+
+    manifest = cluster.run_cli(*waiting, tmp_path / "global", home=sender)
+    assert [item["member"] for item in manifest["inputs"]] == [sender, *others]
+    assert manifest["excluded"] == [{"member": diverged, "reason": "non_finite"}]
+    weights = (tmp_path / "global" / "adapter_model.safetensors").read_bytes()
+    assert blake3(weights).hexdigest() == manifest["fingerprint"]
+    get_update = ("update", "get", "--round", 1, "--member", sender, "--output", tmp_path / "update")
+    assert get_error(*get_update, home=revoker) == "unauthorized"
+    assert cluster.run_cli(*get_update) == certificate
+    assert blake3((tmp_path / "update").read_bytes()).hexdigest() == certificate["fingerprint"]
+    log = cluster.run_cli("ledger", "log")
+    assert [entry["index"] for entry in log] == list(range(len(log)))
+    assert log[certificate["ledger_index"]]["member"] == sender
+    prefix = cluster.run_cli("ledger", "log", "--validator", sender)
+    assert prefix and prefix == log[: len(prefix)]
+
+    text = run_cli("round", "show", 1, env=os.environ | {"FEDVAULT_HOME": str(cluster.get_home())}).stdout
+    assert manifest["fingerprint"] in text
+    assert "excluded: non_finite" in text
+    assert f"revoked at index {revocation['ledger_index']}" in text
+
+
+@pytest.mark.parametrize("reference", sorted({case["reference"] for case in CASES}))
+def test_every_adapter_case_gets_its_verdict(create_cluster, reference, capsys):
+    cases = [case for case in CASES if case["reference"] == reference]
+    # Adapters with equal tensors share a sender, so a different fingerprint would be a conflict.
+    originals = sorted(
+        {case["same_tensors_as"] or case["path"] for case in cases if case["verdict"] == "accept"}
+    )
+    cluster = create_cluster(
+        max(4, len(originals)),
+        storage_nodes=1,
+        model=ADAPTERS / reference,
+        storage={"parity_shards": 1},
+        aggregation={"aggregators": ["member-00"]},
+    )
+    senders = dict(zip(originals, cluster.members, strict=False))
+    for case in cases:
+        home = cluster.get_home(senders.get(case["same_tensors_as"] or case["path"], "member-00"))
+        status = run_command(
+            ["submit", str(ADAPTERS / case["path"]), "--round", "1", "--home", str(home), "--json"]
+        )
+        result = json.loads(capsys.readouterr().out)
+        assert status == (0 if case["verdict"] == "accept" else 2), (case["name"], result)
+        if status:
+            assert any(phrase in result["message"].lower() for phrase in case["message_must_mention"])
+
+
+def test_submission_without_a_cluster_exits_4(create_cluster):
+    cluster = create_cluster(start=False)
+    arguments = ("submit", SMALL_MODEL, "--round", 1, "--timeout", 0.5)
+    assert cluster.run_cli(*arguments, home="member-00", expected_status=4)["error"] in (
+        "timeout",
+        "no_quorum",
+    )

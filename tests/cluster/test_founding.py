@@ -1,0 +1,107 @@
+"""The steps of docs/founding.md, with one directory per organization and only public files between them."""
+
+import base64
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
+
+from fedvault.cluster.ports import reserve_ports
+from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
+
+MEMBERS = ["north", "east", "south", "west"]
+CONFIG = '[aggregation]\naggregators = ["north"]\n[storage]\nparity_shards = 1\n' + "".join(
+    f'[[members]]\nname = "{name}"\nweight = {weight}\n' for weight, name in enumerate(MEMBERS, 1)
+)
+
+
+def found_consortium(root, base_port):
+    shared, model = root / "shared", ("--model", SMALL_MODEL)
+    shared.mkdir()
+
+    def run_step(name, *arguments):
+        (root / name).mkdir(exist_ok=True)
+        return run_cli("found", *arguments, "--home", "home", "--json", cwd=root / name).json
+
+    for index, name in enumerate(MEMBERS):
+        options = ("--host", "127.0.0.1", "--base-port", base_port + 3 * index, "--storage-nodes", 1)
+        run_step(name, "member", "--name", name, "--region", f"region-{name}", *options)
+    run_step("audit", "auditor", "--name", "audit")
+    public_files = [
+        shutil.copy(root / name / "home/public.json", shared / f"{name}.json") for name in [*MEMBERS, "audit"]
+    ]
+    (shared / "consortium.toml").write_text(CONFIG)
+    run_cli(
+        "found",
+        "draft",
+        *public_files,
+        "--config",
+        "consortium.toml",
+        *model,
+        "--output",
+        "draft",
+        cwd=shared,
+    )
+    consortium_id = run_step("audit", "keys", shared / "draft", "--output", shared / "proposal")[
+        "consortium_id"
+    ]
+    approvals = [shared / f"{name}.approval" for name in MEMBERS]
+    for name, approval in zip(MEMBERS, approvals, strict=True):
+        run_step(name, "approve", shared / "proposal", *model, "--output", approval)
+    run_cli("found", "merge", "proposal", *approvals, "--output", "genesis.json", cwd=shared)
+    for name in MEMBERS:
+        run_step(name, "install", shared / "genesis.json", *model, "--data-directory", "validator")
+    assert run_step("audit", "install", shared / "genesis.json")["consortium_id"] == consortium_id
+    return shared
+
+
+def test_consortium_from_separate_homes_runs_a_round(tmp_path):
+    with ExitStack() as stack:
+        shared = found_consortium(tmp_path, stack.enter_context(reserve_ports(12)))
+        exchanged = b"".join(path.read_bytes() for path in shared.iterdir())
+        secrets = [bytes.fromhex(path.read_text()) for path in tmp_path.glob("*/home/keys/*")]
+        assert len(secrets) == 4 * 8 + 3
+        assert not any(
+            secret.hex().encode() in exchanged or base64.b64encode(secret) in exchanged for secret in secrets
+        )
+
+        servers = []
+        for name, role in [
+            ("north", "aggregator"),
+            *((name, role) for name in MEMBERS for role in ("validator", "storage-0")),
+        ]:
+            command = [
+                sys.executable,
+                "-m",
+                "fedvault",
+                "serve",
+                role,
+                "--home",
+                "home",
+                "--data-directory",
+                role,
+            ]
+            servers.append(stack.enter_context(subprocess.Popen(command, cwd=tmp_path / name)))
+            stack.callback(servers[-1].kill)
+
+        def run_as(name, *arguments):
+            return run_cli(*arguments, "--home", "home", "--json", cwd=tmp_path / name).json
+
+        run_as("west", "model", "get", "--round", 0, "--wait", "--output", "global", "--timeout", 180)
+        for name in MEMBERS:
+            run_as(name, "submit", ADAPTERS / "llama_f32" / "trained", "--round", 1)
+        manifest = run_as(
+            "west", "model", "get", "--round", 1, "--wait", "--output", "global", "--timeout", 180
+        )
+        assert {item["member"]: item["weight"] for item in manifest["inputs"]} == {
+            "north": 1,
+            "east": 2,
+            "south": 3,
+            "west": 4,
+        }
+        run_as("audit", "audit", "export", "--round", 1, "--output", shared / "bundle")
+        for server in servers:
+            server.terminate()
+        assert [server.wait(60) for server in servers] == [0] * 9
+    report = run_cli("audit", "verify", "bundle", "--genesis", "genesis.json", "--json", cwd=shared).json
+    assert (report["fingerprint"], report["matches"]) == (manifest["fingerprint"], True)

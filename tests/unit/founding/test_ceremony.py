@@ -1,0 +1,179 @@
+import json
+import stat
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.adapters.reader import create_spec
+from fedvault.client.keyring import Keyring
+from fedvault.disk.home import Home
+from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
+from fedvault.formats.config import WrappedSecret
+from fedvault.founding import ceremony
+from fedvault.founding.identity import create_auditor_home, create_member_home, read_public_file
+from fedvault.founding.settings import convert_settings
+from fedvault.ledger.config_rules import check_config
+from fedvault.shards.keys import wrap_group_secret
+from tests.cluster.harness import ADAPTERS, SMALL_MODEL
+
+NAMES = ["north", "east", "south", "west"]
+
+
+def create_home(directory, name):
+    addresses = [f"{name}.example:{port}" for port in range(7400, 7404)]
+    return create_member_home(directory, name, name, addresses[0], addresses[1], addresses[2:])
+
+
+def propose_genesis(directory, **settings):
+    organizations = [create_home(directory / name, name) for name in NAMES]
+    organizations.append(create_auditor_home(directory / "audit", "audit"))
+    converted = convert_settings({"members": [{"name": name} for name in NAMES], **settings})
+    spec, model = create_spec(SMALL_MODEL)
+    draft = ceremony.assemble_draft(organizations, converted, spec, model)
+    homes = {item.name: Home(directory / item.name) for item in organizations}
+    genesis = ceremony.add_group_keys(draft, homes["audit"])
+    approvals = [ceremony.approve_genesis(genesis, homes[name]) for name in NAMES]
+    return SimpleNamespace(homes=homes, draft=draft, genesis=genesis, approvals=approvals, model=model)
+
+
+@pytest.fixture
+def founding(tmp_path):
+    return propose_genesis(tmp_path)
+
+
+def replace_config(genesis, **changes):
+    return replace(genesis, config=replace(genesis.config, **changes))
+
+
+def replace_first_member(genesis, **changes):
+    first, *others = genesis.config.members
+    return replace_config(genesis, members=(replace(first, **changes), *others))
+
+
+@pytest.mark.parametrize("update_readers", ["auditors", "members"])
+def test_only_readers_open_the_group_keys(tmp_path, update_readers):
+    founding = propose_genesis(tmp_path, update_readers=update_readers)
+    genesis_file, readers = ceremony.merge_approvals(founding.genesis, founding.approvals), set()
+    for name, home in founding.homes.items():
+        ceremony.install_genesis(
+            genesis_file, home, founding.model, tmp_path / "data" / name if name in NAMES else None
+        )
+        for path in home.directory.glob("keys/*decryption.key"):
+            for group in ("updates", "models"):
+                try:
+                    Keyring(home, path.stem).get_group_secret(founding.genesis.config, group, 0)
+                    readers.add((group, name, path.stem))
+                except RefusedError:
+                    pass
+    common = {("audit", "decryption"), *((name, "aggregator-decryption") for name in NAMES[:3])}
+    members = {(name, "decryption") for name in NAMES}
+    expected = {("models", *reader) for reader in common | members}
+    expected |= {
+        ("updates", *reader) for reader in common | (members if update_readers == "members" else set())
+    }
+    assert readers == expected
+
+
+def test_keys_are_private_and_absent_from_the_public_file(founding):
+    home = founding.homes["north"]
+    assert stat.S_IMODE((home.directory / "keys").stat().st_mode) == 0o700
+    assert {stat.S_IMODE(path.stat().st_mode) for path in home.directory.glob("keys/*")} == {0o600}
+    member = read_public_file(home.directory / "public.json")
+    assert member.admin_key == home.load_signing_key("admin").public_key != home.load_secrets("admin")[0]
+
+
+def test_home_is_never_overwritten_and_an_empty_directory_is_kept(tmp_path):
+    inode = tmp_path.stat().st_ino
+    member = create_home(tmp_path, "north")
+    assert tmp_path.stat().st_ino == inode
+    with pytest.raises(InvalidInputError, match="already exists"):
+        create_home(tmp_path, "north")
+    assert read_public_file(tmp_path / "public.json") == member
+
+
+@pytest.mark.parametrize("field", ["validator", "submit_key", "decryption_key", "region"])
+def test_public_file_with_a_field_of_another_is_refused(founding, tmp_path, field):
+    own, other = (json.loads((tmp_path / name / "public.json").read_text()) for name in NAMES[:2])
+    own["member"][field] = other["member"][field]
+    (tmp_path / "modified.json").write_text(json.dumps(own))
+    with pytest.raises(InvalidInputError, match="has not signed"):
+        read_public_file(tmp_path / "modified.json")
+
+
+def test_member_refuses_a_genesis_that_changes_its_entry(founding, tmp_path):
+    impostor = create_home(tmp_path / "impostor", "north")
+    for field in ("submit_key", "decryption_key", "validator", "aggregator"):
+        genesis = replace_first_member(founding.genesis, **{field: getattr(impostor, field)})
+        with pytest.raises(IntegrityError, match=f"{field} of north"):
+            ceremony.approve_genesis(genesis, founding.homes["north"])
+
+
+def test_member_refuses_a_wrong_secret_and_an_extra_reader(founding):
+    genesis, north = founding.genesis, founding.genesis.config.members[0]
+    updates, models = genesis.config.group_keys
+    wrong = WrappedSecret(
+        north.decryption_key, wrap_group_secret(bytes(32), north.decryption_key, models.public_key)
+    )
+    others = tuple(item for item in models.wrapped_secrets if item.reader_key != north.decryption_key)
+    for group_keys, message in (
+        ((updates, replace(models, wrapped_secrets=(*others, wrong))), "does not match"),
+        (
+            (replace(updates, wrapped_secrets=(*updates.wrapped_secrets, wrong)), models),
+            "exactly its readers",
+        ),
+    ):
+        with pytest.raises(IntegrityError, match=message):
+            ceremony.approve_genesis(replace_config(genesis, group_keys=group_keys), founding.homes["north"])
+
+
+def test_steps_in_the_wrong_order_or_by_the_wrong_party(founding):
+    with pytest.raises(InvalidInputError, match="found keys"):
+        ceremony.approve_genesis(founding.draft, founding.homes["north"])
+    with pytest.raises(InvalidInputError, match="expected an auditor"):
+        ceremony.add_group_keys(founding.draft, founding.homes["north"])
+    with pytest.raises(InvalidInputError, match="only members"):
+        ceremony.approve_genesis(founding.genesis, founding.homes["audit"])
+
+
+def test_another_model_is_refused(founding):
+    ceremony.check_model(founding.genesis, *create_spec(SMALL_MODEL))
+    with pytest.raises(IntegrityError, match="fingerprint"):
+        ceremony.check_model(founding.genesis, *create_spec(ADAPTERS / "llama_f32" / "trained"))
+
+
+def test_every_member_must_approve_the_same_genesis(founding, tmp_path):
+    with pytest.raises(IntegrityError, match="from west"):
+        ceremony.merge_approvals(founding.genesis, founding.approvals[:3])
+    reweighted = replace_first_member(founding.genesis, weight=1000)
+    with pytest.raises(IntegrityError, match="north approved the genesis"):
+        ceremony.merge_approvals(reweighted, founding.approvals)
+    genesis_file = replace(ceremony.merge_approvals(founding.genesis, founding.approvals), genesis=reweighted)
+    with pytest.raises(IntegrityError, match="valid approval"):
+        ceremony.install_genesis(genesis_file, founding.homes["west"], None, tmp_path / "data")
+
+
+def test_installation_never_creates_a_second_vote_log(founding, tmp_path):
+    genesis_file, home = (
+        ceremony.merge_approvals(founding.genesis, founding.approvals),
+        founding.homes["west"],
+    )
+    ceremony.install_genesis(genesis_file, home, None, tmp_path / "first")
+    assert any((tmp_path / "first").iterdir())
+    with pytest.raises(InvalidInputError, match="once"):
+        ceremony.install_genesis(genesis_file, home, None, tmp_path / "second")
+    assert not (tmp_path / "second").exists()
+
+
+def test_invalid_keys_and_addresses_are_refused(founding):
+    north, east = founding.genesis.config.members[:2]
+    for changes, message in (
+        ({"submit_key": (1).to_bytes(32, "little")}, "prime order"),
+        ({"decryption_key": bytes(32)}, "large order"),
+        ({"decryption_key": east.decryption_key[:31] + bytes([east.decryption_key[31] | 128])}, "canonical"),
+        ({"client_key": east.validator.public_key}, "same public key"),
+        ({"validator": replace(north.validator, address=east.validator.address.upper())}, "same address"),
+        ({"validator": replace(north.validator, address="north.example")}, "HOST:PORT"),
+    ):
+        with pytest.raises(InvalidInputError, match=message):
+            check_config(replace_first_member(founding.genesis, **changes).config)

@@ -1,0 +1,126 @@
+import pytest
+
+from fedvault.adapters.reader import create_spec
+from fedvault.cluster.creation import create_cluster
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import Code
+from fedvault.founding.settings import read_settings
+from tests.cluster.harness import SMALL_MODEL
+
+MEMBERS = "".join(f'[[members]]\nname = "{name}"\n' for name in ("north", "east", "south", "west"))
+COMPLETE = """
+name = "fulmar"
+update_readers = "members"
+[rounds]
+deadline_seconds = 90
+close_early = false
+grace_seconds = 0
+min_updates = 2
+[aggregation]
+rule = "trimmed_mean"
+aggregators = ["west", "north"]
+threshold = 2
+[governance]
+threshold = 4
+[storage]
+data_shards = 3
+parity_shards = 2
+node_capacity_bytes = 8000000000000
+lost_after_seconds = 2.5
+"""
+
+
+def create_genesis(tmp_path, text, encoding="utf-8"):
+    (tmp_path / "consortium.toml").write_bytes(text.encode(encoding))
+    settings = read_settings(tmp_path / "consortium.toml")
+    return create_cluster(tmp_path / "cluster", settings, *create_spec(SMALL_MODEL), 20000)
+
+
+def test_defaults(tmp_path):
+    config = create_genesis(tmp_path, MEMBERS).config
+    assert (config.rule, config.update_readers) == ("clipped_mean", "auditors")
+    assert (config.aggregators, config.aggregator_threshold) == (("north", "east", "south"), 2)
+    rounds = config.rounds
+    assert (rounds.deadline_seconds, rounds.close_early, rounds.grace_seconds, rounds.min_updates) == (
+        600,
+        True,
+        30,
+        3,
+    )
+    assert config.storage.code == Code(8, 4)
+    assert list(config.nodes) == list(range(16))
+
+
+def test_every_key_takes_effect_in_a_file_saved_on_windows(tmp_path):
+    text = COMPLETE + MEMBERS + 'region = "São Paulo"\nweight = 7815\nstorage_nodes = 1\n'
+    genesis = create_genesis(tmp_path, text.replace("\n", "\r\n"), "utf-8-sig")
+    config, west = genesis.config, genesis.config.members_by_name["west"]
+    assert (genesis.name, config.update_readers, config.rule) == ("fulmar", "members", "trimmed_mean")
+    rounds, storage = config.rounds, config.storage
+    assert (rounds.deadline_seconds, rounds.close_early, rounds.grace_seconds, rounds.min_updates) == (
+        90,
+        False,
+        0,
+        2,
+    )
+    assert (config.aggregators, config.aggregator_threshold, config.governance_threshold) == (
+        ("west", "north"),
+        2,
+        4,
+    )
+    assert (storage.code, storage.node_capacity_bytes, storage.lost_after_seconds) == (
+        Code(3, 2),
+        8 * 10**12,
+        2.5,
+    )
+    assert (west.region, west.weight, len(west.storage_nodes)) == ("São Paulo", 7815, 1)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_phrases"),
+    [
+        (
+            "[rounds]\ndeadline_second = 5\n" + MEMBERS,
+            ["rounds.deadline_second", "did you mean deadline_seconds"],
+        ),
+        ('[rounds]\ndeadline_seconds = "10m"\n' + MEMBERS, ["rounds.deadline_seconds", "float"]),
+        ("[rounds]\ndeadline_seconds = 0\n" + MEMBERS, ["rounds.deadline_seconds", "more than 0"]),
+        ("[rounds]\ndeadline_seconds = nan\n" + MEMBERS, ["rounds.deadline_seconds"]),
+        ("[rounds]\nmin_updates = 5\n" + MEMBERS, ["rounds.min_updates", "1 to 4"]),
+        ('[aggregation]\nrule = "median"\n' + MEMBERS, ["aggregation.rule", "clipped_mean, mean"]),
+        ("[aggregation]\nthreshold = 1\n" + MEMBERS, ["aggregation.threshold", "2 to 3"]),
+        ('[aggregation]\naggregators = ["nord"]\n' + MEMBERS, ["aggregation.aggregators", "nord"]),
+        ("[aggregation]\naggregators = []\n" + MEMBERS, ["aggregation.aggregators"]),
+        (
+            '[aggregation]\naggregators = ["west", "west"]\n' + MEMBERS,
+            ["aggregation.aggregators", "distinct"],
+        ),
+        ("[governance]\nthreshold = 2\n" + MEMBERS, ["governance.threshold", "3 to 4"]),
+        ("[storage]\ndata_shards = 13\n" + MEMBERS, ["storage.data_shards", "16"]),
+        ("[storage]\nparity_shards = 0\n" + MEMBERS, ["storage.parity_shards", ">= 1"]),
+        ('update_readers = "all"\n' + MEMBERS, ["update_readers", "auditors, members"]),
+        (MEMBERS + "weight = 0\n", ["members[3].weight", ">= 1"]),
+        (MEMBERS + "wieght = 2\n", ["members[3].wieght", "did you mean weight"]),
+        (MEMBERS + 'region = "Region-A"\n', ["Region-A", "region-a"]),
+        (MEMBERS + 'region = ""\n', ["region of west"]),
+        (MEMBERS + "[[members]]\nweight = 2\n", ["members[4]", "name"]),
+        (MEMBERS + '[[members]]\nname = "North"\n', ["members[0].name", "members[4].name"]),
+        (MEMBERS + '[[members]]\nname = "../escape"\n', ["members[4].name", "letters"]),
+        (MEMBERS + '[[members]]\nname = "<b>bold</b>"\n', ["members[4].name", "letters"]),
+        (MEMBERS + '[[members]]\nname = "auditor-0"\n', ["auditor-0", "distinct"]),
+        (MEMBERS + '[[members]]\nname = "north-validator"\n', ["north-validator", "distinct"]),
+        (MEMBERS.replace('[[members]]\nname = "west"\n', ""), ["3", "at least 4"]),
+        (MEMBERS + "weight = \n", ["consortium.toml", "line 9"]),
+        ("", ["members"]),
+    ],
+)
+def test_mistake_is_named_and_nothing_is_written(tmp_path, text, expected_phrases):
+    with pytest.raises(InvalidInputError) as caught:
+        create_genesis(tmp_path, text)
+    assert [phrase for phrase in expected_phrases if phrase not in str(caught.value)] == []
+    assert [path.name for path in tmp_path.iterdir()] == ["consortium.toml"]
+
+
+def test_other_encoding_is_named(tmp_path):
+    with pytest.raises(InvalidInputError, match="expected UTF-8"):
+        create_genesis(tmp_path, MEMBERS, "utf-16")
