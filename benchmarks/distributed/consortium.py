@@ -4,7 +4,7 @@
     install SEED_DIRECTORY INDEX DIR      once on host INDEX
     start DIR                             on each host, also after a crash
 
-DIR is a cluster directory with one member, so `fedvault cluster status DIR` and `cluster stop DIR` work on it.
+DIR is a cluster directory with one member, so `fedvault cluster status` and `cluster stop` work on it.
 Its homes are DIR/members/member-NN and DIR/auditors/auditor-0. One caller creates every key and each host
 gets the auditor's, so a real consortium uses `fedvault found` instead.
 """
