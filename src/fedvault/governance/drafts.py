@@ -45,6 +45,8 @@ def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> 
     try:
         if not values.keys().isdisjoint(Code.__struct_fields__):
             values["code"] = [values.pop(name, current[name]) for name in Code.__struct_fields__]
+        if "null" in (text.lower() for _, text in assignments):
+            raise msgspec.ValidationError("a parameter cannot be unset")
         return msgspec.convert(values, formats.SetParameters, strict=False)
     except msgspec.ValidationError as error:
         text = ", ".join(f"{name}={text}" for name, text in assignments)

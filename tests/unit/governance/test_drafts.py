@@ -1,0 +1,87 @@
+"""What the client adds to a proposal, and how it shows one."""
+
+from typing import get_args
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats import governance as formats
+from fedvault.formats.blobs import Code
+from fedvault.governance.descriptions import describe_change
+from fedvault.governance.drafts import parse_parameters
+from fedvault.governance.proposals import add_threshold_changes
+from tests.support.consortium import create_genesis, create_member
+from tests.support.governance import create_auditor
+
+CONFIG = create_genesis(7).config
+REMOVAL = formats.SetState("member-06", "removed")
+
+
+@pytest.mark.parametrize(
+    ("threshold", "change", "expected"),
+    [
+        (5, formats.AddMember(create_member(7)), {"governance_threshold": 6}),
+        (7, formats.AddMember(create_member(7)), {}),
+        (4, formats.AddMember(create_member(7)), {"governance_threshold": 5}),
+        (5, REMOVAL, {"min_updates": 3}),
+        (7, REMOVAL, {"governance_threshold": 6, "min_updates": 3}),
+        (5, formats.SetAggregators(added=("member-04",)), {"aggregator_threshold": 3}),
+        (5, formats.SetWeight("member-04", 2), {}),
+    ],
+)
+def test_default_thresholds_follow_the_counts_and_others_stay_in_range(threshold, change, expected):
+    changes = add_threshold_changes(replace(CONFIG, governance_threshold=threshold), [change])
+    assert changes == ([formats.SetParameters(**expected), change] if expected else [change])
+
+
+def test_explicit_parameter_replaces_the_derived_one():
+    changes = [REMOVAL, formats.SetParameters(min_updates=5)]
+    assert add_threshold_changes(CONFIG, changes) == changes
+
+
+def test_parameters_are_converted_from_text():
+    assignments = [("close_early", "false"), ("grace_seconds", "30"), ("parity_shards", "3")]
+    expected = formats.SetParameters(close_early=False, grace_seconds=30.0, code=Code(2, 3))
+    assert parse_parameters(CONFIG, assignments) == expected
+
+
+@pytest.mark.parametrize(
+    "assignments",
+    [
+        [("rule", "median")],
+        [("deadline_seconds", "nan")],
+        [("min_updates", "0")],
+        [("min_updates", "null")],
+        [("code", "10+4")],
+        [("type", "roll_back")],
+        [("min_updates", "3"), ("min_updates", "4")],
+    ],
+)
+def test_invalid_parameter_is_named(assignments):
+    with pytest.raises(InvalidInputError, match=assignments[0][0]):
+        parse_parameters(CONFIG, assignments)
+
+
+def test_every_kind_of_change_shows_its_keys_and_fingerprints():
+    member, value = create_member(7), bytes(range(32))
+    endpoint = replace(member.validator, public_key=value)
+    changes = [
+        formats.AddMember(replace(member, validator=endpoint)),
+        formats.AddAuditor(replace(create_auditor("other"), decryption_key=value)),
+        formats.EditOrganization("north", (formats.SetKey("admin", value),)),
+        formats.EditOrganization("north", (formats.AddStorageNode(1, endpoint),)),
+        formats.EditOrganization("north", (formats.RegisterAggregator(replace(member.aggregator, decryption_key=value)),)),
+        formats.RevokeUpdate(1, "north", value),
+        formats.RollBack(1, value),
+    ]
+    assert all(value.hex() in "".join(describe_change(change)) for change in changes)
+    others = {
+        REMOVAL: ["remove member-06"],
+        formats.SetWeight("north", 2): ["set the weight of north to 2"],
+        formats.SetParameters(close_early=False): ["set close_early = False"],
+        formats.RotateGroupKey("models"): ["rotate the models key"],
+        formats.SetAggregators(("north",)): ["change the aggregators, which read updates in plaintext", "add north"],
+    }
+    assert {change: describe_change(change) for change in others} == others
+    assert {type(change) for change in (*changes, *others)} == set(get_args(formats.Change))
