@@ -20,7 +20,7 @@ OVERVIEW_MAX_AGE_SECONDS = 2.0
 # An ended round changes only by a late revocation.
 ENDED_ROUND_MAX_AGE_SECONDS = 60.0
 # Counting degraded blobs makes validators scan the whole history.
-STORAGE_MAX_AGE_SECONDS = 15.0
+STORAGE_MAX_AGE_SECONDS = 30.0
 STORAGE_MAX_DUTY_CYCLE = 0.1
 STORAGE_TIMEOUT_SECONDS = 600.0
 
