@@ -7,11 +7,11 @@ import socket
 import subprocess
 import sys
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
 
-from fedvault.cluster.directory import ClusterDirectory
 from fedvault.cluster.ports import reserve_ports
 from fedvault.cluster.temporary import guard_cluster
 from tests.cluster.harness import SMALL_MODEL, run_cli, wait_until, write_small_layout
@@ -113,6 +113,22 @@ def test_rolling_restart_fails_no_round(create_cluster):
     assert cluster.get_client().list_evidence() == []
 
 
+def test_cluster_restarts_with_a_lost_node_and_recovers_from_two_lost_vote_logs(cluster):
+    model = cluster.run_round()
+    cluster.run_cli("node", "declare-lost", "member-00-storage-0", home="member-00")
+    cluster.stop()
+    for name in ("member-01-validator", "member-02-validator"):
+        cluster.wipe(name)
+    error = run_cli("cluster", "start", cluster.directory, "--timeout", 3, "--json", expected_status=4).json
+    assert error["error"] == "timeout"
+    for name in ("member-01-validator", "member-02-validator"):
+        assert wait_until(partial(cluster.get_status, name)).state == "recovering"
+        cluster.stop(name)
+        run_cli("validator", "recover", "--data-directory", cluster.get_data_directory(name))
+    cluster.start()
+    assert cluster.run_round().manifest.parent == model.fingerprint
+
+
 def build_demo_arguments(tmp_path, round_count):
     layout = write_small_layout(tmp_path)
     return [
@@ -144,16 +160,23 @@ def test_demo_keeps_running(tmp_path):
         assert {item["state"] for item in get_processes(tmp_path / "demo").values()} == {"ready"}
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
-def test_interrupted_demo_leaves_nothing(tmp_path, signal_number):
+@pytest.mark.parametrize(
+    ("send_signal", "signal_number", "last_line"),
+    [
+        (os.killpg, signal.SIGINT, "Round 1"),
+        (os.killpg, signal.SIGTERM, "Founding"),
+        (os.kill, signal.SIGKILL, "Round 1"),
+    ],
+)
+def test_interrupted_demo_leaves_nothing(tmp_path, send_signal, signal_number, last_line):
     directory = tmp_path / "demo"
     directory.mkdir()
     command = [sys.executable, "-m", "fedvault", *build_demo_arguments(tmp_path, 1000)]
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True, "start_new_session": True}
     with subprocess.Popen(command, **options) as demo:
-        assert any(line.startswith("Round 1") for line in demo.stdout)
-        assert ClusterDirectory(directory).get_pid("member-00-validator") in list_pids(directory)
-        os.killpg(demo.pid, signal_number)
+        assert any(line.startswith(last_line) for line in demo.stdout)
+        assert list_pids(directory)
+        send_signal(demo.pid, signal_number)
         assert "Traceback" not in demo.communicate()[1]
     assert demo.returncode == (-signal.SIGKILL if signal_number == signal.SIGKILL else 130)
     wait_until(lambda: not list_pids(directory))

@@ -1,17 +1,16 @@
 """Rounds on a temporary cluster, followed by a conflict, a revocation, node failures and an offline audit."""
 
-import multiprocessing
 import os
-import signal
 import time
+from concurrent.futures import Executor, as_completed
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
-from multiprocessing.pool import Pool
 from pathlib import Path
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
 from fedvault.adapters.synthetic import generate_update, load_layout
 from fedvault.audit.export import export_rounds
@@ -20,6 +19,7 @@ from fedvault.audit.reports import RoundsReport
 from fedvault.audit.verify import verify_export
 from fedvault.cli.demo import reference
 from fedvault.cli.demo.resources import check_resources
+from fedvault.cli.demo.workers import kill_workers, run_member, start_workers
 from fedvault.cli.output import escape_text, format_bytes, is_json_mode, show_progress
 from fedvault.client.api import Client
 from fedvault.client.blob_reads import locate_blob
@@ -30,10 +30,13 @@ from fedvault.cluster.directory import ClusterDirectory
 from fedvault.cluster.ports import reserve_ports
 from fedvault.cluster.temporary import create_guarded_directory
 from fedvault.disk.home import read_genesis
-from fedvault.errors import IntegrityError, RefusedError, UnavailableError
+from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.genesis import Genesis
+from fedvault.founding.settings import RoundSettings
 
 MAX_WORKER_COUNT = 8
+# One machine does the work of all members, which can take longer than the default deadline.
+DEADLINE_SECONDS = 3600.0
 CONFLICTING_INDEX, REVOKING_INDEX = 0, 1
 
 
@@ -56,22 +59,8 @@ def _require(condition: bool, expectation: str) -> None:
         raise IntegrityError(f"the demo expected that {expectation}")
 
 
-def _run_member(round_number: int, timeout: float, member: tuple[int, Path]) -> None:
-    """Take one member's steps in a round, with generated noise in place of training."""
-    member_index, home = member
-    with Client(home) as client:
-        parent = client.get_model(round_number - 1, timeout=timeout)
-        update = generate_update(parent.spec, parent.tensors, member_index, round_number)
-        client.submit_update(update, round_number, timeout=timeout)
-
-
-def _initialize_worker() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-
-
 class _Scenario:
-    def __init__(self, cluster: ClusterDirectory, auditor: Client, workers: Pool, timeout: float) -> None:
+    def __init__(self, cluster: ClusterDirectory, auditor: Client, workers: Executor, timeout: float) -> None:
         self.cluster, self.auditor, self.workers, self.timeout = cluster, auditor, workers, timeout
         self.genesis = auditor.home.genesis
         self.members = [member.name for member in self.genesis.config.members]
@@ -107,15 +96,13 @@ class _Scenario:
                 self._submit_conflict(parent)
                 self._submit_and_revoke(parent)
                 del homes[CONFLICTING_INDEX], homes[REVOKING_INDEX], weights[self.members[REVOKING_INDEX]]
-            results = self.workers.imap_unordered(
-                partial(_run_member, round_number, self.timeout), homes.items()
-            )
-            for saved_count in range(len(self.members) - len(homes), len(self.members)):
+            futures = [
+                self.workers.submit(run_member, home, index, round_number, self.timeout)
+                for index, home in homes.items()
+            ]
+            for saved_count, future in enumerate(as_completed(futures), len(self.members) - len(homes) + 1):
+                future.result()
                 report(saved_count, len(self.members))
-                try:
-                    results.next(2 * self.timeout + 30)
-                except multiprocessing.TimeoutError:
-                    raise UnavailableError("a submitting process has died or stalled", "timeout") from None
         saved_time = time.monotonic()
         model = self.auditor.wait_for_model(round_number, self.timeout)
         _print_line(
@@ -181,7 +168,8 @@ def _verify_offline(cluster: ClusterDirectory, bundle: Path, model: Model, is_st
 
 
 def _start_cluster(directory: Path, options: DemoOptions, worker_count: int) -> Genesis:
-    settings, start_time = create_default_settings(options.member_count), time.monotonic()
+    rounds, start_time = RoundSettings(deadline_seconds=DEADLINE_SECONDS), time.monotonic()
+    settings = replace(create_default_settings(options.member_count), rounds=rounds)
     with reserve_ports(count_ports(settings)) as base_port, show_progress("Ready processes") as report:
         genesis = create_cluster(directory, settings, *load_layout(options.layout), base_port)
         check_resources(genesis, directory, options.round_count, worker_count)
@@ -203,11 +191,9 @@ def run_demo(options: DemoOptions) -> dict[str, Any]:
     worker_count = min(len(os.sched_getaffinity(0)), options.member_count, MAX_WORKER_COUNT)
     with ExitStack() as stack:
         # The workers fork before this process has threads or the guard's pipe, and end before the cleanup.
-        workers = stack.enter_context(
-            multiprocessing.get_context("fork").Pool(worker_count, _initialize_worker)
-        )
+        workers = stack.enter_context(start_workers(worker_count))
         directory = stack.enter_context(create_guarded_directory(options.directory, options.keep_running))
-        stack.callback(workers.terminate)
+        stack.callback(kill_workers)
         _print_line(f"Founding a consortium of {options.member_count} members in {directory}")
         _start_cluster(directory, options, worker_count)
         cluster, bundle, manifests = ClusterDirectory(directory), directory / "bundle", []
