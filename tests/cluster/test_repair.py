@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from fedvault.ledger.placement import rank_nodes
 from tests.cluster.harness import wait_until
 from tests.support.storage import (
     SMALL_CODE,
@@ -151,3 +152,20 @@ def test_node_commands_need_the_owner_and_tolerate_concurrency(cluster):
     shards = cluster.run_cli("storage", "locate", "--round", 0)["shards"]
     assert [shard["index"] for shard in shards] == list(range(6))
     assert not {shard["node"] for shard in shards} & set(names)
+
+
+def test_new_first_holder_continues_a_partial_repair(create_cluster):
+    """Shard 0 moves to the only spare node, which is then the one that must repair shard 1."""
+    members = [{"name": f"member-{index:02}", "region": f"region-{index}"} for index in range(7)]
+    cluster = create_cluster(members, storage_nodes=1, storage=SMALL_CODE)
+    holders = locate_shards(cluster, 0)
+    config = cluster.genesis.config
+    ranking = [config.nodes[item].name for item in rank_nodes(config, cluster.genesis.consortium_id, 0, "")]
+    spare, stopped_spare = (name for name in ranking if name not in holders)
+    cluster.kill(stopped_spare, *holders)
+    set_node_states(cluster, holders[:2], "lost")
+    cluster.start(*holders[2:])
+    wait_until(lambda: locate_shards(cluster, 0)[0] == spare, interval=0.2)
+    cluster.start(stopped_spare)
+    wait_for_full_redundancy(cluster)
+    assert get_gauge(cluster, spare, "repaired_shards_total") == 1

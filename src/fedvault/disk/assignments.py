@@ -168,13 +168,13 @@ class AssignmentDatabase:
     def list_round_range(self, first_round: int, end_round: int) -> list[Assignment]:
         return self._select_assignments("round >= ? AND round < ?", first_round, end_round)
 
-    def list_repair_queue(self, after: Assignment | None) -> list[Assignment]:
+    def list_repair_queue(self, after: Assignment | None, limit: int = PAGE_SIZE) -> list[Assignment]:
         """Return the next page of the blobs that need repair, those with the least redundancy first."""
         return self._select_assignments(
             "redundancy IS NOT NULL AND (redundancy, round, member) > (?, ?, ?)"
             " ORDER BY redundancy, round, member LIMIT ?",
             *((after.redundancy, *after.position) if after else (-NEVER, *FIRST_POSITION)),
-            PAGE_SIZE,
+            limit,
         )
 
     def list_damaged(self, limit: int) -> list[Position]:

@@ -16,6 +16,7 @@ from fedvault.errors import DurabilityError
 from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey
+from fedvault.formats.state import BlobEntry
 from fedvault.network.loop import stop_process
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.storage.cache import ShardCache
@@ -65,6 +66,12 @@ class Node:
     @property
     def can_repair_in_place(self) -> bool:
         return self.may_read_peers and self.replica.config.nodes[self.node_id].state == "active"
+
+    def has_enough_sources(self, entry: BlobEntry) -> bool:
+        """Return False if too many holders are known to be down to rebuild a shard, or to copy one."""
+        holders = (self.replica.config.nodes[node_id] for node_id in entry.holders)
+        states = [holder.state for holder in holders if not self.pool.is_down(holder.endpoint)]
+        return len(states) >= entry.blob.header.code.data_shards or "draining" in states
 
     def _create_ledger_client(self, pool: ConnectionPool) -> LedgerClient:
         cache_path: Path = self.files.directory.with_name("head")

@@ -25,6 +25,8 @@ MAX_SCAN_CPU_FRACTION = 0.05
 MIN_RETRY_SECONDS = 2.0
 MAX_RETRY_SECONDS = 600.0
 RATE_WINDOW_SECONDS = 30.0
+SETTLE_SECONDS = 0.25
+MAX_SETTLE_STEPS = 20
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +50,8 @@ class Repairer:
     def _handle_blocks(self) -> None:
         if self._node.replica.state.config_digest != self._planned_digest:
             self._config_changed.set()
-        if self._database.list_damaged(1):
+        # A block can assign this node a damaged shard, or make it the first holder of a degraded blob.
+        if self._database.list_repair_queue(None, 1):
             self._node.repair_needed.set()
 
     def get_rate(self) -> float:
@@ -56,6 +59,10 @@ class Repairer:
         now = time.monotonic()
         recent = [item for item in self._completions if item[0] > now - RATE_WINDOW_SECONDS]
         return sum(item[2] for item in recent) / (now - min(item[1] for item in recent)) if recent else 0.0
+
+    async def _wait_for_new_config(self, timeout: float) -> bool:
+        replica, config = self._node.replica, self._node.replica.config
+        return await self._node.follower.wait_until(lambda: replica.config is not config, timeout)
 
     async def update_queue(self) -> None:
         """Recompute every assignment's redundancy, a page at a time, and wait for the next config."""
@@ -65,7 +72,7 @@ class Repairer:
         self._turns.restart()
         self._failing_since = None
         has_inactive_node = any(item.state != "active" for item in node.replica.config.nodes.values())
-        if has_inactive_node or self._database.list_repair_queue(None):
+        if has_inactive_node or self._database.list_repair_queue(None, 1):
             while not self._config_changed.is_set() and (page := self._database.list_assignments(position)):
                 with self._database.open_transaction():
                     for assignment in page:
@@ -77,6 +84,11 @@ class Repairer:
             self._is_pass_outdated = True
         node.repair_needed.set()
         await self._config_changed.wait()
+        # Nodes that fail together are declared in consecutive blocks. Starting at the first one would read
+        # a blob again for each of the others.
+        for _ in range(MAX_SETTLE_STEPS):
+            if not await self._wait_for_new_config(SETTLE_SECONDS):
+                break
 
     def _postpone(self, position: Position, retry_at: float) -> None:
         if assignment := self._database.find_assignment(position):
@@ -137,7 +149,9 @@ class Repairer:
             or assignment.retry_at > time.time()
         ):
             return False
-        return self._is_repairable_in_place(assignment) or self._turns.is_own_turn(assignment.entry)
+        is_responsible = self._is_repairable_in_place(assignment) or self._turns.is_own_turn(assignment.entry)
+        # Unreadable blobs are first in the queue, so attempts at them would starve the others.
+        return is_responsible and self._node.has_enough_sources(assignment.entry)
 
     async def _start_job(self, position: Position) -> None:
         while len(self._running) >= CONCURRENT_REPAIRS:

@@ -26,6 +26,7 @@ MIN_INVENTORY_INTERVAL_SECONDS = 20.0
 MAX_INVENTORY_TIME_FRACTION = 0.002
 MAX_FOREIGN_SCRUB_TIME_FRACTION = 0.1
 REPAIR_POLL_SECONDS = 0.05
+RECONNECT_SECONDS = 3.0
 
 
 class Scrubber:
@@ -98,11 +99,13 @@ class Scrubber:
             await self._verify_shard(assignment)
             self._database.put_property("scrub_position", assignment.position)
 
-    async def _wait_for_repair(self, position: Position) -> bool:
+    async def _wait_for_repair(self, position: Position, reconnect_deadline: float) -> bool:
         """Return whether the shard was repaired at the next attempt."""
         node = self._node
         while (assignment := self._database.find_assignment(position)) and assignment.is_damaged:
             if assignment.retry_at > time.time() or not node.can_repair_in_place:
+                return False
+            if not node.has_enough_sources(assignment.entry) and time.monotonic() > reconnect_deadline:
                 return False
             await asyncio.sleep(REPAIR_POLL_SECONDS)
         return True
@@ -126,8 +129,9 @@ class Scrubber:
                 report.scrub_id, False, shard_count, checked_count, len(damaged)
             )
         duration = time.monotonic() - start_time
+        reconnect_deadline = time.monotonic() + RECONNECT_SECONDS
         for position in damaged:
-            repaired_count = report.repaired_count + await self._wait_for_repair(position)
+            repaired_count = report.repaired_count + await self._wait_for_repair(position, reconnect_deadline)
             self._report = report = replace(report, repaired_count=repaired_count)
         self._report = replace(report, is_complete=True)
         self._next_foreign_scrub_time = time.monotonic() + duration / MAX_FOREIGN_SCRUB_TIME_FRACTION
