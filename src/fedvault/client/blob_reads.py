@@ -24,6 +24,7 @@ from fedvault.shards.keys import derive_content_key
 
 ABSENCE_CHECK_SECONDS = 0.2
 READ_RETRY_SECONDS = 0.5
+READ_WINDOW_BYTES = 11 * 10**6
 
 
 async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> tuple[Head, BlobEntry]:
@@ -62,22 +63,45 @@ async def find_certified(
         return await search
 
 
+async def _read_once(
+    session: Session, source: BlobSource, content_key: bytes, fingerprint: bytes
+) -> memoryview:
+    header, hasher = source.blob.header, blake3()
+    payload = session.buffers.allocate(header.length)
+    await session.reader.read_plaintext(
+        source,
+        content_key,
+        Geometry(header).stripes,
+        payload,
+        check_consistency=not header.is_model,
+        window_bytes=READ_WINDOW_BYTES,
+        on_plaintext=hasher.update,
+    )
+    if hasher.digest() != fingerprint:
+        raise InvalidBlobError(f"{describe_blob(header)} does not match its certified fingerprint")
+    return payload
+
+
 async def read_payload(
     session: Session, blob: Blob, holders: Sequence[int], content_key: bytes, fingerprint: bytes
 ) -> memoryview:
-    """Return the bytes with `fingerprint`. `holders` is a hint; an unavailable blob is located and retried."""
-    header, payload = blob.header, session.buffers.allocate(blob.header.length)
+    """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again and retried."""
+    header = blob.header
     # All members read a model at once, so they spread over its parity holders too.
     first_shard = zlib.crc32(session.home.name.encode()) if header.is_model else 0
     set_stage(f"reading {describe_blob(header)}")
+    if header.is_model:
+        # The fingerprint alone proves a model, and the chunk hashes are needed only to find a lying holder.
+        with suppress(IntegrityError, UnavailableError):
+            source = BlobSource(
+                blob, get_endpoints(session.ledger.head.config, holders), first_shard, verify_chunks=False
+            )
+            return await _read_once(session, source, content_key, fingerprint)
     is_located = False
     while True:
         source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
         try:
-            await session.reader.read_plaintext(
-                source, content_key, Geometry(header).stripes, payload, check_consistency=not header.is_model
-            )
-            break
+            return await _read_once(session, source, content_key, fingerprint)
         except (IntegrityError, UnavailableError) as error:
             if isinstance(error, InvalidBlobError) or (is_located and isinstance(error, IntegrityError)):
                 raise
@@ -85,9 +109,6 @@ async def read_payload(
             set_stage(f"retrying: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS if is_located else 0)
             is_located = True
-    if blake3(payload).digest() != fingerprint:
-        raise InvalidBlobError(f"{describe_blob(header)} does not match its certified fingerprint")
-    return payload
 
 
 async def _get_model_key(session: Session, model: StoredModel) -> bytes:
@@ -100,7 +121,7 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
     if round_number is None:
         current = (await session.ledger.read_barrier()).state.round
         round_number, next_round = (current.parent.round_number, current.number) if current.parent else (0, 1)
-        wait = True
+        wait = current.parent is None
     else:
         next_round = round_number + 1
     found = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
@@ -113,6 +134,8 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
         )
     content_key = await _get_model_key(session, model)
     payload = await read_payload(session, model.blob, found.holders, content_key, model.fingerprint)
+    if wait:
+        session.keep_connections()
     tensors = session.model_layout.get_tensors(payload)
     public_manifest = results.Manifest.from_certified(manifest)
     return results.Model(

@@ -5,7 +5,9 @@ import time
 from fedvault.formats.config import Endpoint
 
 SLOW_NODE_SECONDS = 30.0
+# Until half of a group has completed, only a stall is hedged: on a slow link, a duplicate makes it slower.
 FIRST_REPLY_SECONDS = 5.0
+FIRST_REPLY_BYTES_PER_SECOND = 2_000_000
 MIN_TRANSFER_BYTES_PER_SECOND = 100_000
 
 
@@ -20,11 +22,11 @@ class HedgeTimer:
     The rest are late once they have taken twice as long as the faster half, plus `slack_seconds`.
     """
 
-    def __init__(self, transfer_count: int, slack_seconds: float) -> None:
+    def __init__(self, transfer_count: int, transfer_bytes: int, slack_seconds: float) -> None:
         self._start = time.monotonic()
         self._remaining_in_half = (transfer_count + 1) // 2
         self._slack_seconds = slack_seconds
-        self._interval = FIRST_REPLY_SECONDS
+        self._interval = FIRST_REPLY_SECONDS + transfer_count * transfer_bytes / FIRST_REPLY_BYTES_PER_SECOND
         self._deadline = self._start + self._interval
 
     def record_completion(self) -> None:

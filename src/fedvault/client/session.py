@@ -1,5 +1,6 @@
 """The connections, keys and buffers that one home's operations share on one event loop."""
 
+import asyncio
 from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
@@ -19,6 +20,9 @@ if TYPE_CHECKING:
 
 # Enough for a payload, its shards, a model and a read window, so that a round allocates no new memory.
 IDLE_BUFFER_PAYLOADS = 5
+# Other members are still reading the model at first, and a one-shot command has ended by then.
+CONNECT_DELAY_SECONDS = 1.0
+MAX_IDLE_CONNECTIONS = 512
 
 
 class Session:
@@ -31,6 +35,7 @@ class Session:
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
         self.reader = ShardReader(self.pool, self.genesis.consortium_id, self.buffers)
         self.keyring = Keyring(home, "decryption")
+        self._connector: asyncio.Task[None] | None = None
 
     @cached_property
     def model_layout(self) -> "PayloadLayout":
@@ -59,6 +64,16 @@ class Session:
                     raise
             set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
             head = await self.ledger.wait_for_head(head.header.height + 1)
+
+    def keep_connections(self) -> None:
+        """Connect to the storage nodes in the background, so that later rounds need no handshakes."""
+        if self._connector is None or self._connector.done():
+            self._connector = asyncio.create_task(self._connect_nodes())
+
+    async def _connect_nodes(self) -> None:
+        await asyncio.sleep(CONNECT_DELAY_SECONDS)
+        nodes = [node for node in self.ledger.head.config.nodes.values() if node.state == "active"]
+        await self.pool.connect_all(node.endpoint for node in nodes[:MAX_IDLE_CONNECTIONS])
 
     async def close(self) -> None:
         await self.pool.close()

@@ -1,7 +1,7 @@
 """Hedged reads of a blob from its holders, with every chunk checked against the shard root."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from fedvault.client.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
@@ -19,7 +19,7 @@ from fedvault.shards.hashes import verify_chunks, verify_table
 
 HEDGE_SLACK_SECONDS = 0.2
 WINDOW_BYTES = 2**26
-WINDOWS_IN_FLIGHT = 2
+WINDOWS_IN_FLIGHT = 3
 
 
 def get_endpoints(config: Config, holders: Sequence[int]) -> tuple[Endpoint | None, ...]:
@@ -29,11 +29,16 @@ def get_endpoints(config: Config, holders: Sequence[int]) -> tuple[Endpoint | No
 
 @dataclass(frozen=True, slots=True)
 class BlobSource:
-    """`holders` is in shard order. Shards are preferred from `first_shard` on, cyclically."""
+    """`holders` is in shard order. Shards are preferred from `first_shard` on, cyclically.
+
+    Without `verify_chunks`, a wrong byte shows only as a failed decryption or a wrong fingerprint, and the
+    caller must then read again with it to find the holder at fault.
+    """
 
     blob: Blob
     holders: Sequence[Endpoint | None]
     first_shard: int = 0
+    verify_chunks: bool = True
 
 
 class ShardReader:
@@ -46,15 +51,19 @@ class ShardReader:
         return holder, request
 
     async def _read_shard(
-        self, blob: Blob, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
+        self, source: BlobSource, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
     ) -> bytes:
-        request = ReadShard(blob, shard_index, stripes.start, len(stripes), include_table=True)
+        blob = source.blob
+        request = ReadShard(
+            blob, shard_index, stripes.start, len(stripes), include_table=source.verify_chunks
+        )
         timeout = compute_transfer_timeout(len(data))
         table: bytes = await self._pool.call(
             *self.route_request(holder, request), bytes, into=data, timeout=timeout
         )
-        verify_table(self._consortium_id, blob, table)
-        verify_chunks(blob.header, table, shard_index, stripes, data)
+        if source.verify_chunks:
+            verify_table(self._consortium_id, blob, table)
+            verify_chunks(blob.header, table, shard_index, stripes, data)
         return table
 
     async def read_stripes(self, source: BlobSource, stripes: range) -> tuple[bytes, dict[int, memoryview]]:
@@ -80,7 +89,7 @@ class ShardReader:
         shards: dict[int, memoryview] = {}
         errors: list[FedvaultError] = []
         late_indexes: set[int] = set()
-        timer, table = HedgeTimer(required_count, HEDGE_SLACK_SECONDS), b""
+        timer, table = HedgeTimer(required_count, size, HEDGE_SLACK_SECONDS), b""
         try:
             while len(shards) < required_count:
                 timely_count = sum(index not in late_indexes for index, _ in pending.values())
@@ -89,7 +98,7 @@ class ShardReader:
                         candidates.pop(0),
                         buffers.pop() if buffers else self._buffers.allocate(size),
                     )
-                    read = self._read_shard(blob, holders[index], index, stripes, data)
+                    read = self._read_shard(source, holders[index], index, stripes, data)
                     pending[asyncio.create_task(read)] = (index, data)
                 if not pending:
                     raise _create_read_error(blob, len(shards), errors)
@@ -121,16 +130,23 @@ class ShardReader:
         payload: memoryview,
         *,
         check_consistency: bool,
+        window_bytes: int = WINDOW_BYTES,
+        on_plaintext: Callable[[memoryview], object] | None = None,
     ) -> None:
         """Decrypt `stripes` into their part of `payload`. The caller checks the fingerprint before any use.
 
+        `on_plaintext` gets the parts in order, while they are still in the CPU cache.
         Also raises InvalidBlobError, if the sender's encoding is invalid.
         """
         header = source.blob.header
-        step = max(1, WINDOW_BYTES // Geometry(header).plaintext_stripe_bytes)
+        stripe_bytes = Geometry(header).plaintext_stripe_bytes
+        step = max(1, window_bytes // stripe_bytes)
         windows = (stripes[start : start + step] for start in range(0, len(stripes), step))
+        completed: dict[int, int] = {}
+        next_stripe = stripes.start
 
         async def read_windows() -> None:
+            nonlocal next_stripe
             for window in windows:
                 table, shards = await self.read_stripes(source, window)
                 decode_stripes(
@@ -144,6 +160,10 @@ class ShardReader:
                     check_consistency=check_consistency,
                 )
                 del shards
+                completed[window.start] = window.stop
+                while on_plaintext and next_stripe in completed:
+                    start, next_stripe = next_stripe, completed.pop(next_stripe)
+                    on_plaintext(payload[start * stripe_bytes : next_stripe * stripe_bytes])
 
         await gather_all(read_windows() for _ in range(WINDOWS_IN_FLIGHT))
 

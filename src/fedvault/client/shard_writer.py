@@ -14,15 +14,20 @@ from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.errors import describe_blob
+from fedvault.shards.geometry import Geometry
 
 HEDGE_SLACK_SECONDS = 0.5
 
 
 async def send_shard(
-    pool: ConnectionPool, endpoint: Endpoint, request: StoreShard, shard: memoryview
+    pool: ConnectionPool,
+    endpoint: Endpoint,
+    request: StoreShard,
+    shard: memoryview,
+    on_sent: Callable[[], object] | None = None,
 ) -> Receipt:
     receipt: Receipt = await pool.call(
-        endpoint, request, Receipt, body=shard, timeout=compute_transfer_timeout(len(shard))
+        endpoint, request, Receipt, body=shard, on_sent=on_sent, timeout=compute_transfer_timeout(len(shard))
     )
     return receipt
 
@@ -37,6 +42,8 @@ class Upload:
     health: NodeHealth
     send: Callable[[Endpoint, int], Awaitable[Receipt]]
     receipts: dict[int, Receipt] = field(default_factory=dict)
+    # The node that each shard was last sent to.
+    targets: dict[int, int] = field(default_factory=dict)
 
     def _check_receipt(self, config: Config, shard_index: int, receipt: Receipt) -> None:
         check_receipt(self.consortium_id, config, ReceiptClaim(self.blob, shard_index, 0), receipt)
@@ -71,7 +78,9 @@ class Upload:
         pending: dict[asyncio.Task[Receipt], tuple[int, int]] = {}
         late_nodes: set[int] = set()
         errors: list[FedvaultError] = []
-        timer = HedgeTimer(len(shard_indexes) - len(receipts), HEDGE_SLACK_SECONDS)
+        timer = HedgeTimer(
+            len(shard_indexes) - len(receipts), Geometry(header).shard_bytes, HEDGE_SLACK_SECONDS
+        )
         try:
             while len(receipts) < len(shard_indexes):
                 for shard_index in shard_indexes:
@@ -85,6 +94,7 @@ class Upload:
                     holders += [node_id for index, node_id in pending.values() if index != shard_index]
                     for node_id in select_nodes(config, self.storage, holders, ranking, 1):
                         ranking.remove(node_id)
+                        self.targets[shard_index] = node_id
                         task = asyncio.create_task(self._store_shard(config, node_id, shard_index))
                         pending[task] = (shard_index, node_id)
                 if not pending:

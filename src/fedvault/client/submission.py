@@ -1,6 +1,7 @@
 """Submitting and revoking a member's update."""
 
 import asyncio
+from functools import partial
 from typing import Any
 
 from blake3 import blake3
@@ -130,12 +131,24 @@ class _Submission:
             )
         self.signed = signed = SignedStatement(statement, key.sign(Tag.STATEMENT, consortium_id, statement))
 
+        sent_indexes: set[int] = set()
+
+        def record_sent(index: int) -> None:
+            # The aggregators read the shards from the nodes' memory while those are made durable.
+            if index not in sent_indexes and len(sent_indexes) + 1 == geometry.data_shards:
+                holders = tuple(upload.targets.get(index, 0) for index in range(geometry.shard_count))
+                for aggregator in head.config.active_aggregators.values():
+                    session.pool.notify(aggregator.endpoint, requests.AnnounceUpdate(statement, holders))
+            sent_indexes.add(index)
+
         async def send(endpoint: Endpoint, index: int) -> Receipt:
+            request = requests.StoreShard(signed, index, table)
             return await send_shard(
-                session.pool, endpoint, requests.StoreShard(signed, index, table), shards[index]
+                session.pool, endpoint, request, shards[index], partial(record_sent, index)
             )
 
-        return Upload(consortium_id, blob, round_config.storage, session.reader.health, send)
+        upload = Upload(consortium_id, blob, round_config.storage, session.reader.health, send)
+        return upload
 
     def _is_ready(self, head: Head) -> bool:
         """Return whether `head`, which may be stale, gives no reason for a refusal."""
@@ -206,7 +219,7 @@ async def find_round_of_parent(session: Session, payload: memoryview, parent: by
     if earlier and earlier.parent == parent:
         return earlier.round_number
     raise RefusedError(
-        f"round {current.number} does not start from model {parent.hex()}; get the latest model and train on it",
+        f"round {current.number} does not start from model {parent.hex()}; train on the latest model",
         "round_closed",
     )
 

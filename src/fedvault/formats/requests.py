@@ -13,7 +13,7 @@ from fedvault.formats.blocks import Anchor, RecordProof
 from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
 from fedvault.formats.records import Record
 from fedvault.formats.state import State
-from fedvault.formats.statements import AttestedManifest, SignedStatement
+from fedvault.formats.statements import AttestedManifest, SignedStatement, Statement
 
 MAX_WAIT_MS = 60_000
 MAX_BATCH_BYTES = 4 * 2**20
@@ -187,3 +187,13 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
     first_stripe: Unsigned
     stripe_count: Unsigned
     include_table: bool
+
+
+class AnnounceUpdate(Struct, frozen=True, tag="announce_update"):
+    """From the sender to an aggregator, without a reply: `holders` are receiving the shards, in shard order.
+
+    It is a hint to start reading. The update counts only if the ledger certifies this very statement.
+    """
+
+    statement: Statement
+    holders: Annotated[tuple[Unsigned, ...], Meta(max_length=64)]

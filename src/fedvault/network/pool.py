@@ -1,7 +1,7 @@
 """The client side: calls and notifications, multiplexed on one kept connection per endpoint."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar, overload
@@ -118,7 +118,12 @@ class _ClientConnection(Connection):
         return type(self.close_error)(f"{self._peer.address}: {self.close_error}", self.close_error.code)
 
     def start_call(
-        self, payload: bytes, body: Buffer, into: memoryview | None, progress: Progress | None
+        self,
+        payload: bytes,
+        body: Buffer,
+        into: memoryview | None,
+        progress: Progress | None,
+        on_sent: Callable[[], object] | None,
     ) -> _PendingCall:
         if self.is_closed:
             raise self.create_close_error()
@@ -132,7 +137,9 @@ class _ClientConnection(Connection):
         if len(body):
             view = get_byte_view(body)
             body_length = len(view)
-            self.outgoing_bodies[call.call_id] = OutgoingBody(view, is_accepted=False, progress=progress)
+            self.outgoing_bodies[call.call_id] = OutgoingBody(
+                view, is_accepted=False, on_sent=on_sent, progress=progress
+            )
         self._calls[call.call_id] = call
         self.send_frame(frames.REQUEST, call.call_id, payload, body_length)
         return call
@@ -269,6 +276,7 @@ class ConnectionPool:
         into: memoryview | None = None,
         timeout: float | None = None,
         progress: Progress | None = None,
+        on_sent: Callable[[], object] | None = None,
     ) -> T: ...
 
     @overload
@@ -282,6 +290,7 @@ class ConnectionPool:
         into: memoryview | None = None,
         timeout: float | None = None,
         progress: Progress | None = None,
+        on_sent: Callable[[], object] | None = None,
     ) -> Any: ...
 
     async def call(
@@ -294,6 +303,7 @@ class ConnectionPool:
         into: memoryview | None = None,
         timeout: float | None = None,
         progress: Progress | None = None,
+        on_sent: Callable[[], object] | None = None,
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
 
@@ -315,7 +325,7 @@ class ConnectionPool:
             await connection.call_slots.acquire()
         call = timer = None
         try:
-            call = connection.start_call(payload, body, into, progress)
+            call = connection.start_call(payload, body, into, progress, on_sent)
             if deadline is not None:
                 timer = loop.call_at(deadline, connection.expire_call, call, timeout or 0.0)
             reply = await call
@@ -368,6 +378,13 @@ class ConnectionPool:
         await connection.handshake_ended.wait()
         if connection.is_closed:
             raise connection.create_close_error()
+
+    async def connect_all(self, endpoints: Iterable[Endpoint]) -> None:
+        """Connect to one endpoint after another, skipping those that fail or take over a second."""
+        for endpoint in endpoints:
+            with suppress(FedvaultError, TimeoutError):
+                async with asyncio.timeout(1.0):
+                    await self.connect(endpoint)
 
     async def close(self) -> None:
         """Send what the sockets take without waiting, close them, and fail every call."""

@@ -1,6 +1,7 @@
 """A benchmark from start to end: a temporary cluster, a warm-up round and the timed rounds."""
 
 import os
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict
@@ -19,6 +20,7 @@ from fedvault.cluster.ports import reserve_ports
 from fedvault.cluster.temporary import create_guarded_directory
 from fedvault.founding.settings import Settings
 
+SETTLE_SECONDS = 3.0
 ROLES = ("member", "storage", "validator", "aggregator")
 
 
@@ -34,6 +36,8 @@ def run_benchmark_cluster(
             control.start_processes(ClusterDirectory(path), timeout=timeout)
         with start_benchmark(ClusterDirectory(path), timeout) as benchmark:
             print_progress(f"warm-up: {describe_round(benchmark.run_round(0.0))}")
+            # Long-lived clients open their remaining connections after their first round.
+            time.sleep(SETTLE_SECONDS)
             yield benchmark
 
 

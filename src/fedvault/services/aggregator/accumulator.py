@@ -1,10 +1,10 @@
-"""The running sums of one round. Each update is added when it is certified, and corrected at the close."""
+"""The running sums of one round. Each update is added when it arrives, and corrected at the close."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+import logging
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import AsyncExitStack
 from functools import partial
-
-from msgspec.structs import replace
 
 from fedvault.aggregation.kernels import Measurement, merge_measurements
 from fedvault.aggregation.outcome import Assessment, Outcome, get_multiplier
@@ -12,6 +12,7 @@ from fedvault.client.tasks import gather_all
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.services.aggregator import commands
+from fedvault.services.aggregator.duty import Duty
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError
@@ -19,9 +20,11 @@ from fedvault.shards.geometry import Geometry
 
 RETRY_SECONDS = 1.0
 
+logger = logging.getLogger(__name__)
+
 
 class Accumulator:
-    """The workers' sums start at zero. `_applied` has the multiplier with which each update is in them.
+    """The sums are zero once `preparation` is done. `_applied` has each update's multiplier in them.
 
     Every method may be cancelled at any point: `_applied` changes in the same step as the commands are sent.
     """
@@ -29,82 +32,93 @@ class Accumulator:
     def __init__(
         self,
         workers: WorkerPool,
+        duty: Duty,
         round_config: Config,
         parent_offset: int,
+        preparation: Awaitable[None],
         on_unreadable: Callable[[str], None],
     ) -> None:
-        self._workers, self._config, self._parent_offset = workers, round_config, parent_offset
-        self._on_unreadable = on_unreadable
-        self._applied: dict[str, float] = {}
-        self._loaders: dict[str, BlobLoader] = {}
+        self._workers, self._duty, self._config = workers, duty, round_config
+        self._parent_offset, self._preparation, self._on_unreadable = (
+            parent_offset,
+            preparation,
+            on_unreadable,
+        )
+        self._applied: dict[BlobLoader, float] = {}
+        self._admission = asyncio.Lock()
         self._is_summed = round_config.rule != "trimmed_mean"
 
-    async def _set_multiplier(self, member: str, offset: int, multiplier: float) -> Assessment:
-        previous, self._applied[member] = self._applied.get(member), multiplier
-        command = commands.Accumulate(
-            self._parent_offset, offset, tuple(filter(None, (-(previous or 0), multiplier))) or (0.0,)
-        )
+    async def _set_multiplier(self, update: BlobLoader, offset: int, multiplier: float) -> Assessment:
+        previous, self._applied[update] = self._applied.get(update), multiplier
+        multipliers = (-previous, multiplier) if previous else (multiplier,)
+        command = commands.Accumulate(self._parent_offset, offset, multipliers)
         return Assessment(*merge_measurements(await self._workers.broadcast(command, Measurement)))
 
-    async def _add_update(self, member: str, multiplier: float, relay: Endpoint | None) -> Assessment:
+    async def _add_update(self, update: BlobLoader, multiplier: float, relay: Endpoint | None) -> Assessment:
         workers = self._workers
-        async with workers.reserve_slot() as offset:
-            await self._loaders[member].read(offset, relay)
+        async with AsyncExitStack() as stack:
+            # One update at a time waits for its turn, so that a standby can yield again between two.
+            async with self._admission:
+                await self._duty.wait_for_turn()
+                stack.enter_context(self._duty.report_busy())
+                await asyncio.shield(self._preparation)
+                offset = await stack.enter_async_context(workers.reserve_slot())
+            logger.debug("reading an update")
+            await update.read(offset, relay)
             if not workers.update_layout.matches(
                 workers.memory[offset : offset + workers.update_layout.length]
             ):
                 return Assessment(reason="spec_mismatch")
-            assessment = await self._set_multiplier(member, offset, multiplier)
+            assessment = await self._set_multiplier(update, offset, multiplier)
             if assessment.reason and multiplier:
-                await self._set_multiplier(member, offset, 0.0)
+                await self._set_multiplier(update, offset, 0.0)
+            logger.debug("added an update")
             return assessment
 
-    async def _add_with_retries(self, member: str, multiplier: float) -> Assessment:
-        attempt = partial(self._add_update, member, multiplier)
-        return await self._loaders[member].retry(attempt, partial(self._on_unreadable, member))
+    async def _add_with_retries(self, update: BlobLoader, multiplier: float) -> Assessment:
+        on_failure = partial(self._on_unreadable, update.blob.header.member)
+        return await update.retry(partial(self._add_update, update, multiplier), on_failure)
 
-    async def assess_update(self, loader: BlobLoader) -> Assessment:
-        """Read and check an update, and add it without clipping. Retries until it is readable."""
-        header = loader.blob.header
+    async def assess_update(self, update: BlobLoader, *, is_certified: bool) -> Assessment:
+        """Read and check an update, and add it without clipping. Only a certified one is retried."""
+        header = update.blob.header
         if header.length != self._workers.update_layout.length:
             return Assessment(reason="spec_mismatch")
-        self._loaders[header.member] = loader
+        multiplier = get_multiplier(self._config, header.member) if self._is_summed else 0.0
         try:
-            multiplier = get_multiplier(self._config, header.member) if self._is_summed else 0.0
-            return await self._add_with_retries(header.member, multiplier)
+            if is_certified:
+                return await self._add_with_retries(update, multiplier)
+            return await self._add_update(update, multiplier, None)
         except InvalidBlobError:
             return Assessment(reason="corrupt_payload")
 
-    async def _correct_sums(self, multipliers: Mapping[str, float]) -> None:
+    async def _correct_sums(self, multipliers: Mapping[BlobLoader, float]) -> None:
         try:
             removed = [
-                member for member, applied in self._applied.items() if applied and member not in multipliers
+                update for update, applied in self._applied.items() if applied and update not in multipliers
             ]
-            await gather_all(self._add_update(member, 0.0, None) for member in removed)
+            await gather_all(self._add_update(update, 0.0, None) for update in removed)
         except FedvaultError:
             # An update that must leave the sums is no longer readable, so they are built again without it.
             self._applied.clear()
             await self._workers.broadcast(commands.ResetSums())
         changed = [
-            member for member, multiplier in multipliers.items() if self._applied.get(member) != multiplier
+            update for update, multiplier in multipliers.items() if self._applied.get(update) != multiplier
         ]
-        await gather_all(self._add_with_retries(member, multipliers[member]) for member in changed)
+        await gather_all(self._add_with_retries(update, multipliers[update]) for update in changed)
 
-    async def _write_trimmed_mean(self, members: list[str], offset: int) -> None:
+    async def _write_trimmed_mean(self, updates: list[BlobLoader], offset: int) -> None:
         """The first read verified each fingerprint, and the same shard root yields the same bytes again."""
-        loaders = [self._loaders[member] for member in members]
-        relays: dict[str, Endpoint | None] = {}
+        relays: dict[BlobLoader, Endpoint | None] = {}
 
-        async def find_route(member: str, relay: Endpoint | None) -> None:
-            await self._add_update(member, 0.0, relay)
-            relays[member] = relay
+        async def find_route(update: BlobLoader, relay: Endpoint | None) -> None:
+            await self._add_update(update, 0.0, relay)
+            relays[update] = relay
 
         while True:
-            sources = tuple(
-                replace(self._loaders[member].get_source(), relay=relays.get(member)) for member in members
-            )
+            sources = tuple(update.get_source(relays.get(update)) for update in updates)
             try:
-                stripe_count = Geometry(loaders[0].blob.header).stripe_count
+                stripe_count = Geometry(updates[0].blob.header).stripe_count
                 await self._workers.map_stripes(
                     stripe_count, partial(commands.TrimmedMean, sources, offset=offset)
                 )
@@ -112,16 +126,19 @@ class Accumulator:
             except FedvaultError:
                 await asyncio.sleep(RETRY_SECONDS)
                 await gather_all(
-                    loader.retry(partial(find_route, member), partial(self._on_unreadable, member))
-                    for member, loader in zip(members, loaders, strict=True)
+                    update.retry(
+                        partial(find_route, update), partial(self._on_unreadable, update.blob.header.member)
+                    )
+                    for update in updates
                 )
 
-    async def write_model(self, outcome: Outcome, offset: int) -> None:
+    async def write_model(self, outcome: Outcome, updates: Mapping[str, BlobLoader], offset: int) -> None:
         """Write the model's payload at `offset`. No `assess_update` may run at the same time."""
         layout = self._workers.model_layout
         layout.create_buffer(self._workers.memory[offset : offset + layout.length])
+        multipliers = {updates[member]: multiplier for member, multiplier in outcome.multipliers.items()}
         if self._is_summed:
-            await self._correct_sums(outcome.multipliers)
+            await self._correct_sums(multipliers)
             await self._workers.broadcast(commands.FinalizeMean(self._parent_offset, outcome.divisor, offset))
         else:
-            await self._write_trimmed_mean(list(outcome.multipliers), offset)
+            await self._write_trimmed_mean(list(multipliers), offset)

@@ -5,6 +5,7 @@ import itertools
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from fedvault.client.blob_reads import locate_blob
@@ -14,6 +15,7 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import FoundRecord
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
+from fedvault.formats.statements import Statement
 from fedvault.services.aggregator.commands import EncryptedBlob
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.worker_pool import WorkerPool
@@ -39,36 +41,29 @@ class BlobLoader:
         holders: Sequence[int],
     ) -> None:
         self._context, self._workers, self._get_content_key = context, workers, get_content_key
-        self.blob, self.fingerprint, self._holders = blob, fingerprint, holders
+        self.blob, self.fingerprint, self.holders = blob, fingerprint, holders
+
+    @classmethod
+    def from_statement(
+        cls, context: Context, workers: WorkerPool, statement: Statement, holders: Sequence[int]
+    ) -> "BlobLoader":
+        get_key = partial(context.keyring.get_update_key, statement=statement)
+        return cls(context, workers, statement.blob, statement.fingerprint, get_key, holders)
 
     @classmethod
     def from_record(cls, context: Context, workers: WorkerPool, found: FoundRecord) -> "BlobLoader":
-        record, keyring = found.proof.record, context.keyring
+        record = found.proof.record
         if isinstance(record, UpdateRecord):
-            statement = record.signed.statement
-            return cls(
-                context,
-                workers,
-                statement.blob,
-                statement.fingerprint,
-                lambda config: keyring.get_update_key(config, statement),
-                found.holders,
-            )
+            return cls.from_statement(context, workers, record.signed.statement, found.holders)
         assert isinstance(record, ModelRecord) and record.attested.manifest.model
         model = record.attested.manifest.model
-        return cls(
-            context,
-            workers,
-            model.blob,
-            model.fingerprint,
-            lambda config: keyring.get_model_key(config, model),
-            found.holders,
-        )
+        get_key = partial(context.keyring.get_model_key, model=model)
+        return cls(context, workers, model.blob, model.fingerprint, get_key, found.holders)
 
     def get_source(self, relay: Endpoint | None = None) -> EncryptedBlob:
         config = self._context.ledger.head.config
         return EncryptedBlob(
-            self.blob, get_endpoints(config, self._holders), self._get_content_key(config), relay
+            self.blob, get_endpoints(config, self.holders), self._get_content_key(config), relay
         )
 
     async def read(self, offset: int, relay: Endpoint | None = None) -> None:
@@ -80,7 +75,7 @@ class BlobLoader:
     async def refresh_holders(self) -> None:
         header = self.blob.header
         with suppress(RefusedError):
-            self._holders = (await locate_blob(self._context.ledger, header.round_number, header.member))[
+            self.holders = (await locate_blob(self._context.ledger, header.round_number, header.member))[
                 1
             ].holders
 

@@ -3,7 +3,7 @@
 from typing import TypeAlias
 
 from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
-from fedvault.formats.requests import GetStatus, ReadShard
+from fedvault.formats.requests import AnnounceUpdate, GetStatus, ReadShard
 from fedvault.formats.statements import Manifest
 
 
@@ -29,4 +29,10 @@ class RelayShard(Struct, frozen=True, tag="relay_shard"):
     request: ReadShard
 
 
-AggregatorRequest: TypeAlias = GetStatus | ShareAttestation | ReportUnreadable | RelayShard
+class ReportBusy(Struct, frozen=True, tag="report_busy"):
+    """The sender is working on the current round."""
+
+
+AggregatorRequest: TypeAlias = (
+    GetStatus | AnnounceUpdate | ReportBusy | ShareAttestation | ReportUnreadable | RelayShard
+)

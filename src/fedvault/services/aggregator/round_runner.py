@@ -4,18 +4,22 @@ import asyncio
 import logging
 from functools import partial
 
-from fedvault.aggregation.outcome import Assessment, decide_outcome
+from fedvault.aggregation.outcome import decide_outcome
 from fedvault.client.ledger_client import Head
 from fedvault.client.tasks import cancel_tasks
 from fedvault.disk.home import INITIAL_MODEL_FILE_NAME
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.state import ModelReference, RoundState
+from fedvault.ledger.authorization import check_statement
 from fedvault.ledger.rounds import is_round_complete
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.accumulator import Accumulator
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.duty import Duty
 from fedvault.services.aggregator.exclusions import Exclusions
+from fedvault.services.aggregator.inputs import Inputs
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.publication import Candidate, encode_model, publish
 from fedvault.services.aggregator.worker_pool import WorkerPool
@@ -44,49 +48,49 @@ class RoundRunner:
         offsets = workers.model_offsets
         is_second = parent is not None and models.get(offsets[1]) == parent.fingerprint
         self._parent_offset, self._model_offset = offsets[::-1] if is_second else offsets
-        self.exclusions = Exclusions(context, workers, self._round_number, self._create_loader, tasks)
-        self._accumulator = Accumulator(
-            workers, self._config, self._parent_offset, self.exclusions.start_probe
-        )
+        self._closed = asyncio.Event()
+        self.duty = Duty(context, self._closed)
         self._preparation = tasks.create_task(self._prepare(parent))
-        self._assessments: dict[str, asyncio.Task[Assessment]] = {}
+        self._accumulator = Accumulator(
+            workers,
+            self.duty,
+            self._config,
+            self._parent_offset,
+            self._preparation,
+            lambda member: self.exclusions.start_probe(member),
+        )
+        self._inputs = Inputs(context, workers, self._accumulator, self._round_number, tasks)
+        self.exclusions: Exclusions = Exclusions(
+            context, workers, self._round_number, self._inputs.create_loader, tasks
+        )
         self._conclusion: asyncio.Task[None] | None = None
         self._conclusion_inputs: tuple[list[str], tuple[str, ...]] | None = None
-        self._closed = asyncio.Event()
-
-    async def _create_loader(self, member: str, round_number: int | None = None) -> BlobLoader:
-        found = await self._context.ledger.find_record(
-            self._round_number if round_number is None else round_number, member
-        )
-        return BlobLoader.from_record(self._context, self._workers, found)
 
     async def _prepare(self, parent: ModelReference | None) -> None:
         await self._workers.broadcast(commands.ResetSums())
         if parent and self._models.get(self._parent_offset) != parent.fingerprint:
             self._models.pop(self._parent_offset, None)
-            loader = await self._create_loader(MODEL_MEMBER, parent.round_number)
+            await self.duty.wait_for_turn()
+            found = await self._context.ledger.find_record(parent.round_number, MODEL_MEMBER)
+            loader = BlobLoader.from_record(self._context, self._workers, found)
             await loader.retry(partial(loader.read, self._parent_offset), on_failure=lambda: None)
             self._models[self._parent_offset] = parent.fingerprint
 
-    async def _assess(self, member: str) -> Assessment:
-        loader = await self._create_loader(member)
-        await asyncio.shield(self._preparation)
-        logger.debug("reading an update")
-        assessment = await self._accumulator.assess_update(loader)
-        logger.debug("added an update")
-        if assessment.reason:
-            logger.warning("excluding %s from round %d: %s", member, self._round_number, assessment.reason)
-        return assessment
+    def handle_announcement(self, announcement: AnnounceUpdate) -> None:
+        head, statement = self._context.ledger.head, announcement.statement
+        if (
+            head.state.round.number == self._round_number
+            and not self._conclusion_inputs
+            and self.duty.is_active
+        ):
+            check_statement(self._workers.genesis, head.state.round, self._config, statement)
+            self._inputs.start_prefetch(announcement)
 
     def handle_head(self, head: Head) -> None:
         round_state = head.state.round
         input_set = [entry.member for entry in round_state.get_input_set()]
         members = [member for member in input_set if member not in round_state.unreadable_members]
-        for member in members:
-            if member not in self._assessments:
-                self._assessments[member] = self._tasks.create_task(self._assess(member))
-        for member in self._assessments.keys() - members:
-            self._assessments[member].cancel()
+        self._inputs.set_members(members)
         if round_state.phase == "closed":
             logger.debug("saw the close")
             self._closed.set()
@@ -105,17 +109,22 @@ class RoundRunner:
         await cancel_tasks([previous] if previous else [])
         if round_state is None:
             return
-        await asyncio.wait([self._preparation, *self._assessments.values()])
+        results = await self._inputs.wait_for_assessments(members)
+        await asyncio.shield(self._preparation)
         outcome = decide_outcome(
-            round_state, self._config, {member: self._assessments[member].result() for member in members}
+            round_state, self._config, {member: item for member, (_, item) in results.items()}
         )
+        for exclusion in outcome.excluded:
+            logger.warning("round %d excludes %s: %s", self._round_number, exclusion.member, exclusion.reason)
         if not outcome.has_model:
             candidate = Candidate(outcome, outcome.create_manifest(None))
         else:
             offset, workers = self._model_offset, self._workers
             self._models.pop(offset, None)
             if round_state.parent:
-                await self._accumulator.write_model(outcome, offset)
+                await self._accumulator.write_model(
+                    outcome, {member: item for member, (item, _) in results.items()}, offset
+                )
             elif not await self._load_initial_model():
                 return
             logger.debug("computed the model")

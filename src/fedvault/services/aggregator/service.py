@@ -11,7 +11,7 @@ from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.tasks import start_tasks
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Config
-from fedvault.formats.requests import GetStatus, Status
+from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.formats.signatures import SigningKey
 from fedvault.governance.group_keys import GroupKeyMaintainer
 from fedvault.network.pool import ConnectionPool
@@ -22,6 +22,7 @@ from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.messages import (
     AggregatorRequest,
     RelayShard,
+    ReportBusy,
     ReportUnreadable,
     ShareAttestation,
 )
@@ -70,6 +71,10 @@ class Aggregator:
                 time.time(),
             )
         identity = head.config.identities[call.peer_key]
+        if isinstance(request, AnnounceUpdate):
+            if self._runner and (identity.role, identity.name) == ("member", request.statement.member):
+                self._runner.handle_announcement(request)
+            return None
         if identity.role != "aggregator":
             raise RefusedError(f"{identity.name} is not an aggregator")
         match request:
@@ -77,6 +82,8 @@ class Aggregator:
                 self._attestations.add(identity.organization, request)
             case ReportUnreadable() if self._runner:
                 self._runner.exclusions.handle_report(identity.organization, request)
+            case ReportBusy() if self._runner:
+                self._runner.duty.handle_report(identity.organization)
             case RelayShard():
                 return self._relay.forward(identity.organization, request)
         return None

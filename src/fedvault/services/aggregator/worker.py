@@ -127,9 +127,7 @@ class Worker:
             case commands.Store(endpoint, request, offset, length):
                 return await send_shard(self._pool, endpoint, request, self._memory[offset : offset + length])
             case commands.Connect(endpoints):
-                for endpoint in endpoints:
-                    with suppress(FedvaultError, TimeoutError):
-                        await asyncio.wait_for(self._pool.connect(endpoint), 1.0)
+                await self._pool.connect_all(endpoints)
         return None
 
     def _finish_transfer(self, call_id: int, task: "asyncio.Task[object]") -> None:

@@ -26,7 +26,7 @@ from fedvault.services.aggregator import commands
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 
-MAX_WORKER_COUNT = 8
+MAX_WORKER_COUNT = 12
 MIN_BYTES_PER_WORKER = 4 * 2**20
 SLOTS_PER_WORKER = 2
 MAX_SLOT_BYTES = 1300 * 10**6

@@ -1,5 +1,6 @@
 """Recent shards in memory. O_DIRECT bypasses the page cache, and a new shard is read within seconds."""
 
+import asyncio
 from typing import NamedTuple
 
 from fedvault.formats.blobs import Blob
@@ -26,6 +27,8 @@ class ShardCache:
 
     def __init__(self) -> None:
         self._shards: dict[tuple[Blob, int], CachedShard] = {}
+        # Updates' shards that are being received or written; None if the upload fails. Readers verify them.
+        self.arriving: dict[tuple[Blob, int], asyncio.Future[CachedShard | None]] = {}
 
     @property
     def byte_count(self) -> int:

@@ -9,9 +9,12 @@ from contextlib import suppress
 from fedvault.client.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.client.tasks import start_tasks
 from fedvault.formats.blocks import Block, BlockBatch
+from fedvault.formats.round_records import UpdateRecord
 from fedvault.services.storage.replica import LedgerReplica
 
 LAZY_INTERVAL_SECONDS = 1.0
+# While updates arrive, a node gains nothing from seeing them soon, and competes with the round for CPU time.
+MID_ROUND_INTERVAL_SECONDS = 4.0
 # An idle poll asks two validators and then starts again, so the node keeps two connections, not one to each.
 LAZY_HEDGE_SECONDS = 20.0
 LAZY_POLL_SECONDS = 28.0
@@ -86,6 +89,7 @@ class LedgerFollower:
             return
         if self._replica.state.config_digest != self._ledger.head.state.config_digest:
             await self._ledger.wait_for_head(self._replica.header.height)
+        is_mid_round = any(isinstance(record, UpdateRecord) for record in batch.blocks[-1].records)
         with suppress(TimeoutError):
-            async with asyncio.timeout(LAZY_INTERVAL_SECONDS):
+            async with asyncio.timeout(MID_ROUND_INTERVAL_SECONDS if is_mid_round else LAZY_INTERVAL_SECONDS):
                 await self._has_waiters.wait()

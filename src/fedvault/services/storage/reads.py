@@ -22,6 +22,13 @@ CERTIFICATION_WAIT_SECONDS = 15.0
 MAX_REPAIR_READ_DELAY_SECONDS = 4.0
 
 
+def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
+    stripes = range(first_stripe, first_stripe + stripe_count)
+    if not Geometry(blob.header).is_valid_range(stripes):
+        raise InvalidInputError(f"{describe_blob(blob.header)} has no stripes={stripes}")
+    return stripes
+
+
 class Reads:
     def __init__(self, node: Node) -> None:
         self._node = node
@@ -59,10 +66,8 @@ class Reads:
         is_certified = shard.entry is not None or shard.key.generation > 0
         return shard.key if is_certified or not header.is_model else None
 
-    async def _get_shard_key(self, blob: Blob, shard_index: int, stripes: range) -> ShardKey:
+    async def _get_shard_key(self, blob: Blob, shard_index: int) -> ShardKey:
         header = blob.header
-        if not Geometry(header).is_valid_range(stripes):
-            raise InvalidInputError(f"{describe_blob(header)} has no stripes={stripes}")
         key = self._find_shard(blob, shard_index)
         if key is None and header.is_model:
             await self._node.follower.wait_for_round_end(header.round_number, CERTIFICATION_WAIT_SECONDS)
@@ -93,10 +98,14 @@ class Reads:
 
     async def read_shard(self, peer: Identity, request: ReadShard) -> Reply:
         node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)
-        stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
+        stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
         self._check_reader(peer, blob)
-        key = await self._get_shard_key(blob, request.shard_index, stripes)
         start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
+        arrival = node.cache.arriving.get((blob, request.shard_index)) if peer.role == "aggregator" else None
+        if arrival and (shard := await asyncio.shield(arrival)):
+            node.counters["read_bytes"] += end - start
+            return Reply(shard.table if request.include_table else b"", shard.data[start:end])
+        key = await self._get_shard_key(blob, request.shard_index)
         is_round_traffic = peer.role != "storage" and is_in_use(blob, node.replica.state.round)
         if is_round_traffic:
             node.pacer.record_round_traffic()
@@ -114,6 +123,6 @@ class Reads:
     async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> Reply:
         if peer.role not in ("validator", "storage") or not self._is_owner_active(peer):
             raise RefusedError(f"{peer.name} may not challenge a storage node")
-        stripes = range(request.stripe, request.stripe + 1)
-        key = await self._get_shard_key(request.blob, request.shard_index, stripes)
+        stripes = _get_stripes(request.blob, request.stripe, 1)
+        key = await self._get_shard_key(request.blob, request.shard_index)
         return await self._read_from_disk(peer, request.blob, key, stripes, include_table=True)

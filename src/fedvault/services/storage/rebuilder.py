@@ -27,12 +27,12 @@ class Rebuilder(ShardReader):
         self._node = node
 
     async def _read_shard(
-        self, blob: Blob, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
+        self, source: BlobSource, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
     ) -> bytes:
-        node = self._node
+        node, blob = self._node, source.blob
         assignment = node.database.find_assignment((blob.header.round_number, blob.header.member))
         if holder.public_key != node.key.public_key or assignment is None:
-            return await super()._read_shard(blob, holder, shard_index, stripes, data)
+            return await super()._read_shard(source, holder, shard_index, stripes, data)
         table, data[:] = await node.read_shard(blob, assignment.key, stripes)
         return table
 

@@ -204,12 +204,19 @@ class Uploads:
         self._uploads[id(image.data)] = _Upload(peer.name, claim, key, image, purpose)
         self._upload_counts[peer.name] += 1
         node.incoming[key] += 1
+        if purpose == "update" and node.files.get_size(key) is None:
+            node.cache.arriving.setdefault(
+                (blob, key.shard_index), asyncio.get_running_loop().create_future()
+            )
         return image.data
 
     def end_upload(self, body: memoryview) -> None:
         node, upload = self._node, self._uploads.pop(id(body))
         self._upload_counts[upload.peer_name] -= 1
         node.incoming -= Counter([upload.key])
+        arrival = node.cache.arriving.pop((upload.claim.blob, upload.key.shard_index), None)
+        if arrival and not arrival.done():
+            arrival.set_result(None)
         if upload.purpose != "repair":
             node.pacer.record_round_traffic()
         if upload.key not in node.incoming and node.files.get_size(upload.key) is None:
@@ -222,6 +229,9 @@ class Uploads:
             raise InvalidInputError("the request has no shard as its body")
         node, upload = self._node, self._uploads[id(body)]
         key, image = upload.key, upload.image
+        arrival = node.cache.arriving.get((image.blob, key.shard_index))
+        if arrival and not arrival.done():
+            arrival.set_result(CachedShard(image.table, image.data))
         try:
             while key in self._writing:
                 await self._writing[key].wait()

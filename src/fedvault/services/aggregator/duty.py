@@ -1,0 +1,90 @@
+"""Which aggregators work at once, and when the others catch up.
+
+The first `aggregator_threshold` reachable aggregators are active. A standby processes the same inputs, but
+yields while every active one reports that it is busy. Nothing depends on detecting a failure: a correct
+active aggregator stops reporting when it is done, and the standbys then proceed whatever the others claim.
+"""
+
+import asyncio
+import os
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from fedvault.formats.config import Endpoint
+from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.messages import ReportBusy
+
+# With "1", no aggregator is a standby. The loss of one then delays no round, but a burst on shared hardware
+# takes longer (journal/05). Turn it on if each aggregator has its own machine and the storage nodes' links
+# have room for every aggregator's reads.
+ALL_ACTIVE_VARIABLE = "FEDVAULT_ALL_AGGREGATORS_ACTIVE"
+
+REPORT_INTERVAL_SECONDS = 0.1
+OPEN_SILENCE_SECONDS = 3.0
+CLOSED_SILENCE_SECONDS = 0.6
+
+
+class Duty:
+    """For one round."""
+
+    def __init__(self, context: Context, closed: asyncio.Event) -> None:
+        self._context, self._closed = context, closed
+        self._start_time = time.monotonic()
+        self._close_time: float | None = None
+        self._busy_times: dict[str, float] = {}
+        self._job_count = 0
+        self._is_reporting = False
+
+    def _get_endpoints(self) -> dict[str, Endpoint]:
+        aggregators = self._context.ledger.head.config.active_aggregators
+        return {name: aggregator.endpoint for name, aggregator in aggregators.items()}
+
+    def _list_active(self) -> list[str]:
+        context = self._context
+        reachable = [
+            name
+            for name, endpoint in self._get_endpoints().items()
+            if name == context.home.name or not context.pool.is_down(endpoint)
+        ]
+        return reachable[: context.ledger.head.config.aggregator_threshold]
+
+    @property
+    def is_active(self) -> bool:
+        return os.environ.get(ALL_ACTIVE_VARIABLE) == "1" or self._context.home.name in self._list_active()
+
+    def handle_report(self, sender: str) -> None:
+        self._busy_times[sender] = time.monotonic()
+
+    def _send_reports(self) -> None:
+        self._is_reporting = self._job_count > 0
+        if self._is_reporting:
+            is_later = False
+            for name, endpoint in self._get_endpoints().items():
+                if is_later:
+                    self._context.pool.notify(endpoint, ReportBusy())
+                is_later = is_later or name == self._context.home.name
+            asyncio.get_running_loop().call_later(REPORT_INTERVAL_SECONDS, self._send_reports)
+
+    @contextmanager
+    def report_busy(self) -> Iterator[None]:
+        self._job_count += 1
+        if not self._is_reporting:
+            self._send_reports()
+        try:
+            yield
+        finally:
+            self._job_count -= 1
+
+    async def wait_for_turn(self) -> None:
+        while not self.is_active:
+            busy_time = min(self._busy_times.get(name, self._start_time) for name in self._list_active())
+            now = time.monotonic()
+            if self._closed.is_set():
+                self._close_time = self._close_time or now
+            if (
+                now - busy_time > OPEN_SILENCE_SECONDS
+                or now - max(busy_time, self._close_time or now) > CLOSED_SILENCE_SECONDS
+            ):
+                return
+            await asyncio.sleep(REPORT_INTERVAL_SECONDS)
