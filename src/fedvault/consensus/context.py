@@ -3,7 +3,7 @@
 import math
 
 from fedvault.consensus.effects import Effect, Send, SetTimer
-from fedvault.consensus.failure_detector import FailureDetector, ViewTimeout
+from fedvault.consensus.failure_detector import FailureDetector, Slowdown, ViewTimeout
 from fedvault.consensus.messages import Message
 from fedvault.consensus.settings import Settings
 from fedvault.formats.config import compute_fault_limit, compute_quorum
@@ -34,12 +34,18 @@ class Context:
         self.ledger, self.signing_key, self.settings, self.now_ms = ledger, signing_key, settings, now_ms
         self.own_key = signing_key.public_key
         self.consortium_id = ledger.genesis.consortium_id
-        self.detector = FailureDetector(settings)
-        self.timeout = ViewTimeout(settings)
+        self.slowdown = Slowdown(settings)
+        self.detector = FailureDetector(settings, self.slowdown)
+        self.timeout = ViewTimeout(settings, self.slowdown)
         self.effects: list[Effect] = []
         self._durable_sends: list[Effect] = []
         self._timer_ms: int | None = None
+        self._last_timer_ms = now_ms
         self.load_validators()
+
+    def advance_time(self, now_ms: int) -> None:
+        self.now_ms = now_ms
+        self.slowdown.record_timer_delay(now_ms - self._last_timer_ms)
 
     def load_validators(self) -> None:
         head = self.ledger.head
@@ -72,5 +78,6 @@ class Context:
         if self._timer_ms is None:
             raise AssertionError("no timer is set, but a heartbeat is always scheduled")
         effects = [*self.effects, *log_effects, *self._durable_sends, SetTimer(self._timer_ms)]
+        self._last_timer_ms = self._timer_ms
         self.effects, self._durable_sends, self._timer_ms = [], [], None
         return effects

@@ -3,30 +3,56 @@
 from fedvault.consensus.settings import Settings
 
 
+class Slowdown:
+    """The factor by which this validator stretches its timing while its own timers fire late.
+
+    Without it, heartbeats can take all the CPU time that an overloaded machine has, and every leader looks
+    down. It changes by one step per heartbeat, so a single pause or slow fsync has little effect.
+    """
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self.factor = 1
+        self._max_delay_ms = 0
+
+    def record_timer_delay(self, delay_ms: int) -> None:
+        self._max_delay_ms = max(self._max_delay_ms, delay_ms)
+
+    def update_factor(self) -> None:
+        tolerated_ms = self.factor * self._settings.min_view_timeout_ms
+        if self._max_delay_ms > tolerated_ms:
+            self.factor = min(self._settings.max_slowdown, 2 * self.factor)
+        elif self._max_delay_ms < tolerated_ms // 8:
+            self.factor = max(1, self.factor // 2)
+        self._max_delay_ms = 0
+
+
 class FailureDetector:
     """A peer is down from a lost connection, a missed proposal or vote, or a long silence until its next
     message. One that reports that it does not vote is down until it reports otherwise or sends a vote.
     """
 
-    def __init__(self, settings: Settings) -> None:
-        self._settings = settings
+    def __init__(self, settings: Settings, slowdown: Slowdown) -> None:
+        self._settings, self._slowdown = settings, slowdown
         self._last_message_ms: dict[bytes, int] = {}
         self._suspected: set[bytes] = set()
         self._non_voting: set[bytes] = set()
-        self._silence_ms = 0
         # The start and end of a period in which every live peer sends a vote.
         self._vote_period_ms: tuple[int, int] | None = None
-        self.heartbeat_interval_ms = settings.min_heartbeat_interval_ms
+        self._interval_ms = settings.min_heartbeat_interval_ms
+
+    @property
+    def heartbeat_interval_ms(self) -> int:
+        return self._slowdown.factor * self._interval_ms
 
     def set_peers(self, keys: tuple[bytes, ...], now_ms: int) -> None:
         settings = self._settings
         self._last_message_ms = {key: self._last_message_ms.get(key, now_ms) for key in keys}
         self._suspected.intersection_update(keys)
         self._non_voting.intersection_update(keys)
-        self.heartbeat_interval_ms = max(
+        self._interval_ms = max(
             settings.min_heartbeat_interval_ms, settings.heartbeat_interval_per_validator_ms * len(keys)
         )
-        self._silence_ms = settings.silent_heartbeat_count * self.heartbeat_interval_ms
 
     def record_message(self, key: bytes, now_ms: int) -> None:
         if key in self._last_message_ms:
@@ -59,7 +85,8 @@ class FailureDetector:
         return key in self._non_voting or self.is_unreachable(key, now_ms)
 
     def is_unreachable(self, key: bytes, now_ms: int) -> bool:
-        return key in self._suspected or now_ms - self._last_message_ms.get(key, now_ms) > self._silence_ms
+        silence_ms = self._settings.silent_heartbeat_count * self.heartbeat_interval_ms
+        return key in self._suspected or now_ms - self._last_message_ms.get(key, now_ms) > silence_ms
 
 
 class ViewTimeout:
@@ -68,11 +95,15 @@ class ViewTimeout:
     A leader that never proposes is no such evidence, so f paused leaders in a row cost f minimum timeouts.
     """
 
-    def __init__(self, settings: Settings) -> None:
-        self._settings = settings
-        self.duration_ms = settings.min_view_timeout_ms
+    def __init__(self, settings: Settings, slowdown: Slowdown) -> None:
+        self._settings, self._slowdown = settings, slowdown
+        self._duration_ms = settings.min_view_timeout_ms
         self._expired_view: int | None = None
         self._consecutive_expiry_count = 0
+
+    @property
+    def duration_ms(self) -> int:
+        return self._slowdown.factor * self._duration_ms
 
     def record_expiry(self, view: int, has_proposal: bool, fault_count: int) -> None:
         self._expired_view = view
@@ -86,10 +117,14 @@ class ViewTimeout:
 
     def record_notarization(self, elapsed_ms: int) -> None:
         self._consecutive_expiry_count = 0
-        target_ms = max(self._settings.min_view_timeout_ms, self.duration_ms // 2, 4 * elapsed_ms)
-        self.duration_ms = min(self.duration_ms, target_ms)
+        target_ms = max(
+            self._settings.min_view_timeout_ms,
+            self._duration_ms // 2,
+            4 * elapsed_ms // self._slowdown.factor,
+        )
+        self._duration_ms = min(self._duration_ms, target_ms)
 
     def _double_duration(self) -> None:
         self._expired_view = None
         self._consecutive_expiry_count = 0
-        self.duration_ms = min(self._settings.max_view_timeout_ms, 2 * self.duration_ms)
+        self._duration_ms = min(self._settings.max_view_timeout_ms, 2 * self._duration_ms)

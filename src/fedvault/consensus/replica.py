@@ -119,6 +119,7 @@ class Replica:
             "epoch": self.validators.epoch,
             "view": self.view,
             "view_timeout_seconds": self._context.timeout.duration_ms / 1000,
+            "slowdown": self._context.slowdown.factor,
             "pending_records": len(self._pool.entries),
             "down_validators": sum(map(self._context.is_down, self.validators.peers)),
             "has_vote_log": int(self._voter.has_log),
@@ -127,7 +128,7 @@ class Replica:
     def handle_events(self, events: Iterable[Event], now_ms: int) -> list[Effect]:
         """Apply `events` and whatever is due at `now_ms`. Invalid messages are ignored."""
         context = self._context
-        context.now_ms = now_ms
+        context.advance_time(now_ms)
         self._simplex.count_own_votes()
         for event in events:
             match event:
@@ -203,6 +204,7 @@ class Replica:
 
     def _send_heartbeat(self, heartbeat: Heartbeat) -> None:
         context = self._context
+        context.slowdown.update_factor()
         self._next_heartbeat_ms = context.now_ms + context.detector.heartbeat_interval_ms
         context.set_timer(self._next_heartbeat_ms)
         self._forwarder.resend_waiting_records(self._simplex)

@@ -29,3 +29,5 @@ class Settings:
     heartbeat_interval_per_validator_ms: int = 50
     # A validator that is silent for this many heartbeat intervals is considered down.
     silent_heartbeat_count: int = 3
+    # An overloaded validator multiplies all of these times by up to this factor; see Slowdown.
+    max_slowdown: int = 8

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedvault.consensus import effects, tally
 from fedvault.consensus.context import ValidatorSet
 from fedvault.consensus.events import BarrierRequested, PeerDisconnected
-from fedvault.consensus.failure_detector import ViewTimeout
+from fedvault.consensus.failure_detector import Slowdown, ViewTimeout
 from fedvault.consensus.log_entries import BlockEntry, FloorEntry, VoteEntry
 from fedvault.consensus.messages import (
     Certificate,
@@ -146,8 +146,19 @@ def test_relayed_vote_goes_to_all_if_the_leader_sends_no_certificate():
     assert [send.recipients for send in harness.get_sends(Vote)] == [(leader,), harness.keys[1:]]
 
 
+def test_timing_stretches_while_timers_fire_late_and_then_recovers(harness):
+    timeouts = []
+    for _ in range(4):
+        harness.now_ms = harness.timer_ms + 5000
+        harness.handle_events()
+        timeouts.append(harness.replica.get_gauges()["view_timeout_seconds"])
+    assert timeouts == [1, 2, 4, 4]
+    harness.advance_time(7000)
+    assert harness.replica.get_gauges()["slowdown"] == 1
+
+
 def test_timeout_grows_for_late_proposals_but_not_for_silent_leaders():
-    timeout = ViewTimeout(Settings())
+    timeout = ViewTimeout(Settings(), Slowdown(Settings()))
     for view in range(13):
         timeout.record_expiry(view, has_proposal=False, fault_count=13)
     assert timeout.duration_ms == 500
