@@ -41,6 +41,7 @@ half a timeout of a quorum's votes is down. The first six rounds after the pause
 
 The 40 validators alone stay live on 2 cores. To stand in for 165 other busy processes, they were then run at nice 10
 beside 18 busy loops on those cores, which leaves each about 1% of a core. No update committed within 120 s.
+Another cluster turned out to have shared those cores, but the "Without" run below, on other cores, stalled as well.
 
 The guess had been that backing off on late proposals was enough. But the timeout stopped growing at 4 s while views
 kept being nullified. The likely causes: idle heartbeats alone need 0.33 of the 0.39 cores that were left, and a slow
