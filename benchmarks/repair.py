@@ -6,7 +6,6 @@ Every rebuilt shard file is compared with the lost one.
 """
 
 import argparse
-import json
 import os
 import shutil
 import time
@@ -28,11 +27,13 @@ from fedvault.founding.settings import MemberSettings, Settings
 
 TIMEOUT = 600
 SETTLE_SECONDS = 3.0
+# Long enough for every repairer to have reads in flight when the round starts, which is the worst case.
+REPAIR_START_SECONDS = 0.4
 
 
 def print_figures(name, **figures):
     rounded = {key: round(value, 3) if isinstance(value, float) else value for key, value in figures.items()}
-    print(name, json.dumps(rounded), flush=True)
+    print(name, *(f"{key}={value}" for key, value in rounded.items()), flush=True)
 
 
 class Operator:
@@ -186,6 +187,7 @@ def time_round(benchmark, operator, arrivals, spread_seconds, is_repairing):
         move_count = operator.get_status().missing_shard_count
         watcher = operator.start_watching(move_count)
         operator.set_states(names, "lost")
+        time.sleep(REPAIR_START_SECONDS)
     figures = benchmark.run_round(spread_seconds)
     if is_repairing:
         commits = watcher.result()
