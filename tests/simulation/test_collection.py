@@ -40,8 +40,8 @@ class SimulatedNode:
             return compute_file_size(self.files[key].header) if key in self.files else None
 
         self.database = AssignmentDatabase(":memory:")
-        public_key = self.genesis.config.nodes[self.node_id].endpoint.public_key
-        self.replica = LedgerReplica(self.genesis, [public_key], self.database, get_size)
+        name = self.genesis.config.nodes[self.node_id].name
+        self.replica = LedgerReplica(self.genesis, name, self.database, get_size)
 
     def store(self, blob, shard_index, generation):
         key = ShardKey.from_blob(blob, shard_index, generation)
