@@ -36,7 +36,7 @@ from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from tests.cluster.harness import TIMEOUT, wait_until
-from tests.support.storage import get_storage_status, list_shard_files, set_node_states
+from tests.support.storage import get_gauge, get_storage_status, list_shard_files, set_node_states
 
 NODE = "member-03-storage-0"
 SENDER = "member-00"
@@ -241,6 +241,29 @@ def test_inconsistent_blob_is_reported_and_never_rebuilt(cluster):
     (invalid,) = wait_until(lambda: get_storage_status(cluster).invalid_blobs, interval=0.2)
     assert (invalid.round, invalid.member) == (1, SENDER)
     assert sum(len(list_round_files(cluster, name)) for name in cluster.list_names("storage")) == 5
+
+
+def test_shard_of_an_inconsistent_blob_is_no_evidence_against_its_holder(create_cluster):
+    cluster = create_cluster(storage={"lost_after_seconds": 1})
+    update = EncodedBlob(cluster, is_consistent=False)
+    receipts = update.store_all()
+    submit_record(cluster, UpdateRecord(update.sign_statement(), receipts))
+    cluster.run_round(cluster.members[1:])
+    holder = cluster.genesis.config.nodes[receipts[0].node_id].name
+    (path,) = (
+        path for path in list_round_files(cluster, holder) if update.blob.shard_root.hex() in path.name
+    )
+    path.unlink()
+    # Each challenger fails at most 4 probes a second, so these span more than 3 s.
+    names = cluster.list_names("storage")
+    wait_until(
+        lambda: (
+            max(get_gauge(cluster, name, "failed_probes_total") for name in names) > 12
+            or any(node.state == "lost" for node in get_storage_status(cluster).nodes)
+        ),
+        interval=0.5,
+    )
+    assert {node.state for node in get_storage_status(cluster).nodes} == {"active"}
 
 
 FAILING_NODE_PROGRAM = """

@@ -14,14 +14,17 @@ from dataclasses import dataclass
 from fedvault.client.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, probe_node
 from fedvault.client.tasks import cancel_tasks
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
+from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Identity, compute_quorum
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
 from fedvault.formats.repair import LossClaim, NodeLossRecord
+from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import SigningKey, is_signature_valid
-from fedvault.formats.state import BlobEntry
+from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.formats.storage_requests import (
+    BlobName,
     HealthPage,
     LossVote,
     ReportNode,
@@ -30,6 +33,7 @@ from fedvault.formats.storage_requests import (
 )
 from fedvault.ledger import health, repair
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.queries import QUERY_WAIT_MS, LedgerQueries
@@ -98,14 +102,28 @@ class StorageMonitor:
             return None
         return LossVote(claim, self._key.sign(Tag.NODE_LOSS, self._consortium_id, claim))
 
+    def _find_repairable_blob(self, name: BlobName) -> BlobEntry | None:
+        """Return the entry of a model or of a round's input, whose encoding the aggregators have checked.
+
+        Nobody can rebuild a lost shard of an inconsistent blob, so its absence is no evidence against a node.
+        """
+        ledger = self._ledger
+        ended = ledger.tables.get(build_key(Table.ROUND, name.round_number), RoundState)
+        if ended is None or ended.end_index is None:
+            return None
+        block = read_record_block(ledger, ended.end_index)
+        record = block.records[ended.end_index - block.header.first_index]
+        inputs = record.attested.manifest.inputs if isinstance(record, ModelRecord) else ()
+        if name.member not in (MODEL_MEMBER, *(item.member for item in inputs)):
+            return None
+        return ledger.tables.get(build_key(Table.BLOB, name.round_number, name.member), BlobEntry)
+
     async def _is_failing(self, report: ReportNode) -> bool:
-        entry = None
-        config = self._ledger.head.config
+        config, entry = self._ledger.head.config, None
         identity = config.identities.get(self._key.public_key)
         # A node rightly refuses the challenges of a suspended member's validator.
         if report.blob is not None and identity and identity.organization in config.active_members:
-            key = build_key(Table.BLOB, report.blob.round_number, report.blob.member)
-            entry = self._ledger.tables.get(key, BlobEntry)
+            entry = self._find_repairable_blob(report.blob)
         try:
             await probe_node(self._pool, self._consortium_id, config.nodes[report.node_id], entry)
         except FedvaultError:
