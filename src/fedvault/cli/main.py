@@ -3,6 +3,7 @@
 import errno
 import importlib
 import os
+import signal
 import sys
 from collections.abc import Sequence
 
@@ -105,4 +106,8 @@ def run_command(arguments: Sequence[str]) -> int:
 def main() -> None:
     # No command uses BLAS, whose thread per core spins when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Either signal unwinds the command, which removes its temporary files and processes. A shell starts a
+    # background command with SIGINT ignored.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
     sys.exit(run_command(sys.argv[1:]))

@@ -1,6 +1,5 @@
 """`fedvault demo`."""
 
-import signal
 from pathlib import Path
 
 import click
@@ -33,7 +32,6 @@ def demo(
     """
     from fedvault.cli.demo.scenario import DemoOptions, run_demo
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     report = run_demo(DemoOptions(members, rounds, layout, directory, keep_running, timeout))
     if is_json_mode():
         print_json(report)

@@ -1,6 +1,5 @@
 """`fedvault monitor` and `doctor`."""
 
-import signal
 from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
@@ -32,7 +31,6 @@ def monitor(home: Path, listen: str, allow_host: tuple[str, ...]) -> None:
     from fedvault.operations.logs import configure_logging
     from fedvault.operations.monitor import open_monitor
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (
         suppress(KeyboardInterrupt),
         Client(home) as client,

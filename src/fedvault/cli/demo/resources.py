@@ -9,7 +9,7 @@ from fedvault.cli.output import format_bytes
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
 
-SERVER_MEMORY_BYTES = 30 * 10**6
+SERVER_MEMORY_BYTES = 35 * 10**6
 SERVER_DISK_BYTES = 2 * 10**6
 # In payloads: a submitting member holds a model, an update, its copy and its shards.
 WORKER_MEMORY_PAYLOADS = 6
