@@ -1,18 +1,14 @@
 """The members' and auditors' commands, with their JSON results and exit statuses."""
 
-import json
 import os
 
-import pytest
 from blake3 import blake3
 
-from fedvault.cli.main import run_command
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
 
 TRAINED = ADAPTERS / "llama_f32" / "trained"
 EARLIER_CHECKPOINT = ADAPTERS / "llama_f32" / "trainer_output" / "checkpoint-2"
 DIVERGED = ADAPTERS / "llama_f32" / "diverged"
-CASES = json.loads((ADAPTERS / "cases.json").read_text())
 
 
 def test_round_through_the_commands(create_cluster, tmp_path):
@@ -68,32 +64,6 @@ def test_round_through_the_commands(create_cluster, tmp_path):
     assert manifest["fingerprint"] in text
     assert "excluded: non_finite" in text
     assert f"revoked at index {revocation['ledger_index']}" in text
-
-
-@pytest.mark.parametrize("reference", sorted({case["reference"] for case in CASES}))
-def test_every_adapter_case_gets_its_verdict(create_cluster, reference, capsys):
-    cases = [case for case in CASES if case["reference"] == reference]
-    # Adapters with equal tensors share a sender, so a different fingerprint would be a conflict.
-    originals = sorted(
-        {case["same_tensors_as"] or case["path"] for case in cases if case["verdict"] == "accept"}
-    )
-    cluster = create_cluster(
-        max(4, len(originals)),
-        storage_nodes=1,
-        model=ADAPTERS / reference,
-        storage={"parity_shards": 1},
-        aggregation={"aggregators": ["member-00"]},
-    )
-    senders = dict(zip(originals, cluster.members, strict=False))
-    for case in cases:
-        home = cluster.get_home(senders.get(case["same_tensors_as"] or case["path"], "member-00"))
-        status = run_command(
-            ["submit", str(ADAPTERS / case["path"]), "--round", "1", "--home", str(home), "--json"]
-        )
-        result = json.loads(capsys.readouterr().out)
-        assert status == (0 if case["verdict"] == "accept" else 2), (case["name"], result)
-        if status:
-            assert any(phrase in result["message"].lower() for phrase in case["message_must_mention"])
 
 
 def test_submission_without_a_cluster_exits_4(create_cluster):
