@@ -1,7 +1,6 @@
 """Verified reads of updates and models."""
 
 import asyncio
-import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -87,8 +86,9 @@ async def read_payload(
 ) -> memoryview:
     """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again and retried."""
     header = blob.header
-    # All members read a model at once, so they spread over its parity holders too.
-    first_shard = zlib.crc32(session.home.name.encode()) if header.is_model else 0
+    # All members read a model at once, so they spread evenly over its holders.
+    names = [*session.ledger.head.config.active_members, session.home.name]
+    first_shard = names.index(session.home.name) * header.code.data_shards if header.is_model else 0
     set_stage(f"reading {describe_blob(header)}")
     if header.is_model:
         # The fingerprint alone proves a model, and the chunk hashes are needed only to find a lying holder.

@@ -61,6 +61,10 @@ class Benchmark:
         self.member_times: list[MemberTimes] = []
         self._prepare_members()
 
+    @property
+    def next_round(self) -> int:
+        return self._model.next_round
+
     def _send_calls(self, method_name: str, arguments: Iterable[tuple[object, ...]]) -> None:
         for connection, values in zip(self._members.values(), arguments, strict=True):
             connection.send((method_name, values))
@@ -113,7 +117,7 @@ class Benchmark:
         self, spread_seconds: float, during_round: Callable[[float], None] | None = None
     ) -> RoundFigures:
         """Time one round, then check it. `during_round` is called with the time at which the round starts."""
-        round_number, processes = self._model.next_round, list(self._list_processes())
+        round_number, processes = self.next_round, list(self._list_processes())
         os.sync()
         start_seconds = [usage.read_cpu_seconds(pid) for _, pid in processes]
         start = time.time() + START_DELAY_SECONDS

@@ -31,6 +31,8 @@ from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 
 IDLE_BUFFER_BYTES = 160 * 2**20
+BATCH_SIZE = 6
+BATCH_SECONDS = 0.1
 
 
 class RelayedReader(ShardReader):
@@ -67,7 +69,11 @@ class Worker:
         match command:
             case commands.Accumulate():
                 self._accumulations.append((call_id, command))
-                asyncio.get_running_loop().call_soon(self._accumulate)
+                # While reads are in progress more updates will follow, and one pass serves them all.
+                is_due = not self._tasks or len(self._accumulations) >= BATCH_SIZE
+                asyncio.get_running_loop().call_later(
+                    0 if is_due else BATCH_SECONDS, self._accumulate_through, call_id
+                )
             case commands.ResetSums():
                 self._accumulate()
                 self._sums[:] = 0
@@ -87,6 +93,10 @@ class Worker:
             case _:
                 task = self._tasks[call_id] = asyncio.create_task(self._transfer(command))
                 task.add_done_callback(partial(self._finish_transfer, call_id))
+
+    def _accumulate_through(self, call_id: int) -> None:
+        if self._accumulations and self._accumulations[0][0] <= call_id:
+            self._accumulate()
 
     def _accumulate(self) -> None:
         """Run all waiting Accumulate commands in one pass over the parent and the sums."""
@@ -132,6 +142,8 @@ class Worker:
 
     def _finish_transfer(self, call_id: int, task: "asyncio.Task[object]") -> None:
         del self._tasks[call_id]
+        if not self._tasks:
+            asyncio.get_running_loop().call_soon(self._accumulate)
         try:
             self._respond(call_id, None if task.cancelled() else task.result())
         except FedvaultError as error:
