@@ -53,7 +53,7 @@ class Client:
     def __init__(
         self, home: str | os.PathLike[str], on_progress: Callable[[str], None] | None = None
     ) -> None:
-        self.home = Home(Path(home))
+        self.home = Home(Path(home).expanduser())
         self._on_progress = on_progress
         self._loop = create_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="fedvault-client", daemon=True)
