@@ -7,6 +7,7 @@ import pytest
 
 from fedvault import InvalidInputError, UnavailableError
 from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until
 
 MEMBER = "member-00"
@@ -92,3 +93,17 @@ def test_late_update_is_discarded(create_cluster):
             wait_until(lambda: cluster.get_client().get_round(3).updates)
             cluster.run_round(cluster.members[1:3])
             assert MEMBER in [item.member for item in future.result().manifest.inputs]
+
+
+def test_rollback_during_the_wait_gives_the_earlier_model(create_cluster):
+    cluster = create_cluster()
+    earlier = cluster.run_round()
+    cluster.run_round()
+    with (
+        closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant,
+        ThreadPoolExecutor() as executor,
+    ):
+        future = executor.submit(participant.complete_round, 3, cluster.create_update(MEMBER, 3))
+        wait_until(lambda: cluster.get_client().get_round(3).updates)
+        execute_proposal(cluster, "--rollback", 1)
+        assert (future.result().fingerprint, future.result().next_round) == (earlier.fingerprint, 4)
