@@ -5,7 +5,7 @@ import threading
 
 from fedvault.adapters.synthetic import generate_update
 from fedvault.cluster.creation import create_local_member, list_processes
-from fedvault.errors import RefusedError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.founding.identity import create_auditor_home
 from tests.cluster.harness import TIMEOUT, wait_until
 
@@ -56,7 +56,7 @@ class Trainers:
 
     def __init__(self, cluster):
         self._cluster, self._threads, self._errors = cluster, {}, []
-        self.certificates, self.models = [], []
+        self.certificates, self.models, self.unknown_outcomes = [], [], set()
 
     def __enter__(self):
         for member in self._cluster.members:
@@ -93,6 +93,12 @@ class Trainers:
                         self.certificates.append(
                             client.submit_update(update, submitted_round, timeout=TIMEOUT)
                         )
+                except UnavailableError as error:
+                    if "may have been certified" not in str(error) or self._is_admitted(
+                        client.home.name, submitted_round
+                    ):
+                        raise
+                    self.unknown_outcomes.add((submitted_round, client.home.name))
                 except RefusedError as error:
                     if error.code != "round_closed" and self._is_admitted(client.home.name, submitted_round):
                         raise

@@ -1,5 +1,6 @@
 """The runbooks of docs/governance.md, on clusters of 4 members."""
 
+import asyncio
 import shutil
 import subprocess
 import sys
@@ -11,7 +12,7 @@ from fedvault import Client
 from fedvault.client.blob_reads import locate_blob
 from fedvault.cluster.directory import Process
 from fedvault.disk.home import Home
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.governance import SetKey
 from fedvault.formats.requests import GetStatus, Status
@@ -146,6 +147,21 @@ def test_interrupted_rotations_lock_nobody_out(cluster):
     cluster.kill("member-01-aggregator", "member-01-validator")
     assert len(cluster.run_round().manifest.inputs) == 4
     assert cluster.run_cli("audit", "replay", "--round", 1)["matches"]
+
+
+def test_suspension_before_the_reply_is_not_a_final_refusal(cluster, monkeypatch):
+    client = cluster.get_client("member-03")
+    submit_record = client.session.ledger.submit_record
+
+    async def drop_first_reply(record):
+        await submit_record(record)
+        await asyncio.to_thread(execute_proposal, cluster, "--suspend", "member-03")
+        return await submit_record(record)
+
+    monkeypatch.setattr(client.session.ledger, "submit_record", drop_first_reply)
+    with pytest.raises(UnavailableError, match="may have been certified"):
+        client.submit_update(cluster.create_update("member-03", 1), round_number=1)
+    assert read_head(cluster).state.round.find_update("member-03")
 
 
 def test_lost_admin_key_is_replaced_by_a_proposal(cluster):

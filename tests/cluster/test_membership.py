@@ -138,7 +138,7 @@ def test_consortium_changes_while_rounds_run(create_cluster, tmp_path):
         for number in models
         for item in models[number].manifest.inputs
     }
-    assert certified == {
+    assert {item for item in certified if item[:2] not in trainers.unknown_outcomes} == {
         (item.round_number, item.member, item.fingerprint)
         for item in trainers.certificates
         if item.round_number <= last_round

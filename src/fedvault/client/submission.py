@@ -22,7 +22,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import EvidenceRecord, Revocation, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
-from fedvault.formats.state import FingerprintEntry
+from fedvault.formats.state import FingerprintEntry, UpdateEntry
 from fedvault.formats.statements import SignedStatement, Statement
 from fedvault.ledger import authorization
 from fedvault.shards.codec import encode_stripes
@@ -49,16 +49,32 @@ class _Submission:
         self.payload, self.round_number, self.skip_checks = payload, round_number, skip_checks
         self.fingerprint = blake3(payload).digest()
         self.signed: SignedStatement | None = None
+        self._is_record_sent = False
+
+    def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
+        assert self.signed is not None
+        self._is_record_sent = True
+        return UpdateRecord(self.signed, receipts)
+
+    async def _read_own_entry(self) -> tuple[Head, UpdateEntry | None]:
+        """A member that is suspended or removed after its record was sent cannot learn the outcome."""
+        try:
+            head = await self.ledger.read_barrier()
+            if self.round_number > head.state.round.number:
+                return head, None
+            return head, (await get_round_state(self.ledger, head, self.round_number)).find_update(
+                self.member
+            )
+        except RefusedError as error:
+            if not self._is_record_sent:
+                raise
+            raise UnavailableError(
+                f"the update may have been certified, but the validators now refuse {self.member!r}: {error}"
+            ) from error
 
     async def _check_ledger(self) -> results.Certificate | None:
         """After a read barrier: return the existing certificate, raise a final refusal, or return None."""
-        head, round_number = await self.ledger.read_barrier(), self.round_number
-        is_known = round_number <= head.state.round.number
-        entry = (
-            (await get_round_state(self.ledger, head, round_number)).find_update(self.member)
-            if is_known
-            else None
-        )
+        (head, entry), round_number = await self._read_own_entry(), self.round_number
         if entry is None:
             authorization.check_round_open(head.state.round, round_number)
             head.round_config.get_active_member(self.member)
@@ -175,9 +191,7 @@ class _Submission:
         assert signed is not None
         while True:
             try:
-                proof = await certify_blob(
-                    self.ledger, upload, lambda receipts: UpdateRecord(signed, receipts)
-                )
+                proof = await certify_blob(self.ledger, upload, self._create_record)
                 return results.Certificate.from_statement(signed.statement, proof.ledger_index)
             except (RefusedError, InvalidInputError, UnavailableError) as error:
                 if certificate := await self._check_ledger():
