@@ -7,7 +7,6 @@ so the arithmetic is known to have run on the bytes that match the fingerprint, 
 
 import multiprocessing
 import os
-import signal
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, ThreadPoolExecutor
@@ -26,6 +25,7 @@ from fedvault.audit.bundle import open_regular_file
 from fedvault.audit.checks import Check, CheckError
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
+from fedvault.worker_processes import initialize_worker
 
 RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
 MAX_WORKER_COUNT = 16
@@ -133,18 +133,6 @@ def _compute_range_in_worker(computation: Computation, start: int) -> RangeResul
     return compute_range(computation, start, _range_buffers)
 
 
-def _exit_with_parent() -> None:
-    if parent := multiprocessing.parent_process():
-        parent.join()
-        os._exit(1)
-
-
-def _initialize_worker() -> None:
-    """Leave an interruption to the parent, and never outlive it."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-
-
 class Workers:
     """The threads and processes of one verification. Small rounds use no processes."""
 
@@ -155,7 +143,7 @@ class Workers:
         if worker_count > 1 and genesis.update_length * len(genesis.config.members) >= MIN_PARALLEL_BYTES:
             # A fork saves every worker its imports, but is safe only without other threads.
             context = multiprocessing.get_context("fork" if threading.active_count() == 1 else "spawn")
-            self._processes = ProcessPoolExecutor(worker_count, context, _initialize_worker)
+            self._processes = ProcessPoolExecutor(worker_count, context, initialize_worker)
             # The first task forks all workers, which must precede the first hashing thread.
             self._processes.submit(os.getpid)
 

@@ -1,6 +1,7 @@
 """The command table, and the conversion of failures to messages and exit statuses."""
 
 import errno
+import gc
 import importlib
 import os
 import signal
@@ -106,8 +107,12 @@ def run_command(arguments: Sequence[str]) -> int:
 def main() -> None:
     # No command uses BLAS, whose thread per core spins when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    # Either signal unwinds the command, which removes its temporary files and processes. A shell starts a
-    # background command with SIGINT ignored.
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.default_int_handler)
-    sys.exit(run_command(sys.argv[1:]))
+    # These unwind the command, which removes its temporary plaintext and processes. A shell starts a
+    # background command with SIGINT ignored, by no choice of the user; nohup ignores SIGHUP on purpose.
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        if signal_number != signal.SIGHUP or signal.getsignal(signal_number) == signal.SIG_DFL:
+            signal.signal(signal_number, signal.default_int_handler)
+    exit_status = run_command(sys.argv[1:])
+    # The interpreter's final collections would otherwise traverse every object of every imported module.
+    gc.freeze()
+    sys.exit(exit_status)

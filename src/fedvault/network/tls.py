@@ -109,7 +109,7 @@ class TlsContext:
         # Anonymous mappings use no memory until they are written.
         self.input_buffer = memoryview(mmap.mmap(-1, CHUNK_BYTES, flags=mmap.MAP_PRIVATE))
         self.output_buffer = memoryview(mmap.mmap(-1, _OUTPUT_BUFFER_BYTES, flags=mmap.MAP_PRIVATE))
-        # CPython crashes if it collects a memoryview with an export, so the pointers export from the mappings.
+        # CPython crashes if it collects a memoryview with an export, so these export from the mappings.
         self.input_pointer = _ffi.from_buffer(self.input_buffer.obj)
         self.output_pointer = _ffi.from_buffer(self.output_buffer.obj)
         self.record_pointer = _ffi.new("char[]", RECORD_BYTES)

@@ -1,6 +1,5 @@
 """`fedvault audit`: replay, exports, offline verification and incident queries."""
 
-import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -45,10 +44,6 @@ def _connect(home: Path, timeout: float, description: str) -> "Iterator[LiveClus
     from fedvault.audit.live import LiveCluster
     from fedvault.client.api import Client
 
-    # Like Ctrl-C, these then unwind the stack, which deletes the plaintext of an unfinished export or replay.
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        if signal.getsignal(signal_number) == signal.SIG_DFL:
-            signal.signal(signal_number, signal.default_int_handler)
     source = click.get_current_context().get_parameter_source("timeout")
     total_timeout = None if source == click.core.ParameterSource.DEFAULT else timeout
     with Client(home) as client, show_progress(description) as on_progress:

@@ -1,9 +1,6 @@
 """The processes in which the demo's members submit."""
 
 import multiprocessing
-import os
-import signal
-import threading
 from collections.abc import Iterator
 from concurrent.futures import BrokenExecutor, Executor, ProcessPoolExecutor
 from contextlib import contextmanager
@@ -12,6 +9,7 @@ from pathlib import Path
 from fedvault.adapters.synthetic import generate_update
 from fedvault.client.api import Client
 from fedvault.errors import UnavailableError
+from fedvault.worker_processes import initialize_worker
 
 
 def run_member(home: Path, member_index: int, round_number: int, timeout: float) -> None:
@@ -20,19 +18,6 @@ def run_member(home: Path, member_index: int, round_number: int, timeout: float)
         parent = client.get_model(round_number - 1, timeout=timeout)
         update = generate_update(parent.spec, parent.tensors, member_index, round_number)
         client.submit_update(update, round_number, timeout=timeout)
-
-
-def _exit_with_parent() -> None:
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
-
-
-def _initialize_worker() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
 
 
 def kill_workers() -> None:
@@ -45,7 +30,7 @@ def kill_workers() -> None:
 def start_workers(worker_count: int) -> Iterator[Executor]:
     """Fork the workers now. The caller must have no threads yet."""
     context = multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(worker_count, context, _initialize_worker) as executor:
+    with ProcessPoolExecutor(worker_count, context, initialize_worker) as executor:
         try:
             executor.submit(int).result()
             yield executor
