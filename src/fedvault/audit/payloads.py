@@ -28,7 +28,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.worker_processes import initialize_worker
 
 RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
-MAX_WORKER_COUNT = 16
+MAX_WORKER_COUNT = 8
 # Below this many input bytes, starting a process takes longer than the arithmetic.
 MIN_PARALLEL_BYTES = 128 * 2**20
 

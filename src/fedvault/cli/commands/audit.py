@@ -34,7 +34,7 @@ _output_directory_option = click.option(
 )
 _output_file_option = click.option("--output", type=PATH, metavar="FILE", required=True, help="A new file.")
 _workers_option = click.option(
-    "--workers", type=click.IntRange(1, 256), metavar="N", help="Cores to use.  [default: all, up to 16]"
+    "--workers", type=click.IntRange(1, 256), metavar="N", help="Cores to use.  [default: all, up to 8]"
 )
 
 
