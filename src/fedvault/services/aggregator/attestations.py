@@ -71,9 +71,10 @@ class Attestations:
             )
             if len(matching) >= self._context.ledger.head.config.aggregator_threshold:
                 return AttestedManifest(manifest, matching)
-            # Governance can lower the threshold in the meantime.
+            # Governance can lower the threshold meanwhile. Python 3.11's wait_for could lose a cancellation.
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._changed.wait(), RESEND_SECONDS)
+                async with asyncio.timeout(RESEND_SECONDS):
+                    await self._changed.wait()
 
     async def _report_if_wrong(self, member: str, item: ShareAttestation) -> None:
         ledger, manifest = self._context.ledger, item.manifest

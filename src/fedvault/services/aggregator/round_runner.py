@@ -99,6 +99,9 @@ class RoundRunner:
         inputs = (input_set, round_state.unreadable_members) if is_final else None
         if inputs != self._conclusion_inputs:
             previous, self._conclusion_inputs = self._conclusion, inputs
+            if previous:
+                # In this very step: the close has just woken it, and it would attest the outdated outcome.
+                previous.cancel()
             self._conclusion = self._tasks.create_task(
                 self._conclude(round_state if is_final else None, members, previous)
             )
