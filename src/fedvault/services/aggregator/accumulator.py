@@ -19,6 +19,9 @@ from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 
 RETRY_SECONDS = 1.0
+# The sender of an update that was only announced chose its holders, which may never answer a second read.
+REMOVAL_SECONDS = 3.0
+REMOVAL_BYTES_PER_SECOND = 20e6
 
 logger = logging.getLogger(__name__)
 
@@ -93,13 +96,15 @@ class Accumulator:
             return Assessment(reason="corrupt_payload")
 
     async def _correct_sums(self, multipliers: Mapping[BlobLoader, float]) -> None:
+        removed = [
+            update for update, applied in self._applied.items() if applied and update not in multipliers
+        ]
+        timeout = REMOVAL_SECONDS + self._workers.update_layout.length / REMOVAL_BYTES_PER_SECOND
         try:
-            removed = [
-                update for update, applied in self._applied.items() if applied and update not in multipliers
-            ]
-            await gather_all(self._add_update(update, 0.0, None) for update in removed)
-        except FedvaultError:
-            # An update that must leave the sums is no longer readable, so they are built again without it.
+            async with asyncio.timeout(timeout):
+                await gather_all(self._add_update(update, 0.0, None) for update in removed)
+        except (FedvaultError, TimeoutError) as error:
+            logger.warning("an update to subtract is unreadable; building the sums again: %r", error)
             self._applied.clear()
             await self._workers.broadcast(commands.ResetSums())
         changed = [

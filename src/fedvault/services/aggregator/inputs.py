@@ -4,6 +4,7 @@ import asyncio
 import logging
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import zip_longest
 
 from fedvault.aggregation.outcome import Assessment
 from fedvault.errors import FedvaultError
@@ -71,7 +72,7 @@ class Inputs:
         if prefetch and prefetch.statement == statement:
             # The sender chose the announced holders, and could have named nodes that never answer.
             wrong_count = sum(
-                left != right for left, right in zip(prefetch.loader.holders, found.holders, strict=False)
+                left != right for left, right in zip_longest(prefetch.loader.holders, found.holders)
             )
             if wrong_count > statement.blob.header.code.parity_shards:
                 prefetch.task.cancel()
