@@ -112,8 +112,8 @@ class Upload:
                         timer.record_completion()
                     except FedvaultError as error:
                         errors.append(error)
-                        if isinstance(error, UnavailableError):
-                            self.health.record_failure(config.nodes[node_id].endpoint)
+                        # Also after a refusal: a retry with the same nodes would end before any receipt.
+                        self.health.record_failure(config.nodes[node_id].endpoint)
                 losers = [task for task, (index, _) in pending.items() if index in receipts]
                 for task in losers:
                     if (node_id := pending.pop(task)[1]) in late_nodes:
