@@ -1,0 +1,128 @@
+"""An outsider, or an identity without the role, gets nothing from any server."""
+
+import pytest
+
+from fedvault import RefusedError
+from fedvault.consensus.messages import Envelope
+from fedvault.disk.home import Home
+from fedvault.errors import FedvaultError
+from fedvault.formats import requests, storage_requests
+from fedvault.formats.encoding import Tag
+from fedvault.formats.signatures import SigningKey
+from fedvault.network.loop import run_event_loop
+from fedvault.network.pool import ConnectionPool
+from fedvault.services.aggregator import messages
+from tests.cluster.harness import TIMEOUT
+from tests.support.faulty_rounds import ControlledRound
+
+SENDER, COMPETITOR = "member-00", "member-03"
+
+
+@pytest.fixture(scope="module")
+def ended(create_module_cluster):
+    current = ControlledRound(create_module_cluster())
+    current.submit_updates()
+    current.check_model()
+    return current
+
+
+def load_key(cluster, name, key_name):
+    return Home(cluster.get_home(name)).load_signing_key(key_name)
+
+
+def find_record(ended, member):
+    return ended.auditor.run(ended.auditor.session.ledger.find_record(ended.number, member), TIMEOUT)
+
+
+def get_error_code(key, endpoint, request):
+    """Return None if the server answers."""
+
+    async def call():
+        pool = ConnectionPool(key)
+        try:
+            await pool.call(endpoint, request, object, timeout=TIMEOUT)
+        except FedvaultError as error:
+            return error.code
+        finally:
+            await pool.close()
+
+    return run_event_loop(call())
+
+
+@pytest.mark.parametrize("key_name", [None, "submit", "admin"], ids=["outsider", "submit key", "admin key"])
+def test_key_without_a_network_role_gets_nothing(ended, key_name):
+    cluster, config = ended.cluster, ended.cluster.genesis.config
+    key = load_key(cluster, SENDER, key_name) if key_name else SigningKey(bytes(range(32)))
+    model = find_record(ended, "").proof.record.attested.manifest.model
+    calls = [
+        *((member.validator, requests.GetBlocks(1, 0)) for member in config.validators),
+        *((node.endpoint, requests.ReadShard(model.blob, 0, 0, 1, True)) for node in config.nodes.values()),
+        *((item.endpoint, messages.ReportBusy()) for item in config.active_aggregators.values()),
+    ]
+    for endpoint, request in calls:
+        assert get_error_code(key, endpoint, request) == "unauthorized"
+        assert get_error_code(key, endpoint, requests.GetStatus()) == "unauthorized"
+        assert get_error_code(load_key(cluster, SENDER, "client"), endpoint, requests.GetStatus()) is None
+
+
+def test_requests_need_their_role(ended):
+    cluster, config = ended.cluster, ended.cluster.genesis.config
+    found, manifest = find_record(ended, SENDER), find_record(ended, "").proof.record.attested.manifest
+    blob, holder = found.proof.record.signed.statement.blob, config.nodes[found.holders[0]].endpoint
+    validator, aggregator = config.validators[0].validator, config.active_aggregators[SENDER].endpoint
+    read = requests.ReadShard(blob, 0, 0, 0, True)
+    keys = {
+        "member": load_key(cluster, COMPETITOR, "client"),
+        "auditor": load_key(cluster, "auditor-0", "client"),
+        "validator": load_key(cluster, "member-01", "validator"),
+        "storage": load_key(cluster, "member-01", "storage-0"),
+        "aggregator": load_key(cluster, "member-01", "aggregator"),
+        "unselected aggregator": load_key(cluster, COMPETITOR, "aggregator"),
+    }
+    signature = keys["aggregator"].sign(Tag.ATTESTATION, cluster.genesis.consortium_id, manifest)
+    for endpoint, request, expected_roles in [
+        (validator, Envelope(()), {"validator"}),
+        (validator, storage_requests.ReportNode(found.holders[0], None), {"validator", "storage"}),
+        (holder, read, {"auditor", "storage", "aggregator"}),
+        (holder, storage_requests.ChallengeShard(blob, 0, 0), {"validator", "storage"}),
+        (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),
+        (aggregator, messages.RelayShard(holder.public_key, read), {"aggregator"}),
+        (aggregator, messages.ShareAttestation(manifest, signature), {"aggregator"}),
+        (aggregator, messages.ReportUnreadable(1, SENDER, None), {"aggregator"}),
+        (aggregator, messages.ReportBusy(), {"aggregator"}),
+    ]:
+        roles = {
+            role for role, key in keys.items() if get_error_code(key, endpoint, request) != "unauthorized"
+        }
+        assert roles == expected_roles, request
+
+
+def test_member_cannot_read_the_update_of_another(ended):
+    with pytest.raises(RefusedError, match="may not read"):
+        ended.cluster.get_client(COMPETITOR).get_update(ended.number, SENDER)
+
+
+def test_no_server_has_plaintext_on_disk(ended):
+    cluster = ended.cluster
+    update, model = ended.auditor.get_update(ended.number, SENDER), ended.auditor.get_model(ended.number)
+    samples = [
+        tensor.tobytes()[offset : offset + 16]
+        for tensors in (*ended.updates.values(), model.tensors)
+        for tensor in tensors.values()
+        for offset in (0, tensor.nbytes // 2)
+    ]
+
+    def find_plaintext():
+        paths = [path for name in ("data", "logs") for path in (cluster.directory / name).rglob("*")]
+        contents = {path: path.read_bytes() for path in paths if path.is_file()}
+        assert sum(path.suffix == ".shard" for path in contents) >= 6 * 6
+        return [path for path, data in contents.items() if any(sample in data for sample in samples)]
+
+    cluster.pause(*cluster.list_names())
+    planted = cluster.get_data_directory(f"{SENDER}-validator") / "planted"
+    try:
+        assert find_plaintext() == []
+        update.save(planted)
+        assert find_plaintext() == [planted]
+    finally:
+        cluster.resume(*cluster.list_names())

@@ -1,0 +1,91 @@
+"""A member that takes the steps of a submission one by one, with any contents."""
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from fedvault.adapters.reader import build_payload
+from fedvault.client.shard_writer import Upload, send_shard
+from fedvault.formats import requests
+from fedvault.formats.blobs import Blob, BlobHeader
+from fedvault.formats.blocks import RecordProof
+from fedvault.formats.encoding import Tag
+from fedvault.formats.round_records import UpdateRecord
+from fedvault.formats.statements import SignedStatement, Statement
+from fedvault.shards.codec import encode_stripes
+from fedvault.shards.geometry import HASH_BYTES, Geometry
+from fedvault.shards.hashes import compute_shard_root, hash_chunk
+from fedvault.shards.keys import wrap_content_key
+from tests.cluster.harness import TIMEOUT
+
+
+class CraftedUpdate:
+    """A valid update of `tensors` in the open round, until a method or the test changes it."""
+
+    def __init__(self, cluster, member, tensors):
+        self.cluster, self.client, self.tensors = cluster, cluster.get_client(member), tensors
+        self.consortium_id = cluster.genesis.consortium_id
+        head = self.client.run(self.client.session.ledger.read_barrier(), TIMEOUT)
+        self.config, round_state = head.round_config, head.state.round
+        payload = build_payload(tensors, cluster.genesis.spec, skip_checks=True)
+        self.header = header = BlobHeader(round_state.number, member, len(payload), self.config.storage.code)
+        geometry, group_key = Geometry(header), self.config.get_group_key("updates")
+        self.content_key = blake3(payload, derive_key_context="test").digest()
+        self.shards = [memoryview(bytearray(geometry.shard_bytes)) for _ in range(geometry.shard_count)]
+        self.table = encode_stripes(
+            self.consortium_id, header, self.content_key, payload, geometry.stripes, self.shards
+        )
+        self.statement = Statement(
+            self._create_blob(),
+            blake3(payload).digest(),
+            round_state.parent.fingerprint,
+            cluster.genesis.spec_digest,
+            group_key.generation,
+            wrap_content_key(self.content_key, group_key.public_key, self.consortium_id, header),
+        )
+
+    def _create_blob(self):
+        return Blob(self.header, compute_shard_root(self.consortium_id, self.header, self.table))
+
+    def change_statement(self, **changes):
+        self.statement = replace(self.statement, **changes)
+
+    def set_shards(self, shards):
+        """Commit to `shards` of one stripe, whatever they hold."""
+        self.shards, self.table = shards, b"".join(map(hash_chunk, shards))
+        assert len(self.table) == len(shards) * HASH_BYTES == Geometry(self.header).table_bytes
+        self.change_statement(blob=self._create_blob())
+
+    def sign_statement(self, signer=None, consortium_id=None):
+        key = self.cluster.get_client(signer or self.header.member).home.load_signing_key("submit")
+        signature = key.sign(Tag.STATEMENT, consortium_id or self.consortium_id, self.statement)
+        return SignedStatement(self.statement, signature)
+
+    def upload_shards(self, signed=None):
+        """Return the receipts."""
+        session, signed = self.client.session, signed or self.sign_statement()
+
+        async def send(endpoint, index):
+            request = requests.StoreShard(signed, index, self.table)
+            return await send_shard(session.pool, endpoint, request, self.shards[index])
+
+        storage = self.config.storage
+        upload = Upload(self.consortium_id, self.statement.blob, storage, session.reader.health, send)
+        return self.client.run(upload.complete(self.config), TIMEOUT)
+
+    def announce(self, holders):
+        """Return once every aggregator has handled the announcement."""
+        request = requests.AnnounceUpdate(self.statement, tuple(holders))
+        for aggregator in self.config.active_aggregators.values():
+            self.client.run(self.client.session.pool.call(aggregator.endpoint, request, None), TIMEOUT)
+
+    def create_record(self):
+        return UpdateRecord(self.sign_statement(), self.upload_shards())
+
+    def submit_record(self, record=None):
+        record = record or self.create_record()
+        return self.client.run(self.client.session.ledger.submit_record(record), TIMEOUT)
+
+    def submit_through(self, validator_member, record):
+        """Return a coroutine that gives `record` to that member's validator only."""
+        endpoint = self.config.members_by_name[validator_member].validator
+        return self.client.session.pool.call(endpoint, requests.SubmitRecord(record, 0), RecordProof)

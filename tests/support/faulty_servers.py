@@ -1,0 +1,73 @@
+"""Replaces servers of a local cluster with faulty ones, which the harness then controls like any other.
+
+A behavior is a function that patches the product's code in the server's process. It calls `record_fault`
+whenever the patch takes effect, so that a test can assert that the fault occurred.
+"""
+
+import fcntl
+import importlib
+import logging
+import os
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+FAULT_MESSAGE = "injected a fault"
+
+
+def record_fault():
+    logging.getLogger("fedvault.faults").info(FAULT_MESSAGE)
+
+
+def count_faults(cluster, *names):
+    return sum(cluster.read_log(name).count(FAULT_MESSAGE) for name in names)
+
+
+def wrap_method(owner, name):
+    """Decorator: replace `owner.name` with `wrapper(original, *arguments)`."""
+
+    def install(wrapper):
+        original = getattr(owner, name)
+        setattr(owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options))
+
+    return install
+
+
+def start_faulty(cluster, behavior, names, *arguments):
+    """Restart the processes `names`, which have one role, after `behavior(*arguments)`."""
+    cluster.kill(*names)
+    role = cluster.select_processes(names)[0].role
+    with cluster.lock_launching(fcntl.LOCK_SH) as lock:
+        command = [cluster.directory, role, lock, behavior.__module__, behavior.__name__, *arguments]
+        subprocess.run(
+            [sys.executable, "-m", __name__, *map(str, command)],
+            input="\n".join(names),
+            text=True,
+            stdout=subprocess.PIPE,
+            check=True,
+            cwd=Path(__file__).parents[2],
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            start_new_session=True,
+            pass_fds=[lock],
+        )
+    cluster.start(*names)
+
+
+@contextmanager
+def run_faulty(cluster, behavior, names, *arguments):
+    """Like `start_faulty`, for the duration of the block. Fails if the fault never occurs in it."""
+    start_faulty(cluster, behavior, names, *arguments)
+    fault_count = count_faults(cluster, *names)
+    try:
+        yield
+        assert count_faults(cluster, *names) > fault_count, f"{behavior.__name__} never took effect"
+    finally:
+        cluster.restart(*names)
+
+
+if __name__ == "__main__":
+    from fedvault.cluster import launcher
+
+    getattr(importlib.import_module(sys.argv[4]), sys.argv[5])(*sys.argv[6:])
+    sys.exit(launcher.main())

@@ -1,0 +1,124 @@
+"""Behaviors of faulty storage nodes and disks, for `faulty_servers`."""
+
+import asyncio
+import errno
+import os
+from pathlib import Path
+
+from fedvault.errors import IntegrityError, RefusedError
+from fedvault.formats.blobs import Receipt
+from fedvault.network.server import Reply, Server
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.uploads import Uploads
+from tests.support.faulty_servers import record_fault, wrap_method
+
+
+def _replace_replies(create_reply):
+    """`create_reply(table, chunks)` gets the correct reply's parts."""
+
+    @wrap_method(Reads, "read_shard")
+    async def read_shard(original, reads, peer, request):
+        reply = await original(reads, peer, request)
+        chunks = bytes(reply.body)
+        if reply.on_sent:
+            reply.on_sent()
+        record_fault()
+        return create_reply(reply.value, chunks)
+
+
+def send_wrong_bytes():
+    _replace_replies(lambda table, chunks: Reply(table, chunks[:-1] + bytes([chunks[-1] ^ 1])))
+
+
+def send_wrong_table():
+    _replace_replies(lambda table, chunks: Reply(bytes(len(table)), chunks[::-1]))
+
+
+def send_truncated_bytes():
+    _replace_replies(lambda table, chunks: Reply(table, chunks[:-64]))
+
+
+def report_corruption():
+    @_replace_replies
+    def raise_error(table, chunks):
+        raise IntegrityError("a false report of corruption")
+
+
+def stall_reads(member, trigger_path):
+    """Never answer a read of `member`'s update once `trigger_path` exists."""
+
+    @wrap_method(Reads, "read_shard")
+    async def read_shard(original, reads, peer, request):
+        if request.blob.header.member == member and Path(trigger_path).exists():
+            record_fault()
+            await asyncio.Future()
+        return await original(reads, peer, request)
+
+
+def discard_shards(member=None):
+    """Sign a receipt and keep nothing, for every blob or only for the updates of `member`."""
+
+    @wrap_method(Uploads, "store")
+    async def store(original, uploads, body):
+        claim = uploads._uploads[id(body)].claim
+        if member not in (None, claim.blob.header.member):
+            return await original(uploads, body)
+        record_fault()
+        uploads.end_upload(body)
+        return uploads._node.sign_receipt(claim)
+
+
+def sign_invalid_receipts():
+    def sign_receipt(node, claim):
+        record_fault()
+        return Receipt(node.node_id, bytes(64))
+
+    Node.sign_receipt = sign_receipt
+
+
+def refuse_uploads():
+    async def admit(*arguments):
+        record_fault()
+        raise RefusedError("a false refusal", "round_closed")
+
+    Uploads.admit = admit
+
+
+def fail_system_call(function_name, error_name, trigger_path):
+    """Make `os.<function_name>` fail while `trigger_path` exists."""
+
+    @wrap_method(os, function_name)
+    def fail(original, *arguments):
+        if Path(trigger_path).exists():
+            record_fault()
+            raise OSError(getattr(errno, error_name), error_name)
+        return original(*arguments)
+
+
+def trickle_replies(bytes_per_second):
+    """Put a slow link behind the node's address: it listens on another port, and forwards to it."""
+
+    async def copy_stream(reader, writer, chunk_bytes, delay_seconds):
+        try:
+            while data := await reader.read(chunk_bytes):
+                writer.write(data)
+                if delay_seconds and len(data) == chunk_bytes:
+                    record_fault()
+                    await asyncio.sleep(delay_seconds)
+        finally:
+            writer.close()
+
+    @wrap_method(Server, "start")
+    async def start(original, server, address):
+        await original(server, "127.0.0.1:0")
+
+        async def forward(client_reader, client_writer):
+            reader, writer = await asyncio.open_connection(*server.address.split(":"))
+            await asyncio.gather(
+                copy_stream(client_reader, writer, 2**16, 0),
+                copy_stream(reader, client_writer, 4096, 4096 / int(bytes_per_second)),
+                return_exceptions=True,
+            )
+
+        server.proxy = await asyncio.start_server(forward, *address.split(":"))

@@ -1,0 +1,171 @@
+"""Behaviors of faulty validators, for `faulty_servers`."""
+
+import asyncio
+import itertools
+import random
+import secrets
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from fedvault.consensus.effects import Send
+from fedvault.consensus.messages import VOTE_TAGS, PendingRecords, Proposal, Vote, VoteKind
+from fedvault.consensus.replica import Replica
+from fedvault.errors import RefusedError
+from fedvault.formats import requests
+from fedvault.formats.encoding import Tag, encode
+from fedvault.formats.round_records import RestartRecord
+from fedvault.ledger import prover
+from fedvault.services.validator.service import Validator
+from tests.support.faulty_servers import record_fault, wrap_method
+
+
+def _replace_answers(create_answer):
+    """`create_answer(validator, request, answer)` may await `answer(request)` for the correct reply."""
+
+    @wrap_method(Validator, "_answer_request")
+    async def answer_request(original, validator, sender, request):
+        record_fault()
+        return await create_answer(validator, request, lambda request: original(validator, sender, request))
+
+
+def stay_silent():
+    _replace_answers(lambda validator, request, answer: asyncio.Future())
+
+
+def refuse_everything():
+    codes = itertools.cycle(RefusedError.codes)
+
+    @_replace_answers
+    async def refuse(validator, request, answer):
+        raise RefusedError("a false refusal", next(codes))
+
+
+def report_not_found():
+    @_replace_answers
+    async def find_nothing(validator, request, answer):
+        if isinstance(request, requests.RunQuery) and isinstance(request.query, requests.EvidenceQuery):
+            return []
+        return await answer(request) if isinstance(request, requests.ReadBarrier) else None
+
+
+def serve_stale_head():
+    """Answer at once with the head from the start, which has a valid proof."""
+    heads = []
+
+    @_replace_answers
+    async def repeat_head(validator, request, answer):
+        heads[:] = heads or [prover.create_head_proof(validator._ledger, 0)]
+        return heads[0] if isinstance(request, requests.GetHead | requests.ReadBarrier) else None
+
+
+def prove_another_record():
+    """Reply with valid proofs of the first record, and commit nothing that a client submits."""
+
+    @_replace_answers
+    async def substitute(validator, request, answer):
+        proof = prover.create_record_proof(validator._ledger, 0, 0)
+        match request:
+            case requests.SubmitRecord() | requests.GetRecord():
+                return proof
+            case requests.FindRecord():
+                return requests.FoundRecord(proof, ())
+        return await answer(request)
+
+
+def forge_proofs():
+    """Claim that every submitted record is committed, with the proof of another."""
+
+    @_replace_answers
+    async def forge(validator, request, answer):
+        if isinstance(request, requests.SubmitRecord):
+            return replace(prover.create_record_proof(validator._ledger, 0, 0), record=request.record)
+        reply = await answer(request)
+        if isinstance(reply, requests.HeadProof):
+            return replace(reply, state=replace(reply.state, round=replace(reply.state.round, number=999)))
+        return reply
+
+
+def name_wrong_holders():
+    @_replace_answers
+    async def rotate_holders(validator, request, answer):
+        reply = await answer(request)
+        if isinstance(reply, requests.FoundRecord):
+            return replace(reply, holders=(*reply.holders[1:], 10**6))
+        return reply
+
+
+def mutate_value(value, generator):
+    """Return decoded MessagePack `value` with one part changed."""
+    match value:
+        case [_, *_] if generator.random() < 0.9:
+            index = generator.randrange(len(value))
+            return [*value[:index], mutate_value(value[index], generator), *value[index + 1 :]]
+        case list():
+            return generator.choice((None, [], value[1:], value[::-1], value * 2))
+        case bool():
+            return not value
+        case int():
+            return generator.choice((0, value + 1, 2**53))
+        case bytes():
+            return generator.randbytes(len(value))
+    return generator.choice((None, "", "member-00"))
+
+
+def mutate_replies():
+    generator = random.Random(0)
+
+    @_replace_answers
+    async def mutate(validator, request, answer):
+        return mutate_value(msgpack.decode(encode(await answer(request))), generator)
+
+
+def _replace_sends(create_sends):
+    """`create_sends(replica, send)` returns the effects that replace one Send."""
+
+    @wrap_method(Replica, "handle_events")
+    def handle_events(original, replica, *arguments):
+        return [
+            item
+            for effect in original(replica, *arguments)
+            for item in (create_sends(replica, effect) if isinstance(effect, Send) else [effect])
+        ]
+
+
+def censor_records():
+    """Accept records and drop them. As the leader, propose none."""
+
+    @_replace_answers
+    async def drop_record(validator, request, answer):
+        return await (asyncio.Future() if isinstance(request, requests.SubmitRecord) else answer(request))
+
+    Replica._get_candidates = lambda replica, digests: []
+    _replace_sends(lambda replica, send: [] if isinstance(send.message, PendingRecords) else [send])
+
+
+def equivocate(member):
+    """Propose a different valid block to each validator, and vote for each."""
+    keys = []
+
+    @wrap_method(Validator, "_select_identity")
+    def remember_key(original, validator):
+        keys.append(original(validator)[0])
+        return original(validator)
+
+    @_replace_sends
+    def split_proposal(replica, send):
+        if not isinstance(send.message, Proposal) or not replica.is_ready:
+            return [send]
+        record_fault()
+        ledger, header = replica.ledger, send.message.block.header
+        parent, sends = replica._simplex.tree.execute_chain(header.parent), []
+        for recipient in send.recipients:
+            nonce, consortium_id = secrets.token_bytes(32), ledger.genesis.consortium_id
+            record = RestartRecord(member, nonce, keys[-1].sign(Tag.RESTART, consortium_id, nonce))
+            snapshot = ledger.build_block(parent, header.epoch, header.view, [record])
+            sends.append(Send((recipient,), replace(send.message, block=snapshot.block)))
+            for kind in (VoteKind.NOTARIZE, VoteKind.FINALIZE):
+                value = (header.epoch, header.view, snapshot.digest)
+                signature = keys[-1].sign(VOTE_TAGS[kind], consortium_id, value)
+                sends.append(Send((recipient,), Vote(kind, *value, signature)))
+        return sends
