@@ -1,7 +1,7 @@
 """A client for one command."""
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -13,19 +13,24 @@ if TYPE_CHECKING:
 
 
 @contextmanager
-def open_client(home: Path) -> "Iterator[Client]":
-    """Yield the home's client. A terminal on standard error shows the stage that the command is in."""
-    from fedvault.client.api import Client
-
+def _show_stages() -> Iterator[Callable[[str], None] | None]:
     if not sys.stderr.isatty():
-        with Client(home) as client:
-            yield client
+        yield None
         return
     from rich.console import Console
     from rich.text import Text
 
-    with (
-        Console(stderr=True).status("connecting") as status,
-        Client(home, lambda stage: status.update(Text(escape_text(stage)))) as client,
-    ):
+    with Console(stderr=True).status("connecting") as status:
+        yield lambda stage: status.update(Text(escape_text(stage)))
+
+
+@contextmanager
+def open_client(home: Path) -> "Iterator[Client]":
+    """Yield the home's client. A terminal on standard error shows the stage that the command is in."""
+    from fedvault.client.api import Client
+
+    with _show_stages() as on_progress, Client(home, on_progress) as client:
+        # A command uses each buffer once. A virtual machine may have to fetch every new huge page from its
+        # host, which more than doubled the time of `submit` (journal/52-command-start-up.md).
+        client.session.buffers.uses_huge_pages = False
         yield client

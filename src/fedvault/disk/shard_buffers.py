@@ -23,6 +23,7 @@ class BufferPool:
 
     def __init__(self, max_idle_bytes: int) -> None:
         self._max_idle_bytes = max_idle_bytes
+        self.uses_huge_pages = True
         self._idle: list[mmap.mmap] = []
         # Reentrant, because the garbage collector can run `_release` inside `allocate`.
         self._lock = threading.RLock()
@@ -40,7 +41,7 @@ class BufferPool:
             memory = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
             # Huge pages save page faults, and give O_DIRECT fewer and larger segments (journal/26).
             with contextlib.suppress(OSError):
-                memory.madvise(mmap.MADV_HUGEPAGE)
+                memory.madvise(mmap.MADV_HUGEPAGE if self.uses_huge_pages else mmap.MADV_NOHUGEPAGE)
         # Every view references its exporter, so the exporter's lifetime is the buffer's use.
         exporter = (ctypes.c_ubyte * capacity).from_buffer(memory)
         weakref.finalize(exporter, self._release, memory).atexit = False
