@@ -60,3 +60,16 @@ forgotten vote. The planted "no restart rule" therefore removes both defenses.
   refusals, not only its losses.
 - A seed is a poor regression test, since any change to the code or the generator changes its schedule. The failing seeds
   are kept, but each bug also has a scripted test.
+
+## Results
+
+After the fixes in journals 56 and 57, with consensus as of commit e570acc, on 12 processes of a shared and heavily loaded
+32-core machine. No seed failed. The last column is simulated time from the end of the faults to the next commit.
+
+| Validators | Seeds | Process time a seed | Blocks | Epoch changes | Restarts | Longest recovery |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 0 to 99,999 | 53 ms | 1,497,375 | 29,473 | 201,796 | 4.65 s |
+| 7 | 0 to 69,999 | 116 ms | 1,152,363 | 23,949 | 223,611 | 7.25 s |
+| 40 | 0 to 999 | 3.7 s | 30,024 | 296 | 15,511 | 2.85 s |
+
+The failure detector changed afterwards. At commit 74e82eb, 10,000 new seeds at n = 4 and 3,000 at n = 7 passed.
