@@ -104,6 +104,24 @@ def test_unreadable_input_is_excluded_by_a_ledger_record(cluster):
     assert current.list_evidence() == []
 
 
+@pytest.mark.parametrize("rule", ["clipped_mean", "trimmed_mean"])
+def test_aggregator_drops_an_input_that_was_lost_after_it_read_it(create_cluster, rule):
+    cluster = create_cluster(start=False, aggregation={"rule": rule})
+    cluster.start(environment={"FEDVAULT_LOG_LEVEL": "debug"})
+    current, nodes = ControlledRound(cluster), cluster.list_names("storage")
+    early, late, stopped = cluster.list_names("aggregator")
+    cluster.kill(late, stopped)
+    current.submit_updates(cluster.members[:1])
+    wait_until(lambda: "added an update" in cluster.read_log(early))
+    cluster.kill(*nodes)
+    for path in list((cluster.directory / "data").rglob("1-*.shard")):
+        path.unlink()
+    cluster.start(*nodes, late)
+    current.submit_updates(cluster.members[1:])
+    current.check_model(cluster.members[1:], {"member-00": "unreadable"})
+    assert current.list_evidence() == []
+
+
 @pytest.mark.parametrize("rule", ["mean", "trimmed_mean"])
 def test_rule_matches_its_definition(create_cluster, layout, rule):
     cluster = create_cluster(layout=layout, aggregation={"rule": rule}, rounds=MANUAL_CLOSE)

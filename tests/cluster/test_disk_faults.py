@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import resource
 import signal
 import subprocess
@@ -158,3 +159,6 @@ def test_killed_client_retries_without_evidence(current, tmp_path, request_name,
     with pytest.raises(RefusedError, match="already"):
         current.cluster.get_client(SENDER).submit_update(other_update, current.number)
     check_retry(current)
+    # One shard root for each update and the model: the retry encrypted the same bytes under the same key.
+    paths = (current.cluster.directory / "data").rglob(f"{current.number}-*.shard")
+    assert len({re.search("[0-9a-f]{64}", path.name)[0] for path in paths}) == 5

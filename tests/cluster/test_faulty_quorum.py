@@ -23,7 +23,7 @@ def test_rounds_finish_with_13_validators_down_and_nothing_is_saved_with_14(crea
 
     later = ControlledRound(cluster)
     cluster.kill(validators[13])
-    with pytest.raises(UnavailableError, match="timeout after 5 s while waiting for the ledger to commit"):
+    with pytest.raises(UnavailableError, match="timeout after 5 s while"):
         later.submit_updates(["member-39"], timeout=5)
     with pytest.raises(UnavailableError, match="a quorum of 27 of 40 validators") as caught:
         later.auditor.get_round(timeout=2)

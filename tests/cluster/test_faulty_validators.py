@@ -24,10 +24,12 @@ def shared_cluster(create_module_cluster):
     [
         behaviors.stay_silent,
         behaviors.refuse_everything,
+        behaviors.refuse_records,
         behaviors.report_not_found,
         behaviors.serve_stale_head,
         behaviors.prove_another_record,
         behaviors.forge_proofs,
+        behaviors.forge_state,
         behaviors.name_wrong_holders,
         behaviors.mutate_replies,
         behaviors.censor_records,

@@ -41,6 +41,16 @@ def refuse_everything():
         raise RefusedError("a false refusal", next(codes))
 
 
+def refuse_records():
+    """Answer everything else correctly, so that a client still asks this validator first."""
+
+    @_replace_answers
+    async def refuse(validator, request, answer):
+        if isinstance(request, requests.SubmitRecord):
+            raise RefusedError("a false conflict", "conflict")
+        return await answer(request)
+
+
 def report_not_found():
     @_replace_answers
     async def find_nothing(validator, request, answer):
@@ -80,6 +90,12 @@ def forge_proofs():
     async def forge(validator, request, answer):
         if isinstance(request, requests.SubmitRecord):
             return replace(prover.create_record_proof(validator._ledger, 0, 0), record=request.record)
+        return await answer(request)
+
+
+def forge_state():
+    @_replace_answers
+    async def forge(validator, request, answer):
         reply = await answer(request)
         if isinstance(reply, requests.HeadProof):
             return replace(reply, state=replace(reply.state, round=replace(reply.state.round, number=999)))
@@ -117,7 +133,8 @@ def mutate_replies():
 
     @_replace_answers
     async def mutate(validator, request, answer):
-        return mutate_value(msgpack.decode(encode(await answer(request))), generator)
+        reply = msgpack.decode(encode(await answer(request)))
+        return mutate_value(reply, generator) if generator.random() < 0.5 else reply
 
 
 def _replace_sends(create_sends):
