@@ -61,6 +61,13 @@ def timeout_option(default: float = 60.0, *, expose_value: bool = True) -> Calla
     )
 
 
+def get_explicit_timeout() -> float | None:
+    """Return --timeout if the user gave it. A read of all history applies the default to each step."""
+    context = click.get_current_context()
+    is_default = context.get_parameter_source("timeout") == click.core.ParameterSource.DEFAULT
+    return None if is_default else float(context.params["timeout"])
+
+
 def client_options(default_timeout: float = 60.0) -> Callable[[F], F]:
     """Add --home, --timeout and --json. The command receives `home` and `timeout`."""
     return lambda function: home_option(timeout_option(default_timeout)(json_option(function)))

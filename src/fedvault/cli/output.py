@@ -1,7 +1,9 @@
 """Results on standard output and progress on standard error. Text from users never acts as a control code."""
 
 import json
+import shutil
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -10,6 +12,7 @@ import click
 
 JSON_MODE_KEY = "fedvault.json"
 PROGRESS_LOG_INTERVAL_SECONDS = 5.0
+MAX_SPOOL_BYTES = 2**23
 
 
 def escape_text(value: object) -> str:
@@ -48,6 +51,21 @@ def format_records(records: Iterable[Mapping[str, object]], keys: Sequence[str])
     """Yield a table of the `keys` of JSON objects."""
     rows = ([record.get(key) for key in keys] for record in records)
     yield from format_table([key.replace("_", " ") for key in keys], rows)
+
+
+def print_record_pages(pages: Iterable[Sequence[Mapping[str, object]]], keys: Sequence[str]) -> None:
+    """Print one table, or one JSON array, with one page in memory. Only the first page may be empty."""
+    if not is_json_mode():
+        for index, page in enumerate(pages):
+            print_result(None, list(format_records(page, keys))[1 if index else 0 :])
+        return
+    # If a later page fails, the error must be the only JSON value on standard output.
+    with tempfile.SpooledTemporaryFile(MAX_SPOOL_BYTES, "w+") as file:
+        for index, page in enumerate(pages):
+            file.write((", " if index else "[") + json.dumps(page)[1:-1])
+        file.write("]\n")
+        file.seek(0)
+        shutil.copyfileobj(file, sys.stdout)
 
 
 def format_bytes(byte_count: float) -> str:

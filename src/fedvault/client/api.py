@@ -184,7 +184,15 @@ class Client:
         validator: str | None = None,
         *,
         first_index: int = 0,
+        limit: int | None = None,
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> list[results.LogEntry]:
-        """Return the ledger's records; with `validator`, the prefix that this member's validator has."""
-        return self.run(ledger_reads.list_records(self.session.ledger, validator, first_index), timeout)
+        """Return the ledger's records; with `validator`, the prefix that this member's validator has.
+
+        A year has millions of records: read them in pages, with `first_index` and `limit`.
+        """
+        if first_index < 0 or (limit is not None and limit < 1):
+            raise InvalidInputError(f"first_index={first_index} must be >= 0, and limit={limit} >= 1")
+        return self.run(
+            ledger_reads.list_records(self.session.ledger, validator, first_index, limit), timeout
+        )

@@ -2,13 +2,14 @@
 
 from collections.abc import AsyncIterator
 from contextlib import suppress
+from functools import partial
 
 from fedvault.client import results
 from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.validators import REPLY_TIMEOUT_SECONDS
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
-from fedvault.formats.blocks import Block, BlockBatch
+from fedvault.formats.blocks import Block, BlockBatch, RecordProof
 from fedvault.formats.config import Endpoint
 from fedvault.formats.records import compute_record_digest, get_record_kind, get_record_subject
 from fedvault.formats.round_records import ModelRecord
@@ -76,12 +77,22 @@ async def list_evidence(
     ]
 
 
-async def _iterate_own_blocks(ledger: LedgerClient, endpoint: Endpoint) -> AsyncIterator[Block]:
-    """Yield the blocks that one validator has. It may be epochs behind, so it gets its own verifier."""
-    verifier, height = Verifier(ledger.genesis), 1
-    while batch := await ledger.validators.pool.call(
-        endpoint, requests.GetBlocks(height, verifier.epoch), BlockBatch | None, timeout=REPLY_TIMEOUT_SECONDS
-    ):
+async def _iterate_own_blocks(
+    ledger: LedgerClient, endpoint: Endpoint, first_index: int
+) -> AsyncIterator[Block]:
+    """Yield the blocks that one validator has, from the one with the record `first_index`.
+
+    The validator may be epochs behind, so it gets its own verifier.
+    """
+    verifier = Verifier(ledger.genesis)
+    call = partial(ledger.validators.pool.call, endpoint, timeout=REPLY_TIMEOUT_SECONDS)
+    if (proof := await call(requests.GetRecord(first_index, verifier.epoch), RecordProof | None)) is None:
+        return
+    verifier.verify_record(proof)
+    if proof.ledger_index != first_index:
+        raise IntegrityError(f"the proof is for ledger index {proof.ledger_index}, expected {first_index}")
+    height = proof.header.height
+    while batch := await call(requests.GetBlocks(height, verifier.epoch), BlockBatch | None):
         verifier.verify_batch(batch, height)
         for block in batch.blocks:
             yield block
@@ -89,9 +100,9 @@ async def _iterate_own_blocks(ledger: LedgerClient, endpoint: Endpoint) -> Async
 
 
 async def list_records(
-    ledger: LedgerClient, validator: str | None, first_index: int = 0
+    ledger: LedgerClient, validator: str | None, first_index: int = 0, limit: int | None = None
 ) -> list[results.LogEntry]:
-    """Return the records from `first_index` on: all that are committed, or those that `validator` has."""
+    """Return up to `limit` records from `first_index` on: committed ones, or those that `validator` has."""
     if validator is None:
         head = await ledger.read_barrier()
         if first_index >= head.state.record_count:
@@ -103,12 +114,20 @@ async def list_records(
             await ledger.wait_for_head()
         if validator not in ledger.head.config.members_by_name:
             raise InvalidInputError(f"validator={validator!r} is not the name of a member")
-        blocks = _iterate_own_blocks(ledger, ledger.head.config.members_by_name[validator].validator)
-    return [
-        results.LogEntry(
-            index, get_record_kind(record), compute_record_digest(record).hex(), *get_record_subject(record)
+        endpoint = ledger.head.config.members_by_name[validator].validator
+        blocks = _iterate_own_blocks(ledger, endpoint, first_index)
+    entries: list[results.LogEntry] = []
+    async for block in blocks:
+        entries += (
+            results.LogEntry(
+                index,
+                get_record_kind(record),
+                compute_record_digest(record).hex(),
+                *get_record_subject(record),
+            )
+            for index, record in enumerate(block.records, block.header.first_index)
+            if index >= first_index
         )
-        async for block in blocks
-        for index, record in enumerate(block.records, block.header.first_index)
-        if index >= first_index
-    ]
+        if limit is not None and len(entries) >= limit:
+            break
+    return entries[:limit]

@@ -13,6 +13,7 @@ from fedvault.cli.options import (
     ROUND_NUMBER,
     client_options,
     format_examples,
+    get_explicit_timeout,
     offline_options,
 )
 from fedvault.cli.output import format_records, print_result, show_progress
@@ -44,10 +45,8 @@ def _connect(home: Path, timeout: float, description: str) -> "Iterator[LiveClus
     from fedvault.audit.live import LiveCluster
     from fedvault.client.api import Client
 
-    source = click.get_current_context().get_parameter_source("timeout")
-    total_timeout = None if source == click.core.ParameterSource.DEFAULT else timeout
     with Client(home) as client, show_progress(description) as on_progress:
-        yield LiveCluster(client, timeout, total_timeout, on_progress)
+        yield LiveCluster(client, timeout, get_explicit_timeout(), on_progress)
 
 
 def _print_report(report: "Report") -> None:

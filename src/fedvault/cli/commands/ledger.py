@@ -1,5 +1,7 @@
 """`fedvault round show`, `evidence list` and `ledger log`."""
 
+import itertools
+import math
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,13 +10,15 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples
-from fedvault.cli.output import format_records, format_table, print_result
+from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples, get_explicit_timeout
+from fedvault.cli.output import format_records, format_table, print_record_pages, print_result
 
 if TYPE_CHECKING:
+    from fedvault.client.api import Client
     from fedvault.client.results import Round
 
 SHORT_DIGEST_LENGTH = 16
+LOG_PAGE_SIZE = 20_000
 
 
 def _format_round(value: "Round") -> Iterator[str]:
@@ -87,6 +91,20 @@ def ledger() -> None:
     """Inspect the ledger."""
 
 
+def _iterate_log_pages(
+    client: "Client", validator: str | None, first_index: int, timeout: float
+) -> Iterator[list[dict[str, object]]]:
+    """An explicit --timeout bounds all pages together, and the default bounds each."""
+    deadline = time.monotonic() + (get_explicit_timeout() or math.inf)
+    for index in itertools.count(first_index, LOG_PAGE_SIZE):
+        remaining = round(max(min(timeout, deadline - time.monotonic()), 0.0), 3)
+        records = client.list_records(validator, first_index=index, limit=LOG_PAGE_SIZE, timeout=remaining)
+        if records or index == first_index:
+            yield [record.to_json() for record in records]
+        if len(records) < LOG_PAGE_SIZE:
+            return
+
+
 @ledger.command(
     "log",
     epilog=format_examples(
@@ -99,6 +117,5 @@ def ledger() -> None:
 def show_log(validator: str | None, from_index: int, home: Path, timeout: float) -> None:
     """List the records in commit order."""
     with open_client(home) as client:
-        records = client.list_records(validator, first_index=from_index, timeout=timeout)
-    entries = [record.to_json() for record in records]
-    print_result(entries, format_records(entries, ["index", "kind", "round", "member", "digest"]))
+        pages = _iterate_log_pages(client, validator, from_index, timeout)
+        print_record_pages(pages, ["index", "kind", "round", "member", "digest"])
