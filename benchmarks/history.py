@@ -1,154 +1,46 @@
-"""Times a cluster with a long synthetic history against an empty one: python -m benchmarks.history --help
+"""Measures whether cost grows with history: python -m benchmarks.history SCENARIO DIRECTORY
 
-The history has full-size records with placeholder signatures, under one real finalization. Its shards are on
-stopped nodes, and on one running node as sparse files. Relocations of those shards have real signatures.
+year:      a synthetic year against an empty cluster: catch-up, restarts, reads, rounds and relocations
+catch-up:  one empty validator fetches the synthetic year from one other, so --members 40 fits on a disk
+soak:      latency, CPU time, memory, open files and file sizes over 1,000 small rounds
 """
 
 import argparse
 import asyncio
 import os
+import random
+import re
 import shutil
+import subprocess
+import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from itertools import cycle, repeat
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from itertools import cycle, islice, repeat
+from multiprocessing import get_context
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 import msgspec
 
 from benchmarks.repair import print_figures
+from benchmarks.synthetic_history import SyntheticHistory
 from fedvault import Client
 from fedvault.cli.bench import usage
 from fedvault.client.tasks import gather_all
-from fedvault.disk.home import Home
-from fedvault.disk.ledger_database import LedgerDatabase
-from fedvault.disk.shard_files import ShardFiles, ShardKey, compute_file_size
-from fedvault.formats.blobs import Blob, BlobHeader, Receipt
-from fedvault.formats.blocks import CommitProof, QuorumCertificate
-from fedvault.formats.config import compute_quorum
-from fedvault.formats.encoding import Tag, decode
-from fedvault.formats.repair import Move, Relocation, RelocationRecord
+from fedvault.formats.repair import MAX_RECORD_MOVES
 from fedvault.formats.requests import SubmitRecord
-from fedvault.formats.round_records import CloseRecord, ModelRecord, UpdateRecord
-from fedvault.formats.state import BlobEntry
-from fedvault.formats.statements import (
-    AttestedManifest,
-    Exclusion,
-    Manifest,
-    SignedStatement,
-    Statement,
-    ValidatorSignatures,
-)
-from fedvault.ledger.chain import Ledger
-from fedvault.ledger.placement import select_nodes
-from fedvault.ledger.repair import create_move_claim, select_new_holder
-from fedvault.ledger.tables import Table, build_key
 from fedvault.services.validator.data_directory import DATABASE_NAME
-from tests.cluster.harness import run_cluster
-from tests.support.storage import get_storage_status, set_node_states
+from tests.cluster.harness import run_cluster, wait_until
+from tests.support.storage import set_node_states
 
 TIMEOUT = 3600
-BLOCKS_PER_COMMIT = 20
+ROUNDS_PER_YEAR = 52_560
 # 1.5 million relocations in 64 minutes, from about 100 repairers at a time.
 MOVES_PER_SECOND = 400
 MOVES_PER_RECORD = 4
-ROUND_PAUSE_SECONDS = 0.7
-
-
-class UncheckedLedger(Ledger):
-    def _begin_transition(self, parent):
-        transition = super()._begin_transition(parent)
-        transition.verify_signatures = False
-        return transition
-
-
-class History:
-    """The second half of each member's nodes is never started."""
-
-    def __init__(self, cluster, shard_file_count):
-        self.cluster, self.genesis, self.config = cluster, cluster.genesis, cluster.genesis.config
-        config, storage = self.config, self.config.storage
-        self.stopped_ids = [
-            node.node_id
-            for item in config.members
-            for node in item.storage_nodes[len(item.storage_nodes) // 2 :]
-        ]
-        self.holders = select_nodes(config, storage, (), self.stopped_ids, storage.code.shard_count)
-        self.measured = config.node_owners[self.holders[0]].storage_nodes[0]
-        stopped_names = {config.nodes[node_id].name for node_id in self.stopped_ids}
-        self.running_names = [name for name in cluster.list_names() if name not in stopped_names]
-        self.remaining_file_count = shard_file_count
-
-    def load_key(self, node_id):
-        name, _, index = self.config.nodes[node_id].name.rpartition("-storage-")
-        return Home(self.cluster.get_home(name)).load_signing_key(f"storage-{index}")
-
-    def create_update(self, files, round_state, member):
-        header = BlobHeader(round_state.number, member, self.genesis.update_length, self.config.storage.code)
-        blob, holders = Blob(header, os.urandom(32)), self.holders
-        if self.remaining_file_count:
-            self.remaining_file_count -= 1
-            holders = [self.measured.node_id, *holders[1:]]
-            path = files.get_path(ShardKey.from_blob(blob, 0, 0))
-            path.parent.mkdir(exist_ok=True)
-            with path.open("wb") as file:
-                file.truncate(compute_file_size(header))
-        parent = round_state.parent.fingerprint
-        statement = Statement(blob, os.urandom(32), parent, self.genesis.spec_digest, 0, bytes(80))
-        receipts = tuple(Receipt(node_id, bytes(64)) for node_id in holders)
-        return UpdateRecord(SignedStatement(statement, bytes(64)), receipts)
-
-    def create_round(self, files, round_state):
-        """Every update is excluded, so that the real model stays the parent."""
-        members, number = self.cluster.members, round_state.number
-        votes = ValidatorSignatures.from_mapping(
-            dict.fromkeys(range(compute_quorum(len(members))), bytes(64))
-        )
-        excluded = tuple(Exclusion(member, "non_finite") for member in members)
-        manifest = Manifest(number, round_state.parent.fingerprint, self.config.rule, (), excluded, None)
-        return [
-            *(self.create_update(files, round_state, member) for member in members),
-            CloseRecord(number, 0, False, votes),
-            ModelRecord(AttestedManifest(manifest, ()), ()),
-        ]
-
-    def append_rounds(self, ledger, round_count):
-        keys = [
-            Home(self.cluster.get_home(name)).load_signing_key("validator") for name in self.cluster.members
-        ]
-        files = ShardFiles(self.cluster.get_data_directory(self.measured.name), b"", None)
-        snapshot = ledger.head
-        for index in range(1, round_count + 1):
-            records = self.create_round(files, snapshot.state.round)
-            snapshot = ledger.build_block(snapshot, 0, snapshot.header.view + 1, records)
-            assert len(snapshot.block.records) == len(records)
-            if index % BLOCKS_PER_COMMIT == 0 or index == round_count:
-                value = (0, snapshot.header.view, snapshot.digest)
-                signers = enumerate(keys if index == round_count else ())
-                votes = {i: key.sign(Tag.FINALIZE, self.genesis.consortium_id, value) for i, key in signers}
-                certificate = QuorumCertificate(*value, ValidatorSignatures.from_mapping(votes))
-                ledger.commit(snapshot, CommitProof(snapshot.header, certificate))
-
-    def create_relocations(self, ledger, move_count):
-        """Return records that move shard 1 of the newest blobs."""
-        consortium_id, repairer_id, relocations = self.genesis.consortium_id, self.holders[2], []
-        candidates = [node_id for node_id in self.stopped_ids if node_id not in self.holders]
-        new_id = select_new_holder(self.config, self.holders, 1, candidates)
-        new_key, repairer_key = self.load_key(new_id), self.load_key(repairer_id)
-        first_round = ledger.head.state.round.number - move_count // len(self.cluster.members)
-        key_range = build_key(Table.BLOB, first_round), build_key(Table.BLOB, 2**60)
-        for _, value in ledger.store.scan_values(*key_range, move_count):
-            entry = decode(value, BlobEntry)
-            receipt = Receipt(new_id, new_key.sign(Tag.RECEIPT, consortium_id, create_move_claim(entry, 1)))
-            relocations.append(Relocation(entry, (Move(1, receipt),)))
-        batches = [
-            tuple(relocations[i : i + MOVES_PER_RECORD]) for i in range(0, move_count, MOVES_PER_RECORD)
-        ]
-        return [
-            RelocationRecord(batch, repairer_id, repairer_key.sign(Tag.RELOCATION, consortium_id, batch))
-            for batch in batches
-        ]
+MAX_RECORDS_IN_FLIGHT = 16
+MAX_ROUND_PAUSE_SECONDS = 0.5
+SOAK_STEP_COUNT = 5
 
 
 def time_call(function, *arguments, **options):
@@ -157,115 +49,240 @@ def time_call(function, *arguments, **options):
     return time.monotonic() - start
 
 
-def describe_process(cluster, name):
-    pid = cluster.get_pid(name)
+def describe_process(pid):
+    """Return the sums over the process and its children. Resident memory includes shared pages."""
+    pids = usage.list_process_tree(pid)
+    statuses = "".join(Path(f"/proc/{item}/status").read_text() for item in pids)
     return {
-        "cpu_seconds": usage.read_cpu_seconds(pid),
-        "peak_mb": usage.read_peak_memory(pid) // 10**6,
-        "open_files": len(os.listdir(f"/proc/{pid}/fd")),
+        "cpu_seconds": sum(map(usage.read_cpu_seconds, pids)),
+        "resident_mb": sum(map(int, re.findall(r"VmRSS:\s+(\d+)", statuses))) * 1024 / 10**6,
+        "peak_mb": sum(map(usage.read_peak_memory, pids)) // 10**6,
+        "open_files": sum(len(os.listdir(f"/proc/{item}/fd")) for item in pids),
     }
 
 
-def time_rounds(cluster, label, count, pause_seconds=0.0):
-    """Time burst rounds of small updates, after one warm-up round."""
-    clients, durations = [cluster.get_client(member) for member in cluster.members], []
+def print_processes(label, cluster, names):
+    for name in names:
+        print_figures(f"{label}: {name}", **describe_process(cluster.get_pid(name)))
+
+
+def print_durations(label, durations):
+    milliseconds = [1000 * seconds for seconds in durations]
+    figures = {f"{function.__name__}_ms": function(milliseconds) for function in (median, mean, max)}
+    print_figures(label, count=len(durations), **figures, load=os.getloadavg()[0])
+
+
+def time_round(cluster, max_pause_seconds=MAX_ROUND_PAUSE_SECONDS):
+    """Return the seconds from the first submission of a burst round of small updates to its model."""
+    clients = [cluster.get_client(member) for member in cluster.members]
     model = clients[0].get_model()
+    number = model.next_round
+    updates = [cluster.create_update(member, number, model) for member in cluster.members]
+    time.sleep(random.uniform(0, max_pause_seconds))
     with ThreadPoolExecutor(len(clients)) as executor:
-        for _ in range(count + 1):
-            time.sleep(pause_seconds)
-            number = model.next_round
-            updates = [cluster.create_update(member, number, model) for member in cluster.members]
-            start = time.monotonic()
-            list(executor.map(Client.submit_update, clients, updates, repeat(number)))
-            model = clients[0].wait_for_model(number, TIMEOUT)
-            durations.append(time.monotonic() - start)
-    print_figures(label, median=median(durations[1:]), max=max(durations[1:]), load=os.getloadavg()[0])
-    return number
+        start = time.monotonic()
+        list(executor.map(Client.submit_update, clients, updates, repeat(number)))
+        clients[0].wait_for_model(number, TIMEOUT)
+        return time.monotonic() - start
 
 
-async def submit_relocations(session, records):
-    """Submit MOVES_PER_SECOND, once a second as repairers do, but without their pause for round traffic."""
-    validators, step = session.ledger.validators, MOVES_PER_SECOND // MOVES_PER_RECORD
-    for start in range(0, len(records), step):
-        await asyncio.sleep(-time.time() % 1)
-        await gather_all(
-            validators.call(endpoint, SubmitRecord(record, 0), msgspec.Raw)
-            for endpoint, record in zip(cycle(validators.endpoints), records[start : start + step])
-        )
+def compare_rounds(label, cluster, control, should_continue):
+    """Alternate rounds between the clusters while `should_continue(completed_count)`."""
+    pairs = []
+    while should_continue(len(pairs)):
+        pairs.append((time_round(cluster), time_round(control)))
+    for name, durations in zip((label, "  empty cluster"), zip(*pairs, strict=True), strict=True):
+        print_durations(name, durations)
 
 
-def run_history(cluster, arguments):
-    history, validators = History(cluster, arguments.shard_files), cluster.list_names("validator")
-    cluster.start(*history.running_names)
-    time_rounds(cluster, "rounds with an empty ledger", arguments.rounds, ROUND_PAUSE_SECONDS)
+def time_command(cluster, *arguments):
+    command = [sys.executable, "-m", "fedvault", *map(str, arguments), "--home", cluster.get_home()]
+    start, peak_bytes = time.monotonic(), 0
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        while process.poll() is None:
+            peak_bytes = max(peak_bytes, usage.read_peak_memory(process.pid))
+            time.sleep(0.02)
+    figures = {"seconds": time.monotonic() - start, "peak_mb": peak_bytes // 10**6}
+    print_figures(" ".join(command[3:-2]), **figures, exit_status=process.returncode)
+
+
+def submit_relocations(history, first_round, move_count, max_seconds, is_paced):
+    """Return the moves committed and the seconds taken. Unlike a repairer, this never yields to a round.
+
+    Paced, it sends MOVES_PER_SECOND once a second as repairers do; otherwise full records without a pause.
+    """
+    record_size = MOVES_PER_RECORD if is_paced else MAX_RECORD_MOVES
+    counts, start = [], time.monotonic()
+
+    async def submit_records(validators, endpoint, records):
+        for record in records:
+            await validators.call(endpoint, SubmitRecord(record, 0), msgspec.Raw)
+            counts.append(len(record.relocations))
+            if time.monotonic() - start > max_seconds:
+                return
+
+    async def submit_all(validators):
+        records = islice(history.iterate_relocations(first_round, record_size), -(-move_count // record_size))
+        endpoints = cycle(validators.endpoints)
+        if not is_paced:
+            selected = islice(endpoints, MAX_RECORDS_IN_FLIGHT)
+            await gather_all(submit_records(validators, endpoint, records) for endpoint in selected)
+        while is_paced and (burst := list(islice(records, MOVES_PER_SECOND // record_size))):
+            await asyncio.sleep(-time.time() % 1)
+            await gather_all(submit_records(validators, next(endpoints), [record]) for record in burst)
+
+    with Client(history.cluster.get_member_home(history.member)) as client:
+        client.run(submit_all(client.session.ledger.validators), TIMEOUT)
+    return sum(counts), time.monotonic() - start
+
+
+def create_history(cluster, history):
+    """Stop the cluster, give its first validator the history and empty the other validators' databases."""
     cluster.stop()
-    paths = [cluster.get_data_directory(name) / DATABASE_NAME for name in validators]
-    with closing(LedgerDatabase(paths[0])) as database:
-        ledger = UncheckedLedger(cluster.genesis, database)
-        history.append_rounds(ledger, arguments.certificates // len(cluster.members))
-        records = history.create_relocations(ledger, arguments.relocations)
-    for path in paths[1:]:
-        for outdated in path.parent.glob(f"{DATABASE_NAME}*"):
-            outdated.unlink()
-    for path in paths[1:-1]:
-        shutil.copy(paths[0], path)
+    start = time.monotonic()
+    head = history.append_rounds()
+    for name in cluster.list_names("validator")[1:]:
+        for path in cluster.get_data_directory(name).glob(f"{DATABASE_NAME}*"):
+            path.unlink()
+    size_mb = history.database_path.stat().st_size // 10**6
+    print_figures("history", height=head.header.height, database_mb=size_mb, seconds=time.monotonic() - start)
+    return head
+
+
+def time_start(cluster, label, name):
+    seconds = time_call(cluster.start, name, timeout=TIMEOUT)
+    print_figures(f"{label}: {name}", seconds=seconds, **describe_process(cluster.get_pid(name)))
+
+
+def time_catch_up_and_commands(cluster, history, head):
+    """The commands run while the last validator, with an empty data directory, catches up."""
+    *sources, empty = cluster.list_names("validator")
+    cluster.wipe(empty)
+    for name in sources[1:]:
+        shutil.copy(history.database_path, cluster.get_data_directory(name))
+    for name in set(cluster.list_names("storage")) & set(history.running_names) - {history.measured.name}:
+        history.advance_storage_node(name, head)
+    for path in cluster.get_data_directory(history.measured.name).glob("*.sqlite*"):
+        path.unlink()
     os.sync()
-    print_figures(
-        "history", certificates=arguments.certificates, database_mb=paths[0].stat().st_size // 10**6
-    )
-
-    cluster.start(*validators[:-1])
-    for label, name in (("empty validator", validators[-1]), ("storage node", history.measured.name)):
-        seconds = time_call(cluster.start, name, timeout=TIMEOUT)
-        print_figures(f"{label} catches up", seconds=seconds, **describe_process(cluster, name))
+    cluster.start(*sources)
+    first_round = max(1, head.state.round.number - ROUNDS_PER_YEAR)
+    with ThreadPoolExecutor(4) as executor:
+        futures = [
+            executor.submit(time_start, cluster, "empty database", empty),
+            executor.submit(time_start, cluster, "empty database", history.measured.name),
+            executor.submit(time_command, cluster, "ledger", "log", "--json"),
+            executor.submit(
+                time_command, cluster, "audit", "impact", "--round", first_round, "--member", history.member
+            ),
+        ]
+    for future in futures:
+        future.result()
     cluster.start(*history.running_names, timeout=TIMEOUT)
-    for name in [validators[0], history.measured.name] * 3:
-        cluster.kill(name)
-        print_figures(
-            f"{name} restarts", seconds=time_call(cluster.start, name), **describe_process(cluster, name)
-        )
-    auditor = cluster.get_client()
-    print_figures("storage status", seconds=time_call(get_storage_status, cluster))
-    print_figures("storage node after its inventory", **describe_process(cluster, history.measured.name))
-    newest = time_rounds(cluster, "rounds with history", arguments.rounds, ROUND_PAUSE_SECONDS)
-    for number in (1, newest) * 2:
-        seconds = [time_call(auditor.get_update, number, member) for member in cluster.members * 5]
-        print_figures(f"read of round {number}", median=median(seconds))
 
-    set_node_states(cluster, [history.config.nodes[history.holders[1]].name], "lost")
-    with ThreadPoolExecutor(1) as executor:
-        load = executor.submit(time_call, auditor.run, submit_relocations(auditor.session, records), TIMEOUT)
-        time_rounds(cluster, "rounds during relocations", arguments.rounds, ROUND_PAUSE_SECONDS)
-        has_outlasted_rounds = not load.done()
-        rate = arguments.relocations / load.result()
-        print_figures("relocations", per_second=rate, has_outlasted_rounds=has_outlasted_rounds)
-    print_figures("storage node after planning", **describe_process(cluster, history.measured.name))
+
+def time_relocations(cluster, control, history, head, arguments):
+    set_node_states(cluster, [cluster.genesis.config.nodes[history.holders[1]].name], "lost")
+    phases = [
+        (f"{MOVES_PER_SECOND}/s", min(arguments.rounds * MOVES_PER_SECOND, arguments.relocations), True),
+        ("the highest rate", arguments.relocations, False),
+    ]
+    with ProcessPoolExecutor(1, get_context("spawn")) as executor:
+        first_round = head.state.round.number
+        for label, move_count, is_paced in phases:
+            first_round = max(1, first_round - move_count // len(cluster.members) - 1)
+            parameters = (history, first_round, move_count, arguments.relocation_seconds, is_paced)
+            load = executor.submit(submit_relocations, *parameters)
+            compare_rounds(
+                f"rounds with relocations at {label}", cluster, control, lambda _, load=load: not load.done()
+            )
+            committed_count, seconds = load.result()
+            print_figures("  relocations", count=committed_count, per_second=committed_count / seconds)
+
+
+def run_year(cluster, control, arguments):
+    history = SyntheticHistory(cluster, arguments.certificates, arguments.shard_files)
+    names = [cluster.list_names("validator")[0], history.measured.name, cluster.list_names("aggregator")[0]]
+    cluster.start(*history.running_names)
+    time_round(cluster)
+    head = create_history(cluster, history)
+    time_catch_up_and_commands(cluster, history, head)
+    control.start(*history.running_names)
+    time_round(cluster)
+    for name in names:
+        for label, item in [("restart with history", cluster), ("restart when empty", control)] * 3:
+            item.kill(name)
+            time_start(item, label, name)
+    os.sync()
+    time_command(cluster, "storage", "status")
+    time_command(cluster, "evidence", "list")
+    time_command(cluster, "ledger", "log", "--from-index", head.state.record_count - 1000)
+    compare_rounds("warm-up rounds", cluster, control, lambda count: count < 3)
+    for _ in range(3):
+        compare_rounds("rounds with history", cluster, control, lambda count: count < arguments.rounds)
+    print_processes("with history", cluster, names)
+    print_processes("empty", control, names)
+    auditor = cluster.get_client()
+    for number in (1, auditor.get_model().round_number) * 3:
+        durations = [time_call(auditor.get_update, number, member) for member in cluster.members * 10]
+        print_durations(f"read of round {number}", durations)
+    time_relocations(cluster, control, history, head, arguments)
+    print_processes("after relocations", cluster, names)
+    time_command(cluster, "storage", "status")
+
+
+def run_catch_up(cluster, arguments):
+    history = SyntheticHistory(cluster, arguments.certificates, 0)
+    cluster.start(*history.running_names)
+    cluster.get_client().get_model()
+    height = create_history(cluster, history).header.height
+    source, empty = cluster.list_names("validator")[:2]
+    os.sync()
+    cluster.start(source, empty, wait=False)
+    seconds = time_call(
+        wait_until, lambda: (status := cluster.get_status(empty)) and status.height >= height, TIMEOUT, 1
+    )
+    print_figures("empty validator catches up", seconds=seconds, **describe_process(cluster.get_pid(empty)))
 
 
 def run_soak(cluster, arguments):
     cluster.start()
-    for step in range(1, 6):
-        time_rounds(cluster, f"rounds to {step * 200}", 199)
-        for role in ("validator", "storage", "aggregator"):
-            print_figures(f"  {role}", **describe_process(cluster, cluster.list_names(role)[0]))
-        directory = cluster.get_data_directory(cluster.list_names("validator")[0])
+    names = [cluster.list_names(role)[0] for role in ("validator", "storage", "aggregator")]
+    step_size = arguments.soak_rounds // SOAK_STEP_COUNT
+    for step in range(1, SOAK_STEP_COUNT + 1):
+        print_durations(f"rounds to {step * step_size}", [time_round(cluster, 0) for _ in range(step_size)])
+        print_processes("  server", cluster, names)
+        resident_mb = int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 10**6
+        open_files = len(os.listdir("/proc/self/fd"))
+        print_figures(
+            "  clients", cpu_seconds=time.process_time(), resident_mb=resident_mb, open_files=open_files
+        )
+        directory = cluster.get_data_directory(names[0])
         print_figures("  validator files", **{path.name: path.stat().st_size for path in directory.iterdir()})
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("scenario", choices=["history", "soak"], help="soak: 1,000 small rounds")
+    parser.add_argument("scenario", choices=["year", "catch-up", "soak"])
     parser.add_argument("directory", type=Path, help="a new directory, deleted afterwards")
     parser.add_argument("--members", type=int, default=4)
     parser.add_argument("--certificates", type=int, default=2_100_000)
     parser.add_argument("--shard-files", type=int, default=185_000)
-    parser.add_argument("--relocations", type=int, default=12_000)
-    parser.add_argument("--rounds", type=int, default=15)
+    parser.add_argument("--relocations", type=int, default=1_500_000)
+    parser.add_argument(
+        "--relocation-seconds", type=float, default=TIMEOUT, help="stop relocating after this"
+    )
+    parser.add_argument("--rounds", type=int, default=25, help="rounds in each comparison")
+    parser.add_argument("--soak-rounds", type=int, default=1000)
     arguments = parser.parse_args()
-    node_count = 8 if arguments.members < 20 and arguments.scenario == "history" else 4
+    node_count = {"year": 8, "catch-up": 2, "soak": 4}[arguments.scenario]
     options = {"storage_nodes": node_count, "start": False, "storage": {"lost_after_seconds": 10**6}}
     with run_cluster(arguments.directory, arguments.members, **options) as cluster:
-        (run_history if arguments.scenario == "history" else run_soak)(cluster, arguments)
+        if arguments.scenario == "year":
+            with run_cluster(arguments.directory / "control", arguments.members, **options) as control:
+                run_year(cluster, control, arguments)
+        else:
+            (run_soak if arguments.scenario == "soak" else run_catch_up)(cluster, arguments)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,204 @@
+"""A long ledger for a local cluster, built by the ledger's own rules in parallel.
+
+Its records have placeholder signatures, under one real finalization. Every update is excluded, so that the
+real model stays the parent. The shards are on nodes that never start, and on one node as sparse files.
+"""
+
+import os
+from collections import deque
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from dataclasses import replace as replace_fields
+from itertools import islice
+from multiprocessing import get_context
+
+from msgspec.structs import replace
+
+from fedvault.cluster.directory import ClusterDirectory
+from fedvault.disk.assignments import AssignmentDatabase
+from fedvault.disk.home import Home
+from fedvault.disk.ledger_database import LedgerDatabase
+from fedvault.disk.shard_files import ShardFiles, ShardKey, compute_file_size
+from fedvault.formats import merkle
+from fedvault.formats.blobs import Blob, BlobHeader, Receipt
+from fedvault.formats.blocks import Block, CommitProof, QuorumCertificate
+from fedvault.formats.config import compute_quorum
+from fedvault.formats.encoding import Tag, decode, encode
+from fedvault.formats.repair import Move, Relocation, RelocationRecord
+from fedvault.formats.round_records import CloseRecord, ModelRecord, UpdateRecord
+from fedvault.formats.state import BlobEntry, State
+from fedvault.formats.statements import (
+    AttestedManifest,
+    Exclusion,
+    Manifest,
+    SignedStatement,
+    Statement,
+    ValidatorSignatures,
+)
+from fedvault.ledger.chain import Checkpoint, Ledger, build_history_key
+from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.repair import create_move_claim, select_new_holder
+from fedvault.ledger.store import MemoryStore
+from fedvault.ledger.tables import Table, build_key
+from fedvault.services.storage.service import DATABASE_FILE_NAME
+from fedvault.services.validator.data_directory import DATABASE_NAME
+
+RECORDS_PER_BLOCK = 6
+CERTIFICATES_PER_TASK = 5000
+MAX_WORKER_COUNT = 12
+
+
+class UncheckedLedger(Ledger):
+    def _begin_transition(self, parent):
+        transition = super()._begin_transition(parent)
+        transition.verify_signatures = False
+        return transition
+
+
+class SyntheticHistory:
+    """The second half of each member's nodes is never started. `measured` is the node with the files."""
+
+    def __init__(self, cluster, certificate_count, shard_file_count):
+        self.cluster, self.member = ClusterDirectory(cluster.directory), cluster.members[0]
+        self.certificate_count, self.shard_file_count = certificate_count, shard_file_count
+        config, storage = self.genesis.config, self.genesis.config.storage
+        self.stopped_ids = [
+            node.node_id
+            for item in config.members
+            for node in item.storage_nodes[len(item.storage_nodes) // 2 :]
+        ]
+        self.holders = select_nodes(config, storage, (), self.stopped_ids, storage.code.shard_count)
+        self.measured = config.node_owners[self.holders[0]].storage_nodes[0]
+        stopped_names = {config.nodes[node_id].name for node_id in self.stopped_ids}
+        self.running_names = [name for name in cluster.list_names() if name not in stopped_names]
+        self.database_path = cluster.get_data_directory(cluster.list_names("validator")[0]) / DATABASE_NAME
+
+    @property
+    def genesis(self):
+        return Home(self.cluster.get_member_home(self.member)).genesis
+
+    def _load_key(self, member, key_name):
+        return Home(self.cluster.get_member_home(member)).load_signing_key(key_name)
+
+    def _create_round(self, genesis, files, round_state):
+        config, number, parent = genesis.config, round_state.number, round_state.parent.fingerprint
+        members, records = [member.name for member in config.members], []
+        receipts = tuple(Receipt(node_id, bytes(64)) for node_id in (self.measured.node_id, *self.holders))
+        for index, member in enumerate(members, number * len(members)):
+            header = BlobHeader(number, member, genesis.update_length, config.storage.code)
+            blob = Blob(header, os.urandom(32))
+            if has_file := index * self.shard_file_count % self.certificate_count < self.shard_file_count:
+                path = files.get_path(ShardKey.from_blob(blob, 0, 0))
+                path.parent.mkdir(exist_ok=True)
+                with path.open("wb") as file:
+                    file.truncate(compute_file_size(header))
+            statement = Statement(blob, os.urandom(32), parent, genesis.spec_digest, 0, bytes(80))
+            selected = (receipts[0 if has_file else 1], *receipts[2:])
+            records.append(UpdateRecord(SignedStatement(statement, bytes(64)), selected))
+        signatures = dict.fromkeys(range(compute_quorum(len(members))), bytes(64))
+        excluded = tuple(Exclusion(member, "non_finite") for member in members)
+        manifest = Manifest(number, parent, config.rule, (), excluded, None)
+        close = CloseRecord(number, 0, False, ValidatorSignatures.from_mapping(signatures))
+        return [*records, close, ModelRecord(AttestedManifest(manifest, ()), ())]
+
+    def _execute_rounds(self, first_state, offset, round_count):
+        """Return the encoded blocks, table rows and last state of the rounds from `offset` on.
+
+        The state before them follows from `offset`. The headers lack only their links to earlier ones.
+        """
+        genesis = self.genesis
+        ledger, record_count = UncheckedLedger(genesis, MemoryStore()), len(genesis.config.members) + 2
+        files = ShardFiles(self.cluster.get_data_directory(self.measured.name), b"", None)
+        height = first_state.round.open_height + offset * -(-record_count // RECORDS_PER_BLOCK)
+        state = replace(
+            first_state,
+            record_count=first_state.record_count + offset * record_count,
+            round=replace(first_state.round, number=first_state.round.number + offset, open_height=height),
+        )
+        blocks, writes = [], {}
+        for _ in range(round_count):
+            records = self._create_round(genesis, files, state.round)
+            for start in range(0, record_count, RECORDS_PER_BLOCK):
+                header = replace(ledger.head.header, height=height)
+                parent = replace_fields(
+                    ledger.head,
+                    block=Block(header, ()),
+                    state=state,
+                    history_peaks=[bytes(32)] * (height + 1).bit_count(),
+                )
+                candidates = records[start : start + RECORDS_PER_BLOCK]
+                snapshot = ledger.build_block(parent, 0, 0, candidates)
+                assert len(snapshot.block.records) == len(candidates)
+                state, height = snapshot.state, height + 1
+                blocks.append(snapshot.block)
+                writes |= {key: row for key, row in snapshot.writes.items() if key[:1] != Table.HISTORY.value}
+        return encode((blocks, writes, state))
+
+    def _execute_in_parallel(self, first_state):
+        member_count = len(self.genesis.config.members)
+        round_count, step = self.certificate_count // member_count, CERTIFICATES_PER_TASK // member_count
+        worker_count = min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)))
+        with ProcessPoolExecutor(worker_count, get_context("spawn")) as executor:
+            futures = (
+                executor.submit(self._execute_rounds, first_state, offset, min(step, round_count - offset))
+                for offset in range(0, round_count, step)
+            )
+            pending = deque(islice(futures, 2 * worker_count))
+            while pending:
+                pending.extend(islice(futures, 1))
+                yield decode(pending.popleft().result(), tuple[list[Block], dict[bytes, bytes], State])
+
+    def append_rounds(self):
+        """Extend the first validator's ledger, whose head must have opened a round. Return the new head."""
+        genesis = self.genesis
+        with closing(LedgerDatabase(self.database_path)) as database:
+            for setting in ("journal_mode = OFF", "synchronous = OFF", "cache_size = -1000000"):
+                database._run_query(f"PRAGMA {setting}")
+            head = Ledger(genesis, database).head
+            header, digest, peaks = head.header, head.digest, head.history_peaks
+            assert head.state.round.open_height == header.height
+            for blocks, writes, state in self._execute_in_parallel(head.state):
+                for index, block in enumerate(blocks):
+                    root = merkle.combine_peaks(peaks)
+                    header = replace(block.header, view=header.view + 1, parent=digest, history_root=root)
+                    blocks[index], digest = Block(header, block.records), header.compute_digest()
+                    for level, node_index, node in merkle.append_leaf(peaks, header.height, digest):
+                        writes[build_history_key(level, node_index)] = node
+                checkpoint = Checkpoint(header.height, state, CommitProof(header, None))
+                database.append(blocks, dict(sorted(writes.items())), [], encode(checkpoint))
+            value = (0, header.view, digest)
+            votes = {
+                index: self._load_key(item.name, "validator").sign(Tag.FINALIZE, genesis.consortium_id, value)
+                for index, item in enumerate(genesis.config.members)
+            }
+            commit = CommitProof(header, QuorumCertificate(*value, ValidatorSignatures.from_mapping(votes)))
+            database.append([], {}, [], encode(replace(checkpoint, commit=commit)))
+            return Ledger(genesis, database).head
+
+    def advance_storage_node(self, name, head):
+        """Move a node that holds no synthetic shard to `head`, as executing the blocks would."""
+        with closing(AssignmentDatabase(self.cluster.get_data_directory(name) / DATABASE_FILE_NAME)) as file:
+            file.put_property("checkpoint", ((self.genesis.consortium_id, name), head.header, head.state))
+
+    def iterate_relocations(self, first_round, moves_per_record):
+        """Yield signed records that move shard 1 of each synthetic blob from `first_round` on."""
+        genesis, repairer_id = self.genesis, self.holders[2]
+        candidates = [node_id for node_id in self.stopped_ids if node_id not in self.holders]
+        new_id = select_new_holder(genesis.config, self.holders, 1, candidates)
+        names = [genesis.config.nodes[item].name.rpartition("-storage-") for item in (new_id, repairer_id)]
+        new_key, repairer_key = (self._load_key(member, f"storage-{index}") for member, _, index in names)
+        start, end = build_key(Table.BLOB, first_round), build_key(Table.BLOB, 2**60)
+
+        def create_relocation(entry):
+            signature = new_key.sign(Tag.RECEIPT, genesis.consortium_id, create_move_claim(entry, 1))
+            return Relocation(entry, (Move(1, Receipt(new_id, signature)),))
+
+        with closing(LedgerDatabase(self.database_path)) as database:
+            while rows := database.scan_values(start, end, moves_per_record):
+                start, entries = rows[-1][0] + b"\0", (decode(value, BlobEntry) for _, value in rows)
+                batch = tuple(
+                    create_relocation(item) for item in entries if item.holders[1] == self.holders[1]
+                )
+                if batch:
+                    signature = repairer_key.sign(Tag.RELOCATION, genesis.consortium_id, batch)
+                    yield RelocationRecord(batch, repairer_id, signature)
