@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any
 
+from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.synthetic import generate_update
 from fedvault.cli.bench import usage
 from fedvault.cli.bench.member import MemberTimes, serve_member
@@ -20,6 +21,8 @@ from fedvault.cluster.directory import ClusterDirectory
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 
 START_DELAY_SECONDS = 0.1
+CHECK_BLOCK_ELEMENTS = 2**19
+MAX_CHECK_THREADS = 8
 
 
 @dataclass(frozen=True)
@@ -49,6 +52,15 @@ def draw_arrivals(member_count: int, spread_seconds: float, seed: int) -> list[f
     """Return each member's delay. Half arrive in the first quarter of the spread, and a few much later."""
     generator = random.Random(seed)
     return [spread_seconds * generator.random() ** 2 for _ in range(member_count)]
+
+
+def _split_elements(layout: PayloadLayout, payload: memoryview) -> reference.Tensors:
+    """Return blocks that are large enough for threads to work on them in parallel."""
+    elements = layout.get_elements(payload)
+    starts = range(0, len(elements), CHECK_BLOCK_ELEMENTS)
+    return {
+        f"the block at element {start}": elements[start : start + CHECK_BLOCK_ELEMENTS] for start in starts
+    }
 
 
 class Benchmark:
@@ -105,12 +117,21 @@ class Benchmark:
         if [item.member for item in self._model.manifest.inputs] != sorted(weights):
             raise IntegrityError(f"the model of round {round_number} lacks a member's update")
 
-        def get_update(member: str) -> reference.Tensors:
-            return generate_update(parent.spec, parent.tensors, list(weights).index(member), round_number)
+        layout = PayloadLayout(parent.spec)
 
-        reference.check_model(
-            self._model.tensors, reference.compute_clipped_mean(parent.tensors, weights, get_update)
+        def get_update(member: str) -> reference.Tensors:
+            payload = layout.create_buffer()
+            generate_update(
+                parent.spec, parent.tensors, list(weights).index(member), round_number, output=payload
+            )
+            return _split_elements(layout, payload)
+
+        model_layout = PayloadLayout(parent.spec, "float32")
+        thread_count = min(MAX_CHECK_THREADS, len(os.sched_getaffinity(0)))
+        expected = reference.compute_clipped_mean(
+            _split_elements(model_layout, parent.payload), weights, get_update, thread_count
         )
+        reference.check_model(_split_elements(model_layout, self._model.payload), expected)
         self._prepare_members()
 
     def run_round(

@@ -1,7 +1,10 @@
 """The clipped mean in plain float64. It shares no code with the aggregators, whose result it checks."""
 
 import math
+import threading
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import TypeAlias
 
 import numpy as np
@@ -16,11 +19,11 @@ ABSOLUTE_TOLERANCE = 1e-13
 
 
 def compute_clipped_mean(
-    parent: Tensors, weights: Mapping[str, int], get_update: Callable[[str], Tensors]
+    parent: Tensors, weights: Mapping[str, int], get_update: Callable[[str], Tensors], thread_count: int = 1
 ) -> dict[str, Array]:
-    """Return the model for the members in `weights`. One update at a time is in memory."""
+    """Return the model for the members in `weights`. Each thread holds one update at a time."""
     result = {name: tensor.astype(np.float64) for name, tensor in parent.items()}
-    total_weight = sum(weights.values())
+    total_weight, locks = sum(weights.values()), {name: threading.Lock() for name in result}
 
     def add_update(member: str, factor: float) -> float:
         squared_norm = 0.0
@@ -28,10 +31,12 @@ def compute_clipped_mean(
             delta = tensor.astype(np.float64) - parent[name]
             squared_norm += float(np.square(delta).sum())
             delta *= factor * weights[member] / total_weight
-            result[name] += delta
+            with locks[name]:
+                result[name] += delta
         return math.sqrt(squared_norm)
 
-    norms = {member: add_update(member, 1.0) for member in weights}
+    with ThreadPoolExecutor(thread_count) as executor:
+        norms = dict(zip(weights, executor.map(partial(add_update, factor=1.0), weights), strict=True))
     nonzero_norms = sorted(norm for norm in norms.values() if norm)
     bound = 2 * nonzero_norms[(len(nonzero_norms) - 1) // 2] if nonzero_norms else math.inf
     for member, norm in norms.items():
