@@ -35,11 +35,14 @@ def main():
 @click.option("--members", default=7, show_default=True)
 @click.option("--seconds", default=120.0, show_default=True, help="The total time with faults.")
 @click.option("--phase-seconds", default=120.0, show_default=True, help="The time between two recoveries.")
-def run_all(directory, seed, members, seconds, phase_seconds):
+@click.option("--mean-gap-seconds", default=3.0, show_default=True, help="The mean time between two faults.")
+@click.option("--max-fault-seconds", default=12.0, show_default=True)
+@click.option("--deadline-seconds", default=4.0, show_default=True, help="The rounds' deadline.")
+def run_all(directory, seed, members, **durations):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
     from tests.history.run import Scenario, run_scenario
 
-    scenario = Scenario(seed, members, seconds=seconds, phase_seconds=phase_seconds)
+    scenario = Scenario(seed, members, **durations)
     run_scenario(directory.absolute(), scenario, click.echo)
     check_directory(directory / "history")
 
