@@ -7,9 +7,10 @@ import asyncio
 import json
 import os
 import resource
+import socket
 import subprocess
 import sys
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import uvloop
@@ -89,11 +90,25 @@ class Relay(asyncio.Protocol):
 class Proxy:
     def __init__(self, owners):
         self.owners, self.relays, self.isolated, self.mode = owners, set(), set(), "stall"
+        self._accept_tasks = set()
+
+    def _accept_connections(self, listener, port):
+        """Empty the backlog. uvloop's own servers accept one connection per iteration, which under load
+        delays the hundreds that a restarted validator receives at once.
+        """
+        loop = asyncio.get_running_loop()
+        with suppress(BlockingIOError):
+            while True:
+                stream, _ = listener.accept()
+                task = loop.create_task(loop.connect_accepted_socket(lambda: Relay(self, port), stream))
+                self._accept_tasks.add(task)
+                task.add_done_callback(self._accept_tasks.discard)
 
     async def serve(self):
-        loop = asyncio.get_running_loop()
         for port in self.owners:
-            await loop.create_server(lambda port=port: Relay(self, port), "127.0.0.1", port, backlog=4096)
+            listener = socket.create_server(("127.0.0.1", port), backlog=4096)
+            listener.setblocking(False)
+            asyncio.get_running_loop().add_reader(listener, self._accept_connections, listener, port)
         print(flush=True)
         while line := await asyncio.to_thread(sys.stdin.readline):
             isolated, self.mode = json.loads(line)
