@@ -50,5 +50,10 @@ class BufferPool:
     def _release(self, memory: mmap.mmap) -> None:
         with self._lock:
             self._idle.insert(0, memory)
-            while sum(map(len, self._idle)) > self._max_idle_bytes:
+            self.trim_idle_buffers(self._max_idle_bytes)
+
+    def trim_idle_buffers(self, max_bytes: int) -> None:
+        """Free the least recently released buffers until at most `max_bytes` are kept."""
+        with self._lock:
+            while sum(map(len, self._idle)) > max_bytes:
                 self._idle.pop()

@@ -154,7 +154,8 @@ def rebuild_stripes(
 ) -> None:
     """Fill `outputs`, by shard index, from at least `data_shards` shards that passed `verify_chunks`.
 
-    Needs no key. Raises InvalidBlobError if a rebuilt chunk does not match `table`.
+    Needs no key. Raises InvalidBlobError if a rebuilt chunk does not match `table`. So `outputs` are right
+    even with unverified `shards`, but the error then does not prove that the blob is invalid.
     """
     geometry = Geometry(header)
     _check_buffers(geometry, stripes, (*shards.items(), *outputs.items()))

@@ -3,22 +3,25 @@
 import asyncio
 from collections.abc import Collection
 from contextlib import suppress
+from dataclasses import replace
 
 from fedvault.client.hedging import compute_transfer_timeout
 from fedvault.client.shard_reader import BlobSource, ShardReader
 from fedvault.disk.assignments import Assignment
-from fedvault.disk.shard_files import ShardImage
+from fedvault.disk.shard_files import BLOCK_BYTES, ShardImage
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.services.storage.node import Node
 from fedvault.shards.codec import rebuild_stripes
+from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_chunks
 
 # Bytes read from each source at a time. It bounds the memory, and the work in flight when a round begins.
-WINDOW_BYTES = 2**21
+# With its alignment to blocks, it fits one huge page on the source.
+WINDOW_BYTES = 2**21 - 2 * BLOCK_BYTES
 
 
 class Rebuilder(ShardReader):
@@ -64,16 +67,31 @@ class Rebuilder(ShardReader):
             )
         source = BlobSource(blob, holders, first_shard=assignment.shard_index)
         images: dict[int, ShardImage] = {}
-        step = max(1, WINDOW_BYTES // geometry.chunk_bytes)
-        for first_stripe in geometry.stripes[::step]:
-            stripes = geometry.stripes[first_stripe : first_stripe + step]
-            await node.pacer.wait_for_turn(len(stripes) * geometry.chunk_bytes * geometry.data_shards)
-            table, shards = await self.read_stripes(source, stripes)
-            images = images or {index: node.files.create_image(blob, index, table) for index in indexes}
+
+        async def rebuild_window(stripes: range, verify_sources: bool) -> None:
+            table, shards = await self.read_stripes(replace(source, verify_chunks=verify_sources), stripes)
+            if not images:
+                images.update({index: node.files.create_image(blob, index, table) for index in indexes})
+            table = next(iter(images.values())).table
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
             outputs = {index: image.data[start:end] for index, image in images.items()}
             await asyncio.to_thread(rebuild_stripes, blob.header, table, stripes, shards, outputs)
-            del shards
+
+        # The first window is one stripe, and verified: it yields the table. Every rebuilt chunk is compared
+        # with the table, so later sources are hashed only to find the one at fault (journal/28).
+        step, is_source_wrong = max(1, WINDOW_BYTES // geometry.chunk_bytes), False
+        await node.pacer.wait_for_turn(geometry.chunk_bytes * geometry.data_shards)
+        await rebuild_window(range(1), verify_sources=True)
+        for first_stripe in geometry.stripes[1::step]:
+            stripes = geometry.stripes[first_stripe : first_stripe + step]
+            await node.pacer.wait_for_turn(len(stripes) * geometry.chunk_bytes * geometry.data_shards)
+            if not is_source_wrong:
+                try:
+                    await rebuild_window(stripes, verify_sources=False)
+                except InvalidBlobError:
+                    is_source_wrong = True
+            if is_source_wrong:
+                await rebuild_window(stripes, verify_sources=True)
         return images
 
     async def obtain_shards(self, assignment: Assignment, indexes: Collection[int]) -> dict[int, ShardImage]:

@@ -119,9 +119,11 @@ class Relocator:
         """Wait for pending relocations, and commit one record of them."""
         node = self._node
         await self._has_pending.wait()
-        if sum(len(relocation.moves) for relocation in self.pending.values()) < MAX_RECORD_MOVES:
-            interval = COMMIT_INTERVAL_SECONDS if self.has_more_work else FINAL_COMMIT_INTERVAL_SECONDS
-            await asyncio.sleep(-time.time() % interval)
+        deadline = time.monotonic() + -time.time() % COMMIT_INTERVAL_SECONDS
+        while sum(len(relocation.moves) for relocation in self.pending.values()) < MAX_RECORD_MOVES:
+            await asyncio.sleep(-time.time() % FINAL_COMMIT_INTERVAL_SECONDS)
+            if not self.has_more_work or time.monotonic() + FINAL_COMMIT_INTERVAL_SECONDS / 2 > deadline:
+                break
         await node.pacer.wait_for_turn(COMMIT_COST_BYTES)
         if batch := tuple(self._select_batch()):
             signature = node.key.sign(Tag.RELOCATION, node.consortium_id, batch)

@@ -26,6 +26,9 @@ READY_WAIT_SECONDS = 1.0
 REPORT_WAIT_SECONDS = 5.0
 FAILURE_PAUSE_SECONDS = 2.0
 MAX_LISTED_INVALID = 100
+TRIM_INTERVAL_SECONDS = 3.0
+# Three shards of a 60 MB update, for the next round.
+RETAINED_BUFFER_BYTES = 20 * 2**20
 
 logger = logging.getLogger(__name__)
 
@@ -71,8 +74,16 @@ class StorageServer:
             self._collector.collect_garbage,
             self._collector.purge_trash,
             self._challenger.challenge_nodes,
+            self._trim_buffers,
         ):
             self._node.start_task(repeat_step(step))
+
+    async def _trim_buffers(self) -> None:
+        counters = self._node.counters
+        previous = counters["read_bytes"], counters["repaired_shards"]
+        await asyncio.sleep(TRIM_INTERVAL_SECONDS)
+        if (counters["read_bytes"], counters["repaired_shards"]) == previous:
+            self._node.files.buffers.trim_idle_buffers(RETAINED_BUFFER_BYTES)
 
     def _record_round_progress(self, blocks: Sequence[Block]) -> None:
         """A round that advances uses the validators and links that repair needs, also on other nodes."""

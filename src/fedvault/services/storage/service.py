@@ -18,8 +18,8 @@ from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
 
 DATABASE_FILE_NAME = "assignments.sqlite"
-# Three shards of a 60 MB update. The cache returns a round's buffers here when the round ends.
-MAX_IDLE_BUFFER_BYTES = 20 * 2**20
+# The buffers of two repairs. `StorageServer` frees most of them once repair traffic ends.
+MAX_IDLE_BUFFER_BYTES = 96 * 2**20
 
 logger = logging.getLogger(__name__)
 
