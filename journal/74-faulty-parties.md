@@ -41,5 +41,9 @@ A longer run sent 3,000 reads to a validator that mutated half of its 5,878 repl
 
 ## What was not explained
 
-The test that removes a holder during a repair took 52 s once and 8 s the next time. The difference is close to one
-takeover interval between repairers. Both runs ended with full redundancy.
+The test that removes a holder during a repair took 52 s in two of its first three runs, and 8 s in the other. The
+difference is close to the 45 s after which one repairer takes over from another. Every run ended with full redundancy.
+The guess was the 600 s backoff in `_repair_blob`, which also applies when a node loses its turn just after it chose a
+blob. 64 more runs, on later code, never waited, so it is unconfirmed.
+
+The 83 cluster tests took 279 s on 2 cores.

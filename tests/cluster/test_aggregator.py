@@ -19,12 +19,8 @@ COLUMN_COUNT = 2 * MIN_BYTES_PER_WORKER // 32 + 1001
 
 
 @pytest.fixture(scope="module")
-def layout(tmp_path_factory):
-    return write_small_layout(tmp_path_factory.mktemp("layout"), COLUMN_COUNT)
-
-
-@pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster, layout):
+def shared_cluster(create_module_cluster, tmp_path_factory):
+    layout = write_small_layout(tmp_path_factory.mktemp("layout"), COLUMN_COUNT)
     return create_module_cluster(layout=layout, rounds=MANUAL_CLOSE)
 
 
@@ -123,7 +119,8 @@ def test_aggregator_drops_an_input_that_was_lost_after_it_read_it(create_cluster
 
 
 @pytest.mark.parametrize("rule", ["mean", "trimmed_mean"])
-def test_rule_matches_its_definition(create_cluster, layout, rule):
+def test_rule_matches_its_definition(create_cluster, tmp_path, rule):
+    layout = write_small_layout(tmp_path, column_count=40_001)  # Three stripes.
     cluster = create_cluster(layout=layout, aggregation={"rule": rule}, rounds=MANUAL_CLOSE)
     for revoked in ([], ["member-03"]):
         current = ControlledRound(cluster)
