@@ -26,10 +26,10 @@ from benchmarks.repair import print_figures
 from benchmarks.synthetic_history import SyntheticHistory
 from fedvault import Client
 from fedvault.cli.bench import usage
-from fedvault.client.tasks import gather_all
 from fedvault.formats.repair import MAX_RECORD_MOVES
 from fedvault.formats.requests import SubmitRecord
 from fedvault.services.validator.data_directory import DATABASE_NAME
+from fedvault.tasks import gather_all
 from tests.cluster.harness import run_cluster, wait_until
 from tests.support.storage import set_node_states
 

@@ -17,7 +17,7 @@ but shared its cores with an overload test, so it shows only that the demo survi
 the demo's rounds have a deadline of an hour; they close early.
 
 ## The independent check
-`cli/demo/reference.py` computes the clipped mean in plain float64 and imports nothing from `aggregation/`. It generates each
+`cli/reference.py` computes the clipped mean in plain float64 and imports nothing from `aggregation/`. It generates each
 update again instead of keeping 2.4 GB. A model must be within one float32 spacing in every element.
 
 ## Interruption

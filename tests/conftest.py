@@ -12,7 +12,7 @@ MAX_WORKER_COUNT = 16
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
     """A cluster test keeps about two cores busy, but on a small machine it also waits for timers."""
-    from fedvault.cli.demo.resources import read_available_memory
+    from fedvault.cli.resources import read_available_memory
 
     worker_count = max(2, len(os.sched_getaffinity(0)) // 2)
     return max(1, min(worker_count, read_available_memory() // WORKER_MEMORY_BYTES, MAX_WORKER_COUNT))

@@ -10,7 +10,6 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from fedvault.client.tasks import start_tasks
 from fedvault.disk.home import Home
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, ReceiptClaim
@@ -35,6 +34,7 @@ from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
+from fedvault.tasks import start_tasks
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.storage import get_gauge, get_storage_status, list_shard_files, set_node_states
 

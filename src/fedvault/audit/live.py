@@ -12,12 +12,12 @@ from fedvault.audit.chain import create_genesis_opening
 from fedvault.client import ledger_reads
 from fedvault.client.api import DEFAULT_TIMEOUT_SECONDS, Client
 from fedvault.client.ledger_client import HEDGE_SECONDS, Head
-from fedvault.client.tasks import cancel_tasks, run_with_timeout, set_stage
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.config import Endpoint
 from fedvault.formats.state import RoundState
+from fedvault.tasks import cancel_tasks, run_with_timeout, set_stage
 
 T = TypeVar("T")
 

@@ -10,7 +10,6 @@ from fedvault.audit.records import list_submit_signatures
 from fedvault.audit.reports import ImpactReport, SignatureReport
 from fedvault.client import blob_reads, ledger_reads
 from fedvault.client.ledger_client import HEDGE_SECONDS, Head, LedgerClient
-from fedvault.client.tasks import set_stage
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -20,6 +19,7 @@ from fedvault.formats.records import get_record_kind, get_record_subject
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import Manifest
+from fedvault.tasks import set_stage
 
 MAX_CONCURRENT_QUERIES = 16
 

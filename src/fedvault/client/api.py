@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from fedvault.client import blob_reads, ledger_reads, results, submission
 from fedvault.client.session import Session
-from fedvault.client.tasks import cancel_tasks, run_with_timeout
 from fedvault.disk.home import Home
 from fedvault.errors import InvalidInputError
 from fedvault.network.loop import create_event_loop
+from fedvault.tasks import cancel_tasks, run_with_timeout
 
 if TYPE_CHECKING:
     from fedvault.adapters.reader import Adapter

@@ -10,7 +10,6 @@ from fedvault.client import results
 from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.session import Session
 from fedvault.client.shard_reader import BlobSource, get_endpoints
-from fedvault.client.tasks import set_stage, start_tasks
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
@@ -20,6 +19,7 @@ from fedvault.formats.statements import Statement, StoredModel
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
+from fedvault.tasks import set_stage, start_tasks
 
 ABSENCE_CHECK_SECONDS = 0.2
 READ_RETRY_SECONDS = 0.5

@@ -5,10 +5,10 @@ from collections.abc import Callable
 
 from fedvault.client.ledger_client import LedgerClient
 from fedvault.client.shard_writer import Upload
-from fedvault.client.tasks import set_stage, start_tasks
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.records import Record
+from fedvault.tasks import set_stage, start_tasks
 
 RECEIPT_CHECK_SECONDS = 2.0
 

@@ -9,7 +9,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
-from fedvault.client.tasks import set_stage
 from fedvault.client.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorSet
 from fedvault.disk.files import create_directory, write_file
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
@@ -24,6 +23,7 @@ from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import State
 from fedvault.ledger import proofs
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
+from fedvault.tasks import set_stage
 
 T = TypeVar("T")
 

@@ -4,16 +4,16 @@ import asyncio
 from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
+from fedvault.buffers import BufferPool
 from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import LedgerClient
 from fedvault.client.shard_reader import ShardReader
-from fedvault.client.tasks import set_stage
 from fedvault.disk.home import Home
-from fedvault.disk.shard_buffers import BufferPool
 from fedvault.errors import RefusedError
 from fedvault.formats.config import Config, Group
 from fedvault.ledger.governance_keys import find_missing_readers
 from fedvault.network.pool import ConnectionPool
+from fedvault.tasks import set_stage
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout

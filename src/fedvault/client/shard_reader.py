@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from fedvault.buffers import BufferPool
 from fedvault.client.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
-from fedvault.client.tasks import cancel_tasks, gather_all
-from fedvault.disk.shard_buffers import BufferPool
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Config, Endpoint
@@ -16,6 +15,7 @@ from fedvault.shards.codec import decode_stripes
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_chunks, verify_table
+from fedvault.tasks import cancel_tasks, gather_all
 
 HEDGE_SLACK_SECONDS = 0.2
 WINDOW_BYTES = 2**26

@@ -5,7 +5,6 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from fedvault.client.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
-from fedvault.client.tasks import cancel_tasks
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Config, Endpoint, StorageParameters
@@ -15,6 +14,7 @@ from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
+from fedvault.tasks import cancel_tasks
 
 HEDGE_SLACK_SECONDS = 0.5
 

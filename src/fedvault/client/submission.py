@@ -13,7 +13,6 @@ from fedvault.client.ledger_client import HEDGE_SECONDS, Head
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.session import Session
 from fedvault.client.shard_writer import Upload, send_shard
-from fedvault.client.tasks import set_stage
 from fedvault.disk.signing_log import reserve_round
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -29,6 +28,7 @@ from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key, wrap_content_key
+from fedvault.tasks import set_stage
 
 UPLOAD_RETRY_SECONDS = 0.5
 

@@ -8,10 +8,10 @@ from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from typing import Any, TypeVar
 
-from fedvault.client.tasks import cancel_tasks, start_tasks
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.config import Config, Endpoint, compute_fault_limit
 from fedvault.network.pool import ConnectionPool, UnexpectedServerKeyError
+from fedvault.tasks import cancel_tasks, start_tasks
 
 T = TypeVar("T")
 

@@ -18,11 +18,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from fedvault.buffers import BufferPool
 from fedvault.disk.files import create_directory, sync_descriptor, sync_directory
-from fedvault.disk.shard_buffers import BufferPool, round_up
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.encoding import Buffer, Digest, Unsigned, decode, encode
+from fedvault.formats.sizes import round_up
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_chunks, verify_table

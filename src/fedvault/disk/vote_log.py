@@ -18,6 +18,7 @@ from fedvault.consensus.log_entries import LogEntry, compact_entries
 from fedvault.disk.files import sync_directory, write_file
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
 from fedvault.formats.encoding import decode_union, encode
+from fedvault.formats.sizes import divide_rounding_up
 
 VOTE_LOG_NAME = "votes.log"
 FORMAT_VERSION = 1
@@ -32,7 +33,7 @@ _ZERO_SECTOR = bytes(SECTOR_SIZE)
 
 
 def _count_sectors(payload_length: int) -> int:
-    return -(-payload_length // _PAYLOAD_SIZE)
+    return divide_rounding_up(payload_length, _PAYLOAD_SIZE)
 
 
 def _encode_frame(payload: bytes, first_sector: int, file_size: int) -> bytes:

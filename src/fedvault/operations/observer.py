@@ -8,9 +8,9 @@ from dataclasses import dataclass, field
 from fedvault.client import ledger_reads, results
 from fedvault.client.ledger_client import Head
 from fedvault.client.session import Session
-from fedvault.client.tasks import run_with_timeout
 from fedvault.errors import FedvaultError
 from fedvault.operations.probes import PROBE_TIMEOUT_SECONDS, Probe, list_servers, probe_servers
+from fedvault.tasks import run_with_timeout
 
 FOLLOW_INTERVAL_SECONDS = 0.2
 MAX_TIMED_ROUND_COUNT = 200

@@ -6,11 +6,11 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.client.tasks import gather_all, run_with_timeout
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.network.pool import ConnectionPool
+from fedvault.tasks import gather_all, run_with_timeout
 
 PROBE_TIMEOUT_SECONDS = 3.0
 

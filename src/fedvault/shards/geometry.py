@@ -2,14 +2,11 @@
 
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.encoding import Buffer
+from fedvault.formats.sizes import divide_rounding_up, round_up
 
 AUTHENTICATION_TAG_BYTES = 16
 CHUNK_ALIGNMENT = 64
 HASH_BYTES = 32
-
-
-def divide_rounding_up(dividend: int, divisor: int) -> int:
-    return -(-dividend // divisor)
 
 
 class Geometry:
@@ -28,7 +25,7 @@ class Geometry:
         min_chunk_bytes = (
             divide_rounding_up(header.length, self.stripe_count * code.data_shards) + AUTHENTICATION_TAG_BYTES
         )
-        self.chunk_bytes = divide_rounding_up(min_chunk_bytes, CHUNK_ALIGNMENT) * CHUNK_ALIGNMENT
+        self.chunk_bytes = round_up(min_chunk_bytes, CHUNK_ALIGNMENT)
         self.plaintext_chunk_bytes = self.chunk_bytes - AUTHENTICATION_TAG_BYTES
         self.plaintext_stripe_bytes = self.plaintext_chunk_bytes * code.data_shards
         self.shard_bytes = self.stripe_count * self.chunk_bytes

@@ -8,12 +8,12 @@ from dataclasses import dataclass
 from fedvault.client import ledger_reads, results
 from fedvault.client.ledger_client import Head
 from fedvault.client.storage_admin import StorageStatus, get_storage_status
-from fedvault.client.tasks import gather_all, run_with_timeout
 from fedvault.errors import FedvaultError
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.operations.observer import Observer, RoundTimes
 from fedvault.operations.probes import PROBE_TIMEOUT_SECONDS, Probe, fetch_head, list_servers, probe_servers
+from fedvault.tasks import gather_all, run_with_timeout
 
 RECENT_ROUND_COUNT = 10
 OVERVIEW_MAX_AGE_SECONDS = 2.0

@@ -10,9 +10,9 @@ import click
 import numpy as np
 import pytest
 
-from fedvault.cli.demo.reference import check_model, compute_clipped_mean
 from fedvault.cli.main import root, run_command
 from fedvault.cli.output import format_table
+from fedvault.cli.reference import check_model, compute_clipped_mean
 from fedvault.errors import IntegrityError
 from tests.cluster.harness import SMALL_MODEL, run_cli
 

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 import pytest
 from blake3 import blake3
 
+from fedvault.buffers import BufferPool
 from fedvault.disk.assignments import Assignment
-from fedvault.disk.shard_buffers import BufferPool
 from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob, BlobHeader, Code

@@ -8,7 +8,7 @@ import stat
 import pytest
 from blake3 import blake3
 
-from fedvault.disk.shard_buffers import BufferPool
+from fedvault.buffers import BufferPool
 from fedvault.disk.shard_files import DamagedShardError, ShardFiles, ShardKey
 from fedvault.errors import DurabilityError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code

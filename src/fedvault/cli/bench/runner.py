@@ -13,9 +13,9 @@ from typing import Any
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.synthetic import generate_update
+from fedvault.cli import reference
 from fedvault.cli.bench import usage
 from fedvault.cli.bench.member import MemberTimes, serve_member
-from fedvault.cli.demo import reference
 from fedvault.client.api import Client
 from fedvault.cluster.directory import ClusterDirectory
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError

@@ -11,8 +11,8 @@ from typing import Any
 
 from fedvault.adapters.synthetic import load_layout
 from fedvault.cli.bench.runner import Benchmark, RoundFigures, start_benchmark
-from fedvault.cli.demo.resources import check_resources
 from fedvault.cli.output import format_bytes, format_table, print_progress
+from fedvault.cli.resources import check_resources
 from fedvault.cluster import control
 from fedvault.cluster.creation import count_ports, create_cluster, create_default_settings
 from fedvault.cluster.directory import ClusterDirectory

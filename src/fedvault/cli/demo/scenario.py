@@ -17,10 +17,10 @@ from fedvault.audit.export import export_rounds
 from fedvault.audit.live import LiveCluster
 from fedvault.audit.reports import RoundsReport
 from fedvault.audit.verify import verify_export
-from fedvault.cli.demo import reference
-from fedvault.cli.demo.resources import check_resources
+from fedvault.cli import reference
 from fedvault.cli.demo.workers import kill_workers, run_member, start_workers
 from fedvault.cli.output import escape_text, format_bytes, is_json_mode, show_progress
+from fedvault.cli.resources import check_resources
 from fedvault.client.api import Client
 from fedvault.client.blob_reads import locate_blob
 from fedvault.client.results import Model

@@ -8,7 +8,6 @@ from functools import partial
 
 from fedvault.aggregation.kernels import Measurement, merge_measurements
 from fedvault.aggregation.outcome import Assessment, Outcome, get_multiplier
-from fedvault.client.tasks import gather_all
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.services.aggregator import commands
@@ -17,6 +16,7 @@ from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
+from fedvault.tasks import gather_all
 
 RETRY_SECONDS = 1.0
 # The sender of an update that was only announced chose its holders, which may never answer a second read.

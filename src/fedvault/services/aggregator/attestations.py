@@ -5,7 +5,6 @@ import logging
 from contextlib import suppress
 
 from fedvault.client.blob_reads import find_certified
-from fedvault.client.tasks import gather_all
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import Tag
@@ -13,6 +12,7 @@ from fedvault.formats.round_records import AttestationEvidenceRecord, ModelRecor
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.messages import ShareAttestation
+from fedvault.tasks import gather_all
 
 RESEND_SECONDS = 1.0
 

@@ -8,7 +8,6 @@ from functools import partial
 from fedvault.aggregation.outcome import Outcome
 from fedvault.client.certification import certify_blob
 from fedvault.client.shard_writer import Upload
-from fedvault.client.tasks import start_tasks
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt
 from fedvault.formats.config import Endpoint
@@ -22,6 +21,7 @@ from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key
+from fedvault.tasks import start_tasks
 
 RETRY_SECONDS = 0.5
 TAKEOVER_SECONDS = 0.5

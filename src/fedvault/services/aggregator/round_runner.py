@@ -6,7 +6,6 @@ from functools import partial
 
 from fedvault.aggregation.outcome import decide_outcome
 from fedvault.client.ledger_client import Head
-from fedvault.client.tasks import cancel_tasks
 from fedvault.disk.home import INITIAL_MODEL_FILE_NAME
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import AnnounceUpdate
@@ -23,6 +22,7 @@ from fedvault.services.aggregator.inputs import Inputs
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.publication import Candidate, encode_model, publish
 from fedvault.services.aggregator.worker_pool import WorkerPool
+from fedvault.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 

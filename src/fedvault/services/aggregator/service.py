@@ -8,7 +8,6 @@ from functools import partial
 from fedvault.client.hedging import NodeHealth
 from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.client.tasks import start_tasks
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Config
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
@@ -30,6 +29,7 @@ from fedvault.services.aggregator.relay import Relay
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.worker_pool import WorkerLostError, WorkerPool
 from fedvault.services.runtime import ServiceOptions
+from fedvault.tasks import start_tasks
 
 RETRY_SECONDS = 1.0
 

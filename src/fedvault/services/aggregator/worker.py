@@ -13,10 +13,9 @@ import numpy as np
 
 from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.aggregation import kernels
+from fedvault.buffers import BufferPool
 from fedvault.client.shard_reader import BlobSource, ShardReader
 from fedvault.client.shard_writer import send_shard
-from fedvault.client.tasks import gather_all
-from fedvault.disk.shard_buffers import BufferPool
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import encode
@@ -29,6 +28,7 @@ from fedvault.services.aggregator.messages import RelayShard
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
+from fedvault.tasks import gather_all
 
 IDLE_BUFFER_BYTES = 160 * 2**20
 BATCH_SIZE = 6

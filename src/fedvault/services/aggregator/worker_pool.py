@@ -15,16 +15,17 @@ from blake3 import blake3
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation.kernels import SEGMENT_ELEMENTS
-from fedvault.client.tasks import gather_all, wait_uninterrupted
-from fedvault.disk.shard_buffers import HUGE_PAGE_BYTES, round_up
+from fedvault.buffers import HUGE_PAGE_BYTES
 from fedvault.errors import create_error
 from fedvault.formats.blobs import MAX_SHARD_COUNT
 from fedvault.formats.encoding import decode_union
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import SigningKey
+from fedvault.formats.sizes import divide_rounding_up, round_up
 from fedvault.services.aggregator import commands
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
+from fedvault.tasks import gather_all, wait_uninterrupted
 
 MAX_WORKER_COUNT = 12
 MIN_BYTES_PER_WORKER = 4 * 2**20
@@ -127,7 +128,9 @@ class WorkerPool:
         element_count = self.model_layout.element_count
         async with AsyncExitStack() as stack:
             stack.callback(os.close, self._descriptor)
-            for start, end in split_range(-(-element_count // SEGMENT_ELEMENTS), self._worker_count):
+            for start, end in split_range(
+                divide_rounding_up(element_count, SEGMENT_ELEMENTS), self._worker_count
+            ):
                 own_end, worker_end = socket.socketpair()
                 descriptors = (worker_end.fileno(), self._descriptor)
                 with worker_end:

@@ -6,7 +6,6 @@ from contextlib import suppress
 from enum import Enum, auto
 
 from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.client.tasks import run_with_timeout
 from fedvault.disk.shard_files import DamagedShardError, ShardKey
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -14,6 +13,7 @@ from fedvault.formats.requests import BlobQuery
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.tasks import run_with_timeout
 
 COLLECTION_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 15.0

@@ -7,10 +7,10 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from fedvault.client.ledger_client import HEDGE_SECONDS, LedgerClient
-from fedvault.client.tasks import start_tasks
 from fedvault.formats.blocks import Block, BlockBatch
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.tasks import start_tasks
 
 LAZY_INTERVAL_SECONDS = 1.0
 # While updates arrive, a node gains nothing from seeing them soon, and competes with the round for CPU time.

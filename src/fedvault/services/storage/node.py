@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any
 
 from fedvault.client.ledger_client import LedgerClient
-from fedvault.client.tasks import wait_uninterrupted
 from fedvault.disk.assignments import Position, get_position
 from fedvault.disk.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
 from fedvault.errors import DurabilityError
@@ -24,6 +23,7 @@ from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import Quota
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.tasks import wait_uninterrupted
 
 logger = logging.getLogger(__name__)
 

@@ -6,7 +6,6 @@ import time
 from collections.abc import Mapping, Sequence
 
 from fedvault.client.hedging import NodeHealth, compute_transfer_timeout
-from fedvault.client.tasks import gather_all
 from fedvault.disk.assignments import Position, get_position
 from fedvault.disk.shard_files import ShardImage
 from fedvault.errors import FedvaultError
@@ -19,6 +18,7 @@ from fedvault.ledger import repair
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes
 from fedvault.services.storage.node import Node
+from fedvault.tasks import gather_all
 
 MAX_PENDING_RELOCATIONS = 256
 MAX_PLACEMENT_ATTEMPTS = 8

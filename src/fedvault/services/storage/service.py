@@ -7,8 +7,8 @@ import sqlite3
 from contextlib import closing
 from functools import partial
 
+from fedvault.buffers import BufferPool
 from fedvault.disk.assignments import AssignmentDatabase, discard_database
-from fedvault.disk.shard_buffers import BufferPool
 from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.config import Endpoint

@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
-from fedvault.client.tasks import run_with_timeout
 from fedvault.disk.assignments import get_position
 from fedvault.disk.shard_files import ShardImage, ShardKey, compute_file_size
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
@@ -27,6 +26,7 @@ from fedvault.services.storage.node import Node
 from fedvault.services.storage.quota import Purpose
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
+from fedvault.tasks import run_with_timeout
 
 MAX_UPLOADS_PER_PEER = 8
 MAX_UNCERTIFIED_SHARDS_PER_MEMBER = 4

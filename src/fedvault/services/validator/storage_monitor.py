@@ -12,7 +12,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from fedvault.client.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, probe_node
-from fedvault.client.tasks import cancel_tasks
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Identity, compute_quorum
@@ -37,6 +36,7 @@ from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.queries import QUERY_WAIT_MS, LedgerQueries
+from fedvault.tasks import cancel_tasks
 
 MAX_WATCHES_PER_ORGANIZATION = 64
 

@@ -1,4 +1,4 @@
-"""Reusable page-aligned buffers for shards."""
+"""Reusable page-aligned buffers for payloads and shards."""
 
 import contextlib
 import ctypes
@@ -6,12 +6,10 @@ import mmap
 import threading
 import weakref
 
+from fedvault.formats.sizes import round_up
+
 HUGE_PAGE_BYTES = 2**21
 MIN_POOLED_BYTES = HUGE_PAGE_BYTES // 2
-
-
-def round_up(value: int, multiple: int) -> int:
-    return value + -value % multiple
 
 
 class BufferPool:
