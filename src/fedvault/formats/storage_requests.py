@@ -36,7 +36,10 @@ class BlobName(Struct, frozen=True):
 
 
 class GetNodeReport(Struct, frozen=True, tag="get_node_report"):
-    """To a storage node. Reply: NodeReport, once the node has `min_height` and has checked its inventory."""
+    """To a storage node. Reply: NodeReport, once the node has `min_height`.
+
+    A node that has just started first waits a few seconds for its inventory.
+    """
 
     min_height: Unsigned
 

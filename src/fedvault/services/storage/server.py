@@ -149,12 +149,13 @@ class StorageServer:
 
     async def _create_report(self, request: storage.GetNodeReport) -> storage.NodeReport:
         node, database = self._node, self._node.database
-        try:
+        with suppress(TimeoutError):
             async with asyncio.timeout(REPORT_WAIT_SECONDS):
                 await node.follower.wait_for_height(request.min_height, None)
+                # A large store's first inventory outlasts the timeout, while the node already serves reads.
                 await self._scrubber.is_inventory_complete.wait()
-        except TimeoutError:
-            raise UnavailableError("the storage node is recovering") from None
+        if node.replica.header.height < request.min_height:
+            raise UnavailableError("the storage node is recovering")
         used_bytes, free_bytes = node.quota.get_usage()
         return storage.NodeReport(
             shard_count=database.get_totals().assigned_count,

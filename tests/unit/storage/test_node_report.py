@@ -1,0 +1,31 @@
+import asyncio
+
+import pytest
+
+from fedvault.disk.assignments import AssignmentDatabase
+from fedvault.disk.shard_buffers import BufferPool
+from fedvault.disk.shard_files import ShardFiles
+from fedvault.errors import UnavailableError
+from fedvault.formats.signatures import SigningKey
+from fedvault.formats.storage_requests import GetNodeReport
+from fedvault.services.storage import server
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.replica import LedgerReplica
+from tests.support.consortium import create_genesis
+
+
+def test_report_needs_the_height_but_not_the_whole_inventory(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "REPORT_WAIT_SECONDS", 0.01)
+    genesis = create_genesis(4)
+
+    async def request_report(min_height):
+        """The node's background tasks never start, so its inventory never completes."""
+        files = ShardFiles(tmp_path, genesis.consortium_id, BufferPool(0))
+        name = genesis.config.nodes[0].name
+        replica = LedgerReplica(genesis, name, AssignmentDatabase(":memory:"), files.get_size)
+        node = Node("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
+        return await server.StorageServer(node)._create_report(GetNodeReport(min_height))
+
+    assert asyncio.run(request_report(0)).damaged_count == 0
+    with pytest.raises(UnavailableError, match="recovering"):
+        asyncio.run(request_report(1))
