@@ -1,7 +1,8 @@
 """Measures whether cost grows with history: python -m benchmarks.history SCENARIO DIRECTORY
 
-year:      a synthetic year against an empty cluster: catch-up, restarts, reads, rounds and relocations
+year:      a synthetic year against an empty cluster: restarts, reads, commands, rounds and relocations
 catch-up:  one empty validator fetches the synthetic year from one other, so --members 40 fits on a disk
+relocate:  the validators alone commit every relocation, as fast as they can
 soak:      latency, CPU time, memory, open files and file sizes over 1,000 small rounds
 """
 
@@ -40,7 +41,7 @@ MOVES_PER_SECOND = 400
 MOVES_PER_RECORD = 4
 MAX_RECORDS_IN_FLIGHT = 16
 MAX_ROUND_PAUSE_SECONDS = 0.5
-SOAK_STEP_COUNT = 5
+STEP_COUNT = 5
 
 
 def time_call(function, *arguments, **options):
@@ -149,27 +150,29 @@ def create_history(cluster, history):
     return head
 
 
+def start_validators(cluster, history):
+    names = cluster.list_names("validator")
+    for name in names[1:]:
+        shutil.copy(history.database_path, cluster.get_data_directory(name))
+    os.sync()
+    cluster.start(*names)
+
+
 def time_start(cluster, label, name):
     seconds = time_call(cluster.start, name, timeout=TIMEOUT)
     print_figures(f"{label}: {name}", seconds=seconds, **describe_process(cluster.get_pid(name)))
 
 
 def time_catch_up_and_commands(cluster, history, head):
-    """The commands run while the last validator, with an empty data directory, catches up."""
-    *sources, empty = cluster.list_names("validator")
-    cluster.wipe(empty)
-    for name in sources[1:]:
-        shutil.copy(history.database_path, cluster.get_data_directory(name))
+    """The commands run while the measured storage node, without its database, catches up."""
     for name in set(cluster.list_names("storage")) & set(history.running_names) - {history.measured.name}:
         history.advance_storage_node(name, head)
     for path in cluster.get_data_directory(history.measured.name).glob("*.sqlite*"):
         path.unlink()
-    os.sync()
-    cluster.start(*sources)
+    start_validators(cluster, history)
     first_round = max(1, head.state.round.number - ROUNDS_PER_YEAR)
-    with ThreadPoolExecutor(4) as executor:
+    with ThreadPoolExecutor(3) as executor:
         futures = [
-            executor.submit(time_start, cluster, "empty database", empty),
             executor.submit(time_start, cluster, "empty database", history.measured.name),
             executor.submit(time_command, cluster, "ledger", "log", "--json"),
             executor.submit(
@@ -245,11 +248,27 @@ def run_catch_up(cluster, arguments):
     print_figures("empty validator catches up", seconds=seconds, **describe_process(cluster.get_pid(empty)))
 
 
+def run_relocate(cluster, arguments):
+    history, validators = SyntheticHistory(cluster, arguments.relocations, 0), cluster.list_names("validator")
+    cluster.start(*history.running_names)
+    cluster.get_client().get_model()
+    create_history(cluster, history)
+    start_validators(cluster, history)
+    set_node_states(cluster, [cluster.genesis.config.nodes[history.holders[1]].name], "lost")
+    # Whole records and whole rounds, so that the steps do not overlap.
+    unit = MAX_RECORD_MOVES * len(validators)
+    step_size = -(-arguments.relocations // STEP_COUNT // unit) * unit
+    for start in range(0, arguments.relocations, step_size):
+        count, seconds = submit_relocations(history, 1 + start // len(validators), step_size, TIMEOUT, False)
+        figures = describe_process(cluster.get_pid(validators[0]))
+        print_figures("relocations", count=count, seconds=seconds, **figures, load=os.getloadavg()[0])
+
+
 def run_soak(cluster, arguments):
     cluster.start()
     names = [cluster.list_names(role)[0] for role in ("validator", "storage", "aggregator")]
-    step_size = arguments.soak_rounds // SOAK_STEP_COUNT
-    for step in range(1, SOAK_STEP_COUNT + 1):
+    step_size = arguments.soak_rounds // STEP_COUNT
+    for step in range(1, STEP_COUNT + 1):
         print_durations(f"rounds to {step * step_size}", [time_round(cluster, 0) for _ in range(step_size)])
         print_processes("  server", cluster, names)
         resident_mb = int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 10**6
@@ -263,7 +282,7 @@ def run_soak(cluster, arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("scenario", choices=["year", "catch-up", "soak"])
+    parser.add_argument("scenario", choices=["year", "catch-up", "relocate", "soak"])
     parser.add_argument("directory", type=Path, help="a new directory, deleted afterwards")
     parser.add_argument("--members", type=int, default=4)
     parser.add_argument("--certificates", type=int, default=2_100_000)
@@ -275,14 +294,15 @@ def main():
     parser.add_argument("--rounds", type=int, default=25, help="rounds in each comparison")
     parser.add_argument("--soak-rounds", type=int, default=1000)
     arguments = parser.parse_args()
-    node_count = {"year": 8, "catch-up": 2, "soak": 4}[arguments.scenario]
+    node_count = {"year": 8, "catch-up": 2, "relocate": 8, "soak": 4}[arguments.scenario]
     options = {"storage_nodes": node_count, "start": False, "storage": {"lost_after_seconds": 10**6}}
     with run_cluster(arguments.directory, arguments.members, **options) as cluster:
         if arguments.scenario == "year":
             with run_cluster(arguments.directory / "control", arguments.members, **options) as control:
                 run_year(cluster, control, arguments)
         else:
-            (run_soak if arguments.scenario == "soak" else run_catch_up)(cluster, arguments)
+            scenarios = {"catch-up": run_catch_up, "relocate": run_relocate, "soak": run_soak}
+            scenarios[arguments.scenario](cluster, arguments)
 
 
 if __name__ == "__main__":
