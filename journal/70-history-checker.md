@@ -9,7 +9,7 @@ knows only the promises and the public client, and that runs against real proces
 
 | Option | Verdict |
 | --- | --- |
-| A general linearizability search over a model of the ledger | Not built. It is exponential in concurrency, and 41 clients make about 50,000 calls in a run. |
+| A general linearizability search over a model of the ledger | Not built. It is exponential in concurrency, and 41 clients make about 70,000 calls in a run. |
 | One hand-written staleness rule per pair of operations | Not built. Eight operations give dozens of pairs, and each new refusal adds more. |
 | Each answer as an interval of ledger prefixes | Chosen. |
 
@@ -27,7 +27,7 @@ be in it, nor a fork, because every validator's own log at any time must be a pr
 The checker encodes payloads itself from the format page, so it knows each fingerprint before the call and records it
 with the call's start. A client that is killed in mid-call leaves a start without an end, which may or may not take
 effect. Models are recomputed in plain float64 with `numpy.linalg.norm`, not with the product's fixed-point kernels, and
-must agree to half a float32 step. One test records a scripted session and applies 24 corruptions, at least one per
+must agree to half a float32 step. One test records a scripted session and applies 25 corruptions, at least one per
 check; each must fail its check. One of them moves a single model element by two float32 steps.
 
 ## Searching disks for plaintext

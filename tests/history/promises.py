@@ -243,8 +243,8 @@ def check_errors(reference):
             continue
         if event.error not in {None, *RETRYABLE_CODES, *EXPECTED_REFUSALS.get(event.operation, ())}:
             yield f"unexpected error: {event}"
-        overrun = event.end - event.start - event.arguments["timeout"]
-        if overrun > MAX_TIMEOUT_OVERRUN_SECONDS and not event.arguments.get("is_ready"):
+        overrun = event.duration - event.arguments["timeout"]
+        if overrun > MAX_TIMEOUT_OVERRUN_SECONDS:
             yield f"the call outlasted its timeout by {overrun:.1f} s: {event}"
 
 

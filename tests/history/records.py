@@ -12,7 +12,10 @@ from pathlib import Path
 
 @dataclass
 class Event:
-    """A call or a fault. `end` is infinite if the client was killed, so the outcome is unknown."""
+    """A call or a fault. `end` is infinite if the client was killed, so the outcome is unknown.
+
+    `start` and `end` are Unix times. `duration` is a call's time on the monotonic clock, which timeouts use.
+    """
 
     client: str
     operation: str
@@ -22,6 +25,7 @@ class Event:
     result: object = None
     error: str | None = None
     message: str = ""
+    duration: float = 0.0
 
     @property
     def succeeded(self):
@@ -63,18 +67,16 @@ class HistoryWriter:
         """Return (the value of `function`, None) or (None, its error code)."""
         from fedvault import FedvaultError
 
-        event_id = self.begin_event(operation, arguments, start)
+        event_id, called_at = self.begin_event(operation, arguments, start), time.monotonic()
         try:
             value = function()
-            result = describe(value)
+            outcome = {"result": describe(value)}
         except FedvaultError as error:
-            self.end_event(event_id, error=error.code, message=str(error)[:400])
-            return None, error.code
+            value, outcome = None, {"error": error.code, "message": str(error)[:400]}
         except Exception:
-            self.end_event(event_id, error="exception", message=traceback.format_exc())
-            return None, "exception"
-        self.end_event(event_id, result=result)
-        return value, None
+            value, outcome = None, {"error": "exception", "message": traceback.format_exc()}
+        self.end_event(event_id, duration=time.monotonic() - called_at, **outcome)
+        return value, outcome.get("error")
 
 
 def read_history(directory):

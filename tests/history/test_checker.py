@@ -178,6 +178,11 @@ def raise_unexpected_error(history):
     history.repeat_at_end(history.find("submit")).error = "invalid_input"
 
 
+def hang_past_timeout(history):
+    call = history.find("submit")
+    call.duration += call.arguments["timeout"] + 31
+
+
 CORRUPTIONS = {
     "durability": [lose_saved_update, lose_payload],
     "reads": [return_other_update, return_other_model],
@@ -200,7 +205,7 @@ CORRUPTIONS = {
     ],
     "agreement": [fork_log],
     "progress": [halt_rounds],
-    "errors": [raise_unexpected_error],
+    "errors": [raise_unexpected_error, hang_past_timeout],
 }
 
 
