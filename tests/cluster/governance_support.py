@@ -3,10 +3,19 @@
 import shutil
 import threading
 
+from blake3 import blake3
+
+from fedvault.adapters.reader import build_payload
 from fedvault.adapters.synthetic import generate_update
+from fedvault.client.blob_reads import locate_blob
 from fedvault.cluster.creation import create_local_member, list_processes
+from fedvault.disk.home import Home
 from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.requests import ReadShard
 from fedvault.founding.identity import create_auditor_home
+from fedvault.ledger.config_rules import GROUPS
+from fedvault.network.pool import ConnectionPool
+from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until
 
 ROUND_PAUSE_SECONDS = 1.0
@@ -15,6 +24,25 @@ ROUND_PAUSE_SECONDS = 1.0
 def read_head(cluster):
     client = cluster.get_client()
     return client.run(client.session.ledger.read_barrier(), TIMEOUT)
+
+
+def read_shard(cluster, organization, key_name, round_number, member):
+    """Ask an active holder for its shard of a certified blob, with that key of `organization`."""
+    client, key = cluster.get_client(), Home(cluster.get_home(organization)).load_signing_key(key_name)
+
+    async def call_holder():
+        head, entry = await locate_blob(client.session.ledger, round_number, member)
+        holders = [head.config.nodes[node_id] for node_id in entry.holders]
+        index = next(index for index, node in enumerate(holders) if node.state == "active")
+        pool, geometry = ConnectionPool(key), Geometry(entry.blob.header)
+        request = ReadShard(entry.blob, index, 0, len(geometry.stripes), True)
+        try:
+            data = memoryview(bytearray(geometry.shard_bytes))
+            return await pool.call(holders[index].endpoint, request, bytes, into=data)
+        finally:
+            await pool.close()
+
+    return client.run(call_holder(), TIMEOUT)
 
 
 def execute_proposal(cluster, *options):
@@ -28,14 +56,13 @@ def execute_proposal(cluster, *options):
 
 
 def complete_key_rotation(cluster):
-    """Run the auditor's part of a group key rotation, and wait for the aggregators' part."""
+    """Wait until the aggregators have rotated the group keys. No auditor takes part."""
 
     def is_rotated():
-        cluster.run_cli("keys", "sync")
-        status = cluster.run_cli("governance", "status")
-        return not any(key["needs_rotation"] for key in status["group_keys"])
+        config = read_head(cluster).config
+        return not any(config.get_group_key(group).needs_rotation for group in GROUPS)
 
-    wait_until(is_rotated)
+    wait_until(is_rotated, interval=0.2)
 
 
 def create_newcomer(cluster, name, region=None):
@@ -52,7 +79,10 @@ def create_newcomer(cluster, name, region=None):
 
 
 class Trainers:
-    """One thread per member submits to every round, and records its certificates and the models it got."""
+    """One thread per member submits to every round, and records its certificates and the models it got.
+
+    `unknown_outcomes` has the (round, member, fingerprint) of each submission that an inactive member lost.
+    """
 
     def __init__(self, cluster):
         self._cluster, self._threads, self._errors = cluster, {}, []
@@ -94,11 +124,11 @@ class Trainers:
                             client.submit_update(update, submitted_round, timeout=TIMEOUT)
                         )
                 except UnavailableError as error:
-                    if "may have been certified" not in str(error) or self._is_admitted(
-                        client.home.name, submitted_round
-                    ):
+                    is_active = client.home.name in read_head(self._cluster).config.active_members
+                    if is_active or "may have been certified" not in str(error):
                         raise
-                    self.unknown_outcomes.add((submitted_round, client.home.name))
+                    fingerprint = blake3(build_payload(update, spec)).hexdigest()
+                    self.unknown_outcomes.add((submitted_round, client.home.name, fingerprint))
                 except RefusedError as error:
                     if error.code != "round_closed" and self._is_admitted(client.home.name, submitted_round):
                         raise

@@ -12,7 +12,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.aggregator import messages
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_rounds import ControlledRound
 
 SENDER, COMPETITOR = "member-00", "member-03"
@@ -80,13 +80,18 @@ def test_requests_need_their_role(ended):
         "unselected aggregator": load_key(cluster, COMPETITOR, "aggregator"),
     }
     signature = keys["aggregator"].sign(Tag.ATTESTATION, cluster.genesis.consortium_id, manifest)
+    model_holder = config.nodes[find_record(ended, "").holders[0]].endpoint
+    model_read = requests.ReadShard(manifest.model.blob, 0, 0, 0, True)
+    # Aggregators lose access to an update when its holder learns that the round has ended.
+    wait_until(lambda: get_error_code(keys["aggregator"], holder, read) == "unauthorized")
     for endpoint, request, expected_roles in [
         (validator, Envelope(()), {"validator"}),
         (validator, storage_requests.ReportNode(found.holders[0], None), {"validator", "storage"}),
-        (holder, read, {"auditor", "storage", "aggregator"}),
+        (holder, read, {"auditor", "storage"}),
+        (model_holder, model_read, {"member", "auditor", "storage", "aggregator"}),
         (holder, storage_requests.ChallengeShard(blob, 0, 0), {"validator", "storage"}),
         (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),
-        (aggregator, messages.RelayShard(holder.public_key, read), {"aggregator"}),
+        (aggregator, messages.RelayShard(model_holder.public_key, model_read), {"aggregator"}),
         (aggregator, messages.ShareAttestation(manifest, signature), {"aggregator"}),
         (aggregator, messages.ReportUnreadable(1, SENDER, None), {"aggregator"}),
         (aggregator, messages.ReportBusy(), {"aggregator"}),

@@ -6,8 +6,10 @@ import sys
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from fedvault import RefusedError
+from fedvault import Client, IntegrityError, RefusedError
+from fedvault.adapters.payload import PayloadLayout
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support import independent_verifier
 
@@ -162,3 +164,12 @@ def test_terminated_export_leaves_nothing(cluster, tmp_path):
         cluster.resume(*storage_nodes)
     assert process.returncode == 130
     assert list(tmp_path.iterdir()) == []
+
+
+def test_certified_model_of_another_layout_is_an_integrity_error(cluster):
+    with Client(cluster.get_home()) as client:
+        spec = cluster.genesis.spec
+        larger_spec = replace(spec, tensors=(*spec.tensors, replace(spec.tensors[-1], name="extra")))
+        client.session.model_layout = PayloadLayout(larger_spec, "float32")
+        with pytest.raises(IntegrityError, match="does not match the adapter spec"):
+            client.get_model(1)

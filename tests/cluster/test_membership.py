@@ -2,22 +2,18 @@
 
 import pytest
 
-from fedvault.client.blob_reads import locate_blob
-from fedvault.disk.home import Home
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.requests import ReadShard
 from fedvault.ledger.governance_changes import get_public_keys
-from fedvault.network.pool import ConnectionPool
-from fedvault.shards.geometry import Geometry
 from tests.cluster.governance_support import (
     Trainers,
     complete_key_rotation,
     create_newcomer,
     execute_proposal,
     read_head,
+    read_shard,
 )
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import run_cli, wait_until
 
 
 def list_inputs(model):
@@ -35,33 +31,14 @@ def add_member(cluster, trainers):
     assert (status["epoch"], status["parameters"]["governance_threshold"]) == (1, 6)
 
 
-def check_departed_node_reads(cluster, member, later_round):
-    """The group keys have not rotated yet, so only the storage nodes keep `member` from a later model."""
-    client, key = cluster.get_client(), Home(cluster.get_home(member)).load_signing_key("storage-0")
-
-    async def read_table(round_number):
-        head, entry = await locate_blob(client.session.ledger, round_number, MODEL_MEMBER)
-        index = next(
-            i for i, node_id in enumerate(entry.holders) if head.config.nodes[node_id].state == "active"
-        )
-        pool, geometry = ConnectionPool(key), Geometry(entry.blob.header)
-        request = ReadShard(entry.blob, index, 0, len(geometry.stripes), True)
-        try:
-            endpoint = head.config.nodes[entry.holders[index]].endpoint
-            return await pool.call(endpoint, request, bytes, into=memoryview(bytearray(geometry.shard_bytes)))
-        finally:
-            await pool.close()
-
-    with pytest.raises(RefusedError, match="may not read"):
-        client.run(read_table(later_round), TIMEOUT)
-
-
 def remove_member(cluster, trainers):
     execute_proposal(cluster, "--remove", "member-05")
     with pytest.raises(RefusedError):
         cluster.get_client("member-05").get_model()
     trainers.stop("member-05")
-    check_departed_node_reads(cluster, "member-05", trainers.wait_for_rounds(1).round_number)
+    later_round = trainers.wait_for_rounds(1).round_number
+    with pytest.raises(RefusedError, match="may not read"):
+        read_shard(cluster, "member-05", "storage-0", later_round, MODEL_MEMBER)
     complete_key_rotation(cluster)
     model = trainers.wait_for_rounds()
     assert "member-05" not in list_inputs(model)
@@ -138,7 +115,13 @@ def test_consortium_changes_while_rounds_run(create_cluster, tmp_path):
         for number in models
         for item in models[number].manifest.inputs
     }
-    assert {item for item in certified if item[:2] not in trainers.unknown_outcomes} == {
+    assert certified == {
+        (number, item.member, item.fingerprint)
+        for number in models
+        for item in auditor.get_round(number).updates
+    }
+    assert [member for _, member, _ in trainers.unknown_outcomes] in ([], ["member-05"])
+    assert certified - trainers.unknown_outcomes == {
         (item.round_number, item.member, item.fingerprint)
         for item in trainers.certificates
         if item.round_number <= last_round

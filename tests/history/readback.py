@@ -29,10 +29,12 @@ def read_back(auditor_home, history_directory):
         writer = HistoryWriter(history_directory, "readback")
         recorder = Recorder(client, writer, READ_TIMEOUT_SECONDS, is_final=True)
         config = client.home.genesis.config
-        weights = {member.name: member.weight for member in config.members}
+        final_config = client.run(client.session.ledger.read_barrier(), READ_TIMEOUT_SECONDS).config
+        # The run may have added members, but has changed no weight.
+        weights = {member.name: member.weight for member in (*final_config.members, *config.members)}
         assert config.rule == "clipped_mean", f"rule={config.rule} has no reference computation"
         writer.record_event("genesis", {"weights": weights, "min_updates": config.rounds.min_updates})
-        list(executor.map(recorder.list_records, weights))
+        list(executor.map(recorder.list_records, [member.name for member in final_config.validators]))
         read_count = 0
         while log := recorder.read_ledger()[0]:
             numbers = {entry.round_number for entry in log[read_count:] if entry.kind in ROUND_RECORD_KINDS}

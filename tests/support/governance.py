@@ -85,7 +85,6 @@ def create_confirmation(consortium, snapshot, key, signer):
 def commit_group_key(consortium, ledger, group):
     head, config = ledger.head, ledger.head.config
     signers = [f"{name}-aggregator" for name in config.aggregators[: config.aggregator_threshold]]
-    signers += [auditor.name for auditor in config.auditors if auditor.state == "active"][:1]
     key = create_group_key(head, group)
     return consortium.commit(ledger, *(create_confirmation(consortium, head, key, name) for name in signers))
 

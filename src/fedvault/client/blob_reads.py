@@ -136,6 +136,8 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
     payload = await read_payload(session, model.blob, found.holders, content_key, model.fingerprint)
     if wait:
         session.keep_connections()
+    if not session.model_layout.matches(payload):
+        raise IntegrityError(f"the certified model of round {round_number} does not match the adapter spec")
     tensors = session.model_layout.get_tensors(payload)
     public_manifest = results.Manifest.from_certified(manifest)
     return results.Model(
@@ -170,7 +172,11 @@ async def get_update(session: Session, round_number: int, member: str) -> result
         raise RefusedError("no member has an empty name", "not_found")
     found = await find_certified(session.ledger, round_number, member)
     assert isinstance(found.proof.record, UpdateRecord)
-    statement = found.proof.record.signed.statement
+    statement, name = found.proof.record.signed.statement, session.home.name
+    # A former reader still has the key, but every holder would refuse it until the timeout.
+    is_other_member = name != member and name in session.ledger.head.config.members_by_name
+    if is_other_member and (await session.ledger.read_barrier()).config.update_readers != "members":
+        raise RefusedError(f"{name!r} may not read updates other than its own")
     content_keys = await _get_update_keys(session, statement)
     while True:
         try:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
@@ -21,6 +22,9 @@ from fedvault.ledger.governance_keys import find_missing_readers
 
 RETRY_SECONDS = 1.0
 STAGGER_SECONDS = 0.5
+# A round counts as stalled once it has been closed for this fraction of `deadline_seconds`.
+STALL_DEADLINE_FRACTION = 0.05
+MIN_STALL_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +66,8 @@ class GroupKeyMaintainer:
         self._ledger, self._keyring, self._load_signing_keys = ledger, keyring, load_signing_keys
         self._report = report
         self._valid_secrets: set[WrappedSecret] = set()
+        # The last closed round for which a share was withheld, and the monotonic time of its release.
+        self._release: tuple[int, float] | None = None
 
     def _find_identity(self, config: Config) -> tuple[SigningKey, Identity] | None:
         known = (key for key in self._load_signing_keys() if key.public_key in config.identities)
@@ -109,6 +115,28 @@ class GroupKeyMaintainer:
         assert isinstance(record, ModelRecord) and record.attested.manifest.model
         return record.attested.manifest.model.key_generation
 
+    def _get_release_delay(self, head: Head) -> float | None:
+        """Return the seconds until a share that is withheld in the current round is due, if there is one."""
+        if self._release is None or self._release[0] != head.state.round.number:
+            return None
+        return self._release[1] - time.monotonic()
+
+    def _is_round_stalled(self, head: Head) -> bool:
+        if head.state.round.phase != "closed":
+            return False
+        if (delay := self._get_release_delay(head)) is None:
+            delay = max(
+                STALL_DEADLINE_FRACTION * head.round_config.rounds.deadline_seconds, MIN_STALL_SECONDS
+            )
+            self._release = head.state.round.number, time.monotonic() + delay
+        return delay <= 0
+
+    def _select_recipients(self, head: Head, key: GroupKey, missing: set[bytes]) -> set[bytes]:
+        """A superseded `updates` key opens earlier rounds. Only a stalled round justifies a new holder."""
+        auditor_keys = missing & {auditor.decryption_key for auditor in head.config.auditors}
+        is_sensitive = key.group == "updates" and key.needs_rotation and missing != auditor_keys
+        return auditor_keys if is_sensitive and not self._is_round_stalled(head) else missing
+
     async def _create_shares(self, head: Head) -> tuple[formats.Share, ...]:
         parent_generation, shares = await self._find_parent_generation(head), []
         for key in head.config.group_keys:
@@ -117,7 +145,7 @@ class GroupKeyMaintainer:
                     secret = self._keyring.get_group_secret(head.config, key.group, key.generation)
                     shares += [
                         formats.Share(key.group, key.generation, wrap_secret(secret, reader, key.public_key))
-                        for reader in sorted(missing)
+                        for reader in sorted(self._select_recipients(head, key, missing))
                     ]
         return tuple(shares[: formats.MAX_SHARE_COUNT])
 
@@ -141,9 +169,18 @@ class GroupKeyMaintainer:
         return None
 
     async def synchronize(self) -> None:
-        """Submit records until this reader has nothing left to do."""
+        """Submit records until this reader has nothing left to do, and withholds none from a closed round."""
         head = await self._ledger.read_barrier()
-        while record := await self.create_next_record(head):
+        while True:
+            delay = self._get_release_delay(head)
+            if (record := await self.create_next_record(head)) is None:
+                if self._get_release_delay(head) is None or (delay is not None and delay <= 0):
+                    return
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(self._get_release_delay(head)):
+                        await self._ledger.wait_for_head(head.header.height + 1)
+                head = await self._ledger.read_barrier()
+                continue
             try:
                 await self._ledger.submit_record(record, _has_same_key)
                 self._report(describe_record(record))
@@ -161,9 +198,12 @@ class GroupKeyMaintainer:
         examined = None
         while True:
             head = self._ledger.head
-            inputs = (head.state.config_digest, head.state.pending_keys, head.state.round.parent)
+            state = head.state
+            inputs = (state.config_digest, state.pending_keys, state.round.parent, state.round.phase)
             try:
-                if inputs != examined and await self.create_next_record(head):
+                if inputs != examined and (
+                    await self.create_next_record(head) or self._get_release_delay(head) is not None
+                ):
                     await asyncio.sleep(rank * STAGGER_SECONDS)
                     await self.synchronize()
                 examined = inputs

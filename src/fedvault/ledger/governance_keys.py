@@ -46,16 +46,21 @@ def _clear_pending_keys(transition: Transition, group: Group) -> None:
 
 
 def update_readers(transition: Transition, config: Config) -> Config:
-    """Return `config`, which will replace `transition.config`, with a rotation requested where a reader left.
+    """Return `config`, which will replace `transition.config`, with the rotations that its readers require.
+
+    A group rotates when a reader leaves. `updates` also rotates for a new reader other than an auditor,
+    because the generation in force opens earlier rounds.
 
     Pending generations were wrapped to the previous readers, so any change of readers discards them.
     """
     previous = transition.config
+    auditor_keys = {auditor.decryption_key for auditor in config.auditors}
     for group in GROUPS:
         before, after = get_reader_keys(previous, group).keys(), get_reader_keys(config, group).keys()
         if before != after or previous.aggregator_threshold != config.aggregator_threshold:
             _clear_pending_keys(transition, group)
-        if before - after or (group == "updates" and previous.update_readers != config.update_readers):
+        has_new_reader = after - before - auditor_keys or previous.update_readers != config.update_readers
+        if before - after or (group == "updates" and has_new_reader):
             config = request_rotation(config, group)
     return config
 
@@ -84,11 +89,9 @@ def _check_new_generation(config: Config, key: GroupKey) -> None:
 
 
 def _is_confirmed(config: Config, confirmers: Collection[str]) -> bool:
+    """No auditor is needed: the threshold includes a correct aggregator, which replaces a rejected secret."""
     aggregator_count = sum(f"{name}-aggregator" in confirmers for name in config.active_aggregators)
-    auditors = {auditor.name for auditor in config.auditors if auditor.state == "active"}
-    return aggregator_count >= config.aggregator_threshold and (
-        not auditors or not auditors.isdisjoint(confirmers)
-    )
+    return aggregator_count >= config.aggregator_threshold
 
 
 def apply_group_key(transition: Transition, record: GroupKeyRecord) -> None:

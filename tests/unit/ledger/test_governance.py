@@ -310,7 +310,7 @@ def test_suspended_member_can_only_disable_its_submit_key(scenario):
     scenario.run_round()
 
 
-def test_group_key_needs_the_aggregator_threshold_and_an_auditor(scenario):
+def test_group_key_needs_the_aggregator_threshold_and_no_auditor(scenario):
     key = builders.create_group_key(scenario.ledger.head, "updates")
     scenario.assert_refused(scenario.create_confirmation(key, "auditor-0"), match="not due")
     scenario.commit_changes(formats.RotateGroupKey("updates"))
@@ -324,7 +324,8 @@ def test_group_key_needs_the_aggregator_threshold_and_an_auditor(scenario):
         scenario.assert_refused(
             scenario.create_confirmation(invalid, "auditor-0"), (RefusedError, InvalidInputError)
         )
-    for name in scenario.config.aggregators:
+    *first_names, last_name = scenario.config.aggregators[: scenario.config.aggregator_threshold]
+    for name in first_names:
         scenario.commit(scenario.create_confirmation(key, f"{name}-aggregator"))
     scenario.assert_refused(scenario.create_confirmation(key, "member-00-aggregator"), DuplicateRecordError)
     other = builders.create_group_key(scenario.ledger.head, "updates", variant=1)
@@ -332,7 +333,7 @@ def test_group_key_needs_the_aggregator_threshold_and_an_auditor(scenario):
     scenario.commit(scenario.create_confirmation(other, "auditor-0"))
     scenario.commit(scenario.create_confirmation(other, "member-00-aggregator"))
     assert scenario.config.get_group_key("updates").generation == 0
-    scenario.commit(scenario.create_confirmation(key, "auditor-0"))
+    scenario.commit(scenario.create_confirmation(key, f"{last_name}-aggregator"))
     assert scenario.config.get_group_key("updates") == key
     assert scenario.state.pending_keys == ()
     scenario.assert_refused(scenario.create_confirmation(key, "auditor-0"), DuplicateRecordError)
@@ -348,6 +349,16 @@ def test_pending_key_is_discarded_when_a_reader_leaves(scenario):
     assert scenario.state.pending_keys == ()
     assert not scenario.config.get_group_key("updates").needs_rotation
     scenario.assert_refused(scenario.create_confirmation(key, "member-00-aggregator"), match="readers")
+
+
+def test_new_aggregator_rotates_the_updates_key_and_new_auditor_does_not(scenario):
+    scenario.commit_changes(formats.AddAuditor(builders.create_auditor("auditor-1")))
+    scenario.commit_changes(formats.AddMember(create_member(7)))
+    assert not any(key.needs_rotation for key in scenario.config.group_keys)
+    scenario.commit_changes(
+        formats.SetAggregators(("member-07",), ()), formats.SetParameters(aggregator_threshold=3)
+    )
+    assert [key.group for key in scenario.config.group_keys if key.needs_rotation] == ["updates"]
 
 
 def test_new_readers_get_only_the_generations_of_their_role(scenario):

@@ -51,8 +51,7 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
     else:
         yield "Withdrawn or expired."
     if status.due_groups:
-        yield f"Group keys that await rotation: {', '.join(status.due_groups)}."
-        yield "An auditor completes it with: fedvault keys sync"
+        yield f"Group keys that the aggregators now rotate: {', '.join(status.due_groups)}."
 
 
 def _print_status(status: "ProposalStatus") -> None:

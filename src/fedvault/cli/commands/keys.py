@@ -56,7 +56,7 @@ def rotate(names: tuple[str, ...], public_key: bytes | None, home: Path, timeout
     ledger_index = run_operation(home, timeout, lambda session: rotate_keys(session, public_keys))
     lines = [f"Rotated {', '.join(public_keys)} at ledger index {ledger_index}."]
     if any(name.endswith("decryption") for name in names):
-        lines.append("The group keys that the old key opened rotate once an auditor runs: fedvault keys sync")
+        lines.append("The aggregators now rotate the group keys that the old key opened.")
     print_result({"keys": list(public_keys), "ledger_index": ledger_index}, lines)
 
 

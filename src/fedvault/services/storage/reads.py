@@ -50,8 +50,14 @@ class Reads:
             or header.member == peer.organization
             or self._node.replica.config.update_readers == "members"
         )
-        is_allowed = {"validator": False, "member": is_member_allowed, "storage": self._is_owner_active(peer)}
-        if not is_allowed.get(peer.role, True):
+        is_allowed = {
+            "member": is_member_allowed,
+            # A replica that knows a new aggregator has reached the round of its appointment.
+            "aggregator": header.is_model or header.round_number >= self._node.replica.state.round.number,
+            "storage": self._is_owner_active(peer),
+            "auditor": True,
+        }
+        if not is_allowed.get(peer.role, False):
             raise RefusedError(f"{peer.name} may not read {describe_blob(header)}")
 
     def _find_shard(self, blob: Blob, shard_index: int) -> ShardKey | None:

@@ -1,0 +1,148 @@
+"""Who can read which round's updates after the readers or the code change. No auditor runs `keys sync`."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.client.blob_reads import locate_blob
+from fedvault.client.keyring import Keyring
+from fedvault.cluster.creation import list_processes
+from fedvault.disk.home import Home
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import MODEL_MEMBER, Code
+from fedvault.founding.identity import _write_public_file, create_member_home
+from tests.cluster.governance_support import (
+    complete_key_rotation,
+    execute_proposal,
+    read_head,
+    read_shard,
+)
+from tests.cluster.harness import TIMEOUT, wait_until
+
+
+def list_update_generations(cluster, member):
+    """Return the generations of the `updates` key that the member's aggregator key unwraps."""
+    keyring = Keyring(Home(cluster.get_home(member)), "aggregator-decryption")
+    return [
+        key.generation
+        for key in read_head(cluster).config.group_keys
+        if key.group == "updates" and keyring.unwrap_secret(key, key.wrapped_secrets)
+    ]
+
+
+def get_round_generation(cluster):
+    return read_head(cluster).round_config.get_group_key("updates").generation
+
+
+def find_read_error(*arguments):
+    try:
+        read_shard(*arguments)
+    except RefusedError as error:
+        return str(error)
+    return None
+
+
+def test_replaced_and_new_aggregator_have_no_key_in_common(cluster):
+    cluster.run_round()
+    replaced, stopped, _ = cluster.genesis.config.aggregators
+    (newcomer,) = set(cluster.members) - set(cluster.genesis.config.aggregators)
+    execute_proposal(cluster, "--remove-aggregator", replaced, "--add-aggregator", newcomer)
+    cluster.start(f"{newcomer}-aggregator")
+    complete_key_rotation(cluster)
+    cluster.run_round()
+    assert get_round_generation(cluster) == 1
+    cluster.kill(f"{stopped}-aggregator")
+    assert len(cluster.run_round().manifest.inputs) == 4
+    assert [list_update_generations(cluster, name) for name in (replaced, newcomer)] == [[0], [1]]
+    assert "may not read" in wait_until(lambda: find_read_error(cluster, newcomer, "aggregator", 1, stopped))
+    assert "not authorized" in find_read_error(cluster, replaced, "aggregator", 3, stopped)
+    assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3)["matches"]
+
+
+def test_auditor_releases_the_key_of_a_stalled_round_when_no_old_aggregator_is_left(create_cluster):
+    aggregation = {"aggregators": ["member-00"], "threshold": 1}
+    cluster = create_cluster(aggregation=aggregation, rounds={"deadline_seconds": 100})
+    cluster.run_round()
+    cluster.kill("member-00-aggregator")
+    execute_proposal(cluster, "--remove-aggregator", "member-00", "--add-aggregator", "member-01")
+    cluster.start("member-01-aggregator")
+    complete_key_rotation(cluster)
+    cluster.run_cli("keys", "sync")
+    assert list_update_generations(cluster, "member-01") == [1]
+    for member in cluster.members:
+        cluster.get_client(member).submit_update(cluster.create_update(member, 2), round_number=2)
+    wait_until(lambda: read_head(cluster).state.round.phase == "closed")
+    cluster.run_cli("keys", "sync")
+    assert len(cluster.get_client().wait_for_model(2, TIMEOUT).manifest.inputs) == 4
+    assert list_update_generations(cluster, "member-01") == [0, 1]
+
+
+def test_member_that_joined_without_an_aggregator_registers_one(cluster):
+    validator, aggregator, *nodes = (f"127.0.0.1:{port}" for port in cluster.spare_ports[:4])
+    home = cluster.get_member_home("member-04")
+    member = create_member_home(home, "member-04", "region-e", validator, aggregator, nodes)
+    # The format of a public file permits this, although `found member` always creates the keys.
+    member = replace(member, aggregator=None)
+    _write_public_file(Home(home), member)
+    for key_name in ("aggregator", "aggregator-decryption"):
+        (home / "keys" / f"{key_name}.key").unlink()
+    shutil.copy(cluster.genesis_path, home)
+    execute_proposal(cluster, "--add", home / "public.json")
+    cluster.add_processes(*list_processes(member, is_aggregator=False))
+    cluster.start(*cluster.list_names(member="member-04"))
+    replaced, stopped, _ = cluster.genesis.config.aggregators
+    options = ("--remove-aggregator", replaced, "--add-aggregator", "member-04")
+    arguments = ("governance", "propose", *options, "--reason", "test")
+    assert "aggregator" in cluster.run_cli(*arguments, home="member-00", expected_status=2)["message"]
+
+    cluster.run_cli("governance", "register-aggregator", aggregator, home="member-04")
+    execute_proposal(cluster, *options)
+    member = read_head(cluster).config.members_by_name["member-04"]
+    cluster.add_processes(*list_processes(member, is_aggregator=True))
+    cluster.start("member-04-aggregator")
+    complete_key_rotation(cluster)
+    cluster.run_round()
+    cluster.members.append("member-04")
+    cluster.kill(f"{replaced}-aggregator", f"{stopped}-aggregator")
+    assert len(cluster.run_round().manifest.inputs) == 5
+
+
+def test_blobs_keep_their_code_and_stay_repairable_after_it_changes(cluster):
+    old_code = cluster.genesis.config.storage.code
+    execute_proposal(cluster, "--set", "data_shards", 3, "--set", "parity_shards", 2)
+    models = [cluster.run_round() for _ in range(2)]
+    client = cluster.get_client()
+    for round_number, expected in ((1, old_code), (2, Code(3, 2))):
+        for member in (MODEL_MEMBER, *cluster.members):
+            _, entry = client.run(locate_blob(client.session.ledger, round_number, member), TIMEOUT)
+            assert entry.blob.header.code == expected
+    cluster.wipe("member-00-storage-0")
+    cluster.run_cli("node", "declare-lost", "member-00-storage-0", home="member-00")
+    wait_until(lambda: cluster.run_cli("storage", "status")["degraded_count"] == 0)
+    cluster.kill(*cluster.list_names("storage", "member-01"))
+    report = cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 2)
+    assert [item["fingerprint"] for item in report["rounds"]] == [model.fingerprint for model in models]
+
+
+def test_members_read_only_the_rounds_that_opened_with_them_as_readers(cluster):
+    reader = cluster.get_client("member-03")
+    execute_proposal(cluster, "--set", "update_readers", "members")
+    complete_key_rotation(cluster)
+    models = [cluster.run_round() for _ in range(2)]
+    with pytest.raises(RefusedError, match="lacks generation 0"):
+        reader.get_update(1, "member-00")
+    assert reader.get_update(2, "member-00").fingerprint == models[1].manifest.inputs[0].fingerprint
+    assert cluster.run_cli("audit", "replay", "--round", 2, home="member-03")["matches"]
+
+    execute_proposal(cluster, "--set", "update_readers", cluster.genesis.config.update_readers)
+    complete_key_rotation(cluster)
+    for _ in range(2):
+        cluster.run_round()
+    assert get_round_generation(cluster) == 2
+    with pytest.raises(RefusedError, match="lacks generation 2"):
+        reader.session.keyring.get_group_secret(read_head(cluster).config, "updates", 2)
+    assert "may not read" in find_read_error(cluster, "member-03", "client", 3, "member-00")
+    with pytest.raises(RefusedError, match="may not read"):
+        reader.get_update(2, "member-00", timeout=30)
+    assert reader.get_update(4, "member-03").member == "member-03"
