@@ -2,6 +2,7 @@
 
 import json
 import logging
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -82,12 +83,57 @@ def _get_compared_value(config: Mapping[str, Any], field: str, default: Any) -> 
     return value
 
 
+def _is_parameter(value: Any) -> bool:
+    """PEFT enables a new method with true, a list or an object. A number or string is one's parameter."""
+    return type(value) in (int, float, str)
+
+
+def _find_alpha(alpha_pattern: Mapping[str, Any], module: str) -> Any:
+    """PEFT uses the first pattern that matches the end of the module's name."""
+    matches = (alpha for key, alpha in alpha_pattern.items() if re.match(rf"(.*\.)?({key})$", module))
+    return next(matches, None)
+
+
+def _check_pattern_order(actual: Any, expected: Any, spec: AdapterSpec) -> None:
+    """The two have equal entries. The order of a rank_pattern needs no check: it shows in the shapes."""
+    if not isinstance(expected, dict) or not expected or list(actual) == list(expected):
+        return
+    for tensor in spec.tensors:
+        module = tensor.name.removeprefix("base_model.model.").partition(".lora_")[0]
+        if (alpha := _find_alpha(actual, module)) != (expected_alpha := _find_alpha(expected, module)):
+            raise InvalidInputError(
+                f"field 'alpha_pattern' gives {module} the alpha {alpha}, expected {expected_alpha}: "
+                f"the first match counts, and the patterns' order must be {json.dumps(list(expected))}"
+            )
+
+
+def check_initial_config(config: Mapping[str, Any]) -> None:
+    """Raise InvalidInputError unless `config` can be that of model 0."""
+    if config.get("peft_type") != "LORA":
+        raise InvalidInputError(
+            f"field 'peft_type' is {json.dumps(config.get('peft_type'))}, expected \"LORA\""
+        )
+    if str(initializer := config.get("init_lora_weights")).startswith("pissa_niter_"):
+        raise InvalidInputError(
+            f"field 'init_lora_weights' is {json.dumps(initializer)}, whose randomized SVD gives each member "
+            "different base weights. Save with path_initial_model_for_weight_conversion to get plain LoRA"
+        )
+
+
 def check_config(config: Mapping[str, Any], spec: AdapterSpec) -> None:
     """Raise InvalidInputError if `config` gives the tensors another meaning than the spec's config does."""
     expected = json.loads(spec.adapter_config)
     fields = dict(_COMPARED_FIELDS)
     if expected.get("use_qalora"):
         fields["qalora_group_size"] = 16
+    for field in sorted({*config, *expected} - fields.keys() - _IGNORED_FIELDS):
+        # An older PEFT lacks a parameter, and a newer one writes its default although the method is off.
+        if (field in config and field in expected) or not _is_parameter(
+            config.get(field, expected.get(field))
+        ):
+            fields[field] = None
+        elif field in config:
+            _logger.warning("adapter_config.json: ignoring unknown field %r = %.200r", field, config[field])
     differences = [
         f"field {field!r} is {json.dumps(config.get(field, default))}, "
         f"expected {json.dumps(expected.get(field, default))}"
@@ -99,6 +145,4 @@ def check_config(config: Mapping[str, Any], spec: AdapterSpec) -> None:
             f"{'; '.join(differences)}. Train from the global model: load it with "
             "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
         )
-    for field in sorted(config.keys() - fields.keys() - _IGNORED_FIELDS):
-        if _normalize_unset(config[field]) not in (None, expected.get(field)):
-            _logger.warning("adapter_config.json: ignoring unknown field %r = %.200r", field, config[field])
+    _check_pattern_order(config.get("alpha_pattern"), expected.get("alpha_pattern"), spec)

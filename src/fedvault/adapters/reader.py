@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from fedvault.adapters.config import check_config, read_config
+from fedvault.adapters.config import check_config, check_initial_config, read_config
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory
 from fedvault.adapters.names import normalize_names
 from fedvault.adapters.payload import Array, PayloadLayout
@@ -195,10 +195,7 @@ def create_spec(adapter_directory: str | os.PathLike[str]) -> tuple[AdapterSpec,
     directory = _locate_adapter(adapter_directory)
     with prefix_errors(directory / CONFIG_FILE):
         config = read_config(directory / CONFIG_FILE)
-        if config.get("peft_type") != "LORA":
-            raise InvalidInputError(
-                f"field 'peft_type' is {json.dumps(config.get('peft_type'))}, expected \"LORA\""
-            )
+        check_initial_config(config)
     with prefix_errors(directory / WEIGHTS_FILE), open_tensor_file(directory / WEIGHTS_FILE) as file_sources:
         sources = _normalize_sources(file_sources)
         _check_not_empty(sources)
@@ -208,5 +205,7 @@ def create_spec(adapter_directory: str | os.PathLike[str]) -> tuple[AdapterSpec,
             dtype = "float16"
         elif dtype_names == {"bfloat16"}:
             dtype = "bfloat16"
-        spec = AdapterSpec(dtype, _create_tensor_specs(sources), json.dumps(config, indent=2, sort_keys=True))
+        # Only the fields are sorted: the order within rank_pattern and alpha_pattern has a meaning.
+        config_text = json.dumps(dict(sorted(config.items())), indent=2)
+        spec = AdapterSpec(dtype, _create_tensor_specs(sources), config_text)
         return spec, _fill_payload(sources, PayloadLayout(spec, "float32"), None, check_finite=True)

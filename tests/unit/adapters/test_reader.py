@@ -156,6 +156,11 @@ def test_skip_checks_preserves_what_is_there(tensors):
         ({}, {"alpha_pattern": {"q": 4}}, "alpha_pattern"),
         ({}, {"trainable_token_indices": [0]}, "trainable_token_indices"),
         ({}, {"peft_type": "ADALORA"}, "peft_type"),
+        ({"use_new_method": True}, {"use_new_method": True, "new_config": None}, None),
+        ({}, {"use_new_method": True}, "use_new_method"),
+        ({}, {"new_config": {"size": 2}}, "new_config"),
+        ({"use_new_method": True}, {}, "use_new_method"),
+        ({"new_size": 2}, {"new_size": 3}, "new_size"),
     ],
 )
 def test_config_comparison(expected, actual, differing_field, caplog):
@@ -255,3 +260,31 @@ def test_model_of_a_16_bit_spec_is_float32():
 def test_bad_reference_defines_no_spec(name):
     with pytest.raises(InvalidInputError, match=name):
         create_spec(CORPUS / "llama_f32" / name)
+
+
+def write_config(adapter, **fields):
+    path = adapter / CONFIG_FILE
+    path.write_text(json.dumps(json.loads(path.read_text()) | fields))
+
+
+def test_spec_keeps_the_order_of_patterns(adapter):
+    """PEFT uses the first pattern that matches a module."""
+    write_config(adapter, alpha_pattern={"q_proj": 4, ".*": 32}, rank_pattern={"q_proj": 4, ".*": 4})
+    config = json.loads(create_spec(adapter)[0].adapter_config)
+    assert list(config["alpha_pattern"]) == list(config["rank_pattern"]) == ["q_proj", ".*"]
+
+
+def test_order_of_patterns_is_refused_only_if_it_changes_an_alpha(adapter):
+    write_config(adapter, alpha_pattern={"q_proj": 4, "v_proj": 2, ".*": 32})
+    spec, _ = create_spec(adapter)
+    write_config(adapter, alpha_pattern={"v_proj": 2, "q_proj": 4, ".*": 32})
+    build_payload(adapter, spec)
+    write_config(adapter, alpha_pattern={"v_proj": 2, ".*": 32, "q_proj": 4})
+    with pytest.raises(InvalidInputError, match=r"'alpha_pattern' gives \S+q_proj the alpha 32, expected 4"):
+        build_payload(adapter, spec)
+
+
+def test_model_with_a_randomized_base_modification_is_refused(adapter):
+    write_config(adapter, init_lora_weights="pissa_niter_4")
+    with pytest.raises(InvalidInputError, match="different base weights"):
+        create_spec(adapter)
