@@ -107,3 +107,19 @@ def test_rollback_during_the_wait_gives_the_earlier_model(create_cluster):
         wait_until(lambda: cluster.get_client().get_round(3).updates)
         execute_proposal(cluster, "--rollback", 1)
         assert (future.result().fingerprint, future.result().next_round) == (earlier.fingerprint, 4)
+
+
+def test_pending_updates_stay_in_the_home_and_are_deleted(cluster, tmp_path, monkeypatch):
+    home = cluster.get_home(MEMBER)
+    monkeypatch.setenv("HOME", str(home.parent))
+    monkeypatch.chdir(tmp_path)
+    interrupted_copy = home / PENDING_DIRECTORY_NAME / ".round-0.0123456789abcdef.tmp"
+    interrupted_copy.mkdir(parents=True)
+    with closing(Participant(f"~/{home.name}", timeout=TIMEOUT)) as participant:
+        parent = participant.join()
+        submit_other_updates(cluster, parent)
+        participant.complete_round(
+            parent.next_round, cluster.create_update(MEMBER, parent.next_round, parent)
+        )
+    assert not list(tmp_path.iterdir())
+    assert not list(interrupted_copy.parent.iterdir())

@@ -40,10 +40,10 @@ class Participant:
         timeout: float | None = None,
         before_attempt: Callable[[], object] = lambda: None,
     ) -> None:
-        self._pending_directory = Path(home, PENDING_DIRECTORY_NAME)
         self._timeout = timeout
         self._before_attempt = before_attempt
         self._client = Client(home)
+        self._pending_directory = self._client.home.directory / PENDING_DIRECTORY_NAME
         self.spec = self._client.home.genesis.spec
 
     def close(self) -> None:
@@ -76,8 +76,9 @@ class Participant:
         return self._pending_directory / f"round-{round_number}"
 
     def _remove_pending_updates(self, next_round: int) -> None:
-        for path in self._pending_directory.glob("round-*"):
-            number = path.name.removeprefix("round-")
+        """Also remove the temporary directories, `.round-N.*.tmp`, of processes that were killed."""
+        for path in self._pending_directory.glob("*round-*"):
+            number = path.name.partition("round-")[2].partition(".")[0]
             if number.isdecimal() and int(number) < next_round:
                 shutil.rmtree(path, ignore_errors=True)
 
