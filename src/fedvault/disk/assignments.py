@@ -1,7 +1,8 @@
 """A storage node's SQLite database: its position in the ledger and the shards that concern it.
 
 Everything here can be derived again from the ledger and the shard files, so commits are atomic but not
-synchronous, and a corrupt database is discarded.
+synchronous, and a corrupt database is discarded. Python uses the system's SQLite, so the statements need only
+version 3.24.
 """
 
 import sqlite3
@@ -191,8 +192,8 @@ class AssignmentDatabase:
 
     def put_assignment(self, assignment: Assignment) -> None:
         self._execute(
-            "INSERT INTO assigned VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8) ON CONFLICT DO UPDATE"
-            " SET entry = ?3, shard_index = ?4, is_damaged = ?6, redundancy = ?7, retry_at = ?8",
+            "INSERT INTO assigned VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8) ON CONFLICT (round, member)"
+            " DO UPDATE SET entry = ?3, shard_index = ?4, is_damaged = ?6, redundancy = ?7, retry_at = ?8",
             (
                 *assignment.position,
                 encode(assignment.entry),
@@ -236,12 +237,13 @@ class AssignmentDatabase:
     def put_unassigned_entry(self, entry: BlobEntry) -> None:
         """Record the blob's new entry with its files. After a move, that also makes them due for a check."""
         self._execute(
-            "UPDATE unassigned SET entry = ?, check_at = iif(?, 0, check_at) WHERE round = ? AND root = ?",
+            "UPDATE unassigned SET entry = ?, check_at = CASE WHEN ? THEN 0 ELSE check_at END"
+            " WHERE round = ? AND root = ?",
             (encode(entry), any(entry.generations), entry.blob.header.round_number, entry.blob.shard_root),
         )
 
     def postpone_unassigned(self, key: ShardKey, check_at: float, *, clear_sender: bool) -> None:
-        query = f"UPDATE unassigned SET check_at = ?, sender = iif(?, NULL, sender) WHERE {_KEY}"
+        query = f"UPDATE unassigned SET check_at = ?, sender = CASE WHEN NOT ? THEN sender END WHERE {_KEY}"
         self._execute(query, (check_at, clear_sender, *key))
 
     def delete_unassigned(self, key: ShardKey) -> None:

@@ -62,10 +62,14 @@ def _decode_log(data: bytes) -> list[LogEntry]:
         version, file_size, first_sector, own_index, length = _SECTOR_FIELDS.unpack_from(
             sector, _CHECKSUM_SIZE
         )
-        if (version, file_size, own_index) != (FORMAT_VERSION, len(data), index):
+        if version != FORMAT_VERSION:
+            # Not an IntegrityError: a downgrade that discarded more than f logs would halt the ledger.
+            raise InvalidInputError(
+                f"{VOTE_LOG_NAME} has format version {version}, expected {FORMAT_VERSION}"
+            )
+        if (file_size, own_index) != (len(data), index):
             raise IntegrityError(
-                f"sector {index} has version={version}, file_size={file_size}, index={own_index}; "
-                f"expected version={FORMAT_VERSION}, file_size={len(data)}"
+                f"sector {index} has file_size={file_size}, index={own_index}; expected file_size={len(data)}"
             )
         frames.setdefault((first_sector, length), []).append(sector[-_PAYLOAD_SIZE:])
     if not frames:

@@ -12,7 +12,8 @@ from fedvault.consensus.log_entries import BlockEntry, FloorEntry, VoteEntry
 from fedvault.consensus.messages import Vote, VoteKind
 from fedvault.disk.ledger_database import CorruptDatabaseError, LedgerDatabase
 from fedvault.disk.vote_log import MIN_FILE_SIZE, SECTOR_SIZE, VoteLog
-from fedvault.errors import DurabilityError, IntegrityError
+from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
+from fedvault.services.validator.data_directory import load_vote_log
 from tests.support.consortium import Consortium
 
 
@@ -122,3 +123,13 @@ def test_flipped_bit_in_a_database_row_is_detected(tmp_path):
     path.write_bytes(data.replace(value, value[:-1] + bytes([value[-1] ^ 1])))
     with closing(LedgerDatabase(path)) as database, pytest.raises(CorruptDatabaseError, match="checksum"):
         database.read_value(key)
+
+
+def test_log_of_a_later_release_is_refused_and_kept(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch, closing(VoteLog(tmp_path)) as log:
+        patch.setattr("fedvault.disk.vote_log.FORMAT_VERSION", 2)
+        log.replace([create_vote_entry(1)])
+    contents = log.path.read_bytes()
+    with pytest.raises(InvalidInputError, match="format version 2, expected 1"):
+        load_vote_log(VoteLog(tmp_path))
+    assert log.path.read_bytes() == contents

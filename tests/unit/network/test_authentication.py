@@ -1,5 +1,6 @@
 import asyncio
 import datetime
+import socket
 import ssl
 from contextlib import suppress
 from types import SimpleNamespace
@@ -7,11 +8,13 @@ from types import SimpleNamespace
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from fedvault.formats.encoding import encode
 from fedvault.network import frames, tls
 from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
+from fedvault.network.sockets import parse_address
 from tests.unit.network.support import (
     CLIENT_KEY,
     OTHER_KEY,
@@ -77,12 +80,16 @@ async def test_certificate_without_its_private_key_is_rejected(side):
     assert not seen
 
 
-def test_certificate_is_self_signed_and_never_expires():
-    certificate = tls._create_certificate(CLIENT_KEY, tls._load_private_key(CLIENT_KEY))
+def load_certificate(key):
+    certificate = tls._create_certificate(key, tls._load_private_key(key))
     bio = tls._ffi.gc(tls._lib.BIO_new(tls._lib.BIO_s_mem()), tls._lib.BIO_free)
     tls._lib.i2d_X509_bio(bio, certificate)
     buffer = tls._ffi.new("char[]", 1000)
-    parsed = x509.load_der_x509_certificate(tls._ffi.unpack(buffer, tls._lib.BIO_read(bio, buffer, 1000)))
+    return x509.load_der_x509_certificate(tls._ffi.unpack(buffer, tls._lib.BIO_read(bio, buffer, 1000)))
+
+
+def test_certificate_is_self_signed_and_never_expires():
+    parsed = load_certificate(CLIENT_KEY)
     parsed.verify_directly_issued_by(parsed)
     assert parsed.public_key() == Ed25519PrivateKey.from_private_bytes(CLIENT_KEY.seed).public_key()
     assert parsed.not_valid_after_utc.year == datetime.MAXYEAR
@@ -232,3 +239,30 @@ async def test_replies_to_a_client_that_does_not_read_are_bounded():
         for call_id in range(101, 20_000):
             connection.send_frame(frames.REQUEST, call_id, b"\xc1")
         await wait_until(lambda: server.connection_count == 0)
+
+
+@run_async
+async def test_session_is_never_resumed(tmp_path):
+    """A resumed session has no CertificateVerify."""
+    key = Ed25519PrivateKey.from_private_bytes(CLIENT_KEY.seed)
+    certificate = load_certificate(CLIENT_KEY)
+    path = tmp_path / "client.pem"
+    path.write_bytes(
+        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+        + certificate.public_bytes(Encoding.PEM)
+    )
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(["fedvault/1"])
+    context.load_cert_chain(path)
+
+    def call_server(address, session):
+        with context.wrap_socket(socket.create_connection(parse_address(address)), session=session) as stream:
+            request = encode(Echo())
+            stream.sendall(frames.HEADER.pack(frames.REQUEST, 1, len(request), 0) + request)
+            assert stream.recv(1)[0] == frames.REPLY
+            return stream.session, stream.session_reused
+
+    async with start_pair() as (_, endpoint, _):
+        session, _ = await asyncio.to_thread(call_server, endpoint.address, None)
+        assert not (await asyncio.to_thread(call_server, endpoint.address, session))[1]

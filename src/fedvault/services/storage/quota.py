@@ -14,6 +14,8 @@ Purpose: TypeAlias = Literal["update", "repair", "model"]
 REPAIR_RESERVE_FRACTION = 0.1
 MODEL_RESERVE_SHARDS = 2
 DATABASE_RESERVE_BYTES = 16 * 2**20
+# For a filesystem that reports no size. A write that does not fit is still refused as no_capacity.
+UNKNOWN_FREE_BYTES = 2**50
 
 
 class Quota:
@@ -33,7 +35,8 @@ class Quota:
         """Return the used and the free bytes."""
         totals, disk = self._replica.database.get_totals(), os.statvfs(self._files.directory.parent)
         used_bytes = totals.assigned_bytes + totals.unassigned_bytes + self.trash_bytes
-        free_bytes = disk.f_bavail * disk.f_frsize - DATABASE_RESERVE_BYTES
+        free_bytes = disk.f_bavail * disk.f_frsize if disk.f_blocks else UNKNOWN_FREE_BYTES
+        free_bytes -= DATABASE_RESERVE_BYTES
         if (capacity := self._replica.config.storage.node_capacity_bytes) is not None:
             free_bytes = min(free_bytes, capacity - used_bytes)
         return used_bytes, max(free_bytes, 0)
