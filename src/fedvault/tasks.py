@@ -75,6 +75,18 @@ async def start_tasks(*coroutines: Coroutine[Any, Any, T]) -> AsyncIterator[list
         await cancel_tasks(tasks)
 
 
+@asynccontextmanager
+async def open_task_group() -> AsyncIterator[asyncio.TaskGroup]:
+    """A TaskGroup whose errors never hide a cancellation, as they do in Python 3.11."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            yield group
+    except ExceptionGroup as errors:
+        if (task := asyncio.current_task()) and task.cancelling():
+            raise asyncio.CancelledError from errors
+        raise
+
+
 async def gather_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
     """Like asyncio.gather, but the first failure cancels the others and waits for them."""
     async with start_tasks(*coroutines) as tasks:

@@ -29,7 +29,7 @@ from fedvault.services.aggregator.relay import Relay
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.worker_pool import WorkerLostError, WorkerPool
 from fedvault.services.runtime import ServiceOptions
-from fedvault.tasks import start_tasks
+from fedvault.tasks import open_task_group, start_tasks
 
 RETRY_SECONDS = 1.0
 
@@ -102,7 +102,7 @@ class Aggregator:
         context, head = self._context, self._context.ledger.head
         round_number = head.state.round.number
         try:
-            async with asyncio.TaskGroup() as tasks:
+            async with open_task_group() as tasks:
                 runner = self._runner = RoundRunner(context, workers, self._attestations, models, head, tasks)
                 while head.state.round.number == round_number:
                     runner.handle_head(head)
@@ -116,7 +116,7 @@ class Aggregator:
 
     async def _run_workers(self) -> None:
         workers, models = WorkerPool(self._context.home.genesis), dict[int, bytes]()
-        async with workers.start_workers(self._context.key), asyncio.TaskGroup() as tasks:
+        async with workers.start_workers(self._context.key), open_task_group() as tasks:
             tasks.create_task(workers.watch_workers())
             tasks.create_task(self._attestations.report_disagreements())
             head = await self.wait_for_head(None)

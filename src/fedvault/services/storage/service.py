@@ -16,6 +16,7 @@ from fedvault.services.runtime import ServiceOptions
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
+from fedvault.tasks import open_task_group
 
 DATABASE_FILE_NAME = "assignments.sqlite"
 # The buffers of two repairs. `StorageServer` frees most of them once repair traffic ends.
@@ -90,7 +91,7 @@ async def _run_once(options: ServiceOptions) -> None:
         endpoint = _get_endpoint(replica)
         key = home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
         load_keys = partial(home.load_signing_keys, options.key_name)
-        async with asyncio.TaskGroup() as group:
+        async with open_task_group() as group:
             await _serve(options, Node(home.name, key, replica, files, group.create_task, load_keys))
 
 
