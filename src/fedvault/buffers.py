@@ -45,6 +45,11 @@ class BufferPool:
         weakref.finalize(exporter, self._release, memory).atexit = False
         return memoryview(exporter).cast("B")[:size]
 
+    def prepare_spare(self, size: int) -> None:
+        """Make sure that the next `allocate(size)` finds an idle buffer whose pages are already mapped."""
+        buffer = self.allocate(size)
+        buffer[:: mmap.PAGESIZE] = bytes(len(buffer[:: mmap.PAGESIZE]))
+
     def _release(self, memory: mmap.mmap) -> None:
         with self._lock:
             self._idle.insert(0, memory)

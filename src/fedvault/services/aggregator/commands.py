@@ -20,6 +20,8 @@ class Setup(Struct, frozen=True):
     key_seed: bytes
     first_element: int
     end_element: int
+    slots_start: int
+    slots_end: int
 
 
 class EncryptedBlob(Struct, frozen=True):

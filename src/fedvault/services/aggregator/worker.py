@@ -55,6 +55,8 @@ class Worker:
         element_count = setup.end_element - setup.first_element
         self._sums = np.frombuffer(self._buffers.allocate(8 * element_count), np.int64)
         self._sums[:] = 0
+        # Any worker may write to any slot, and a page fault for each 4 KiB costs more than decrypting it.
+        np.frombuffer(memory[setup.slots_start : setup.slots_end], np.uint8)[:: mmap.PAGESIZE] = 0
         self._accumulations: list[tuple[int, commands.Accumulate]] = []
         self._tasks: dict[int, asyncio.Task[object]] = {}
 

@@ -113,9 +113,10 @@ class WorkerPool:
             2, min(SLOTS_PER_WORKER * max(self._worker_count, 8 // size_limit), MAX_SLOT_BYTES // slot_bytes)
         )
         self.model_offsets = (0, model_bytes)
-        self.shards_offset = 2 * model_bytes + slot_count * slot_bytes
+        self._slots_start = 2 * model_bytes
+        self.shards_offset = self._slots_start + slot_count * slot_bytes
         self._free_slots: asyncio.LifoQueue[int] = asyncio.LifoQueue()
-        for offset in range(2 * model_bytes, self.shards_offset, slot_bytes):
+        for offset in range(self._slots_start, self.shards_offset, slot_bytes):
             self._free_slots.put_nowait(offset)
         self._descriptor = os.memfd_create("fedvault-aggregator")
         os.ftruncate(self._descriptor, self.shards_offset + MAX_SHARD_COUNT * model_bytes)
@@ -152,7 +153,15 @@ class WorkerPool:
                 stack.callback(writer.close)
                 elements = (start * SEGMENT_ELEMENTS, min(end * SEGMENT_ELEMENTS, element_count))
                 commands.write_message(
-                    writer, commands.Setup(self.genesis.consortium_id, self.genesis.spec, key.seed, *elements)
+                    writer,
+                    commands.Setup(
+                        self.genesis.consortium_id,
+                        self.genesis.spec,
+                        key.seed,
+                        *elements,
+                        self._slots_start,
+                        self.shards_offset,
+                    ),
                 )
                 self.workers.append(WorkerProcess(reader, writer))
             await self.broadcast(commands.ResetSums())

@@ -27,8 +27,8 @@ REPORT_WAIT_SECONDS = 5.0
 FAILURE_PAUSE_SECONDS = 2.0
 MAX_LISTED_INVALID = 100
 TRIM_INTERVAL_SECONDS = 3.0
-# Three shards of a 60 MB update, for the next round.
-RETAINED_BUFFER_BYTES = 20 * 2**20
+# Ten shards of a 60 MB update: fresh pages for the next round would cost more than the transfers.
+RETAINED_BUFFER_BYTES = 64 * 2**20
 
 logger = logging.getLogger(__name__)
 

@@ -246,6 +246,10 @@ class Uploads:
                     self._writing.pop(key).set()
                 if upload.purpose != "repair":
                     node.cache.put(image.blob, key.shard_index, CachedShard(image.table, image.data))
+            if upload.purpose == "update" and self._upload_counts.total() == 1:
+                # The model's shard may come next, and every trainer would wait for its page faults.
+                size = len(image.contents)
+                asyncio.get_running_loop().run_in_executor(None, node.files.buffers.prepare_spare, size)
             return node.sign_receipt(upload.claim)
         finally:
             self.end_upload(body)
