@@ -1,0 +1,79 @@
+"""Times the repair after a region loses its storage nodes, on a consortium from consortium.py.
+
+Run `python -m benchmarks.distributed.region_loss DIR INDEX REGION` on every host at once. The region's members
+wipe their nodes and declare them lost, and restore them empty after the repair. One other member prints the
+figures. The loss of a region degrades nearly every blob, which gives the longest repair for a short history.
+"""
+
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from types import SimpleNamespace
+
+import click
+
+from benchmarks.repair import TIMEOUT, Operator, print_figures
+from fedvault.cluster.directory import ClusterDirectory
+from fedvault.disk.home import Home
+
+STATUS_DELAY_SECONDS = 3.0
+DECLARATION_DELAY_SECONDS = 7.0
+RESTORATION_DELAY_SECONDS = 3.0
+
+
+def lose_nodes(operator, names):
+    declare_at = time.time() + DECLARATION_DELAY_SECONDS
+    operator.delete_nodes(names)
+    operator.connect_owners(names)
+    time.sleep(max(0.0, declare_at - time.time()))
+    operator.set_states(names, "lost")
+    while operator.get_status().missing_shard_count:
+        time.sleep(RESTORATION_DELAY_SECONDS)
+    time.sleep(RESTORATION_DELAY_SECONDS)
+    operator.restore_nodes(names)
+
+
+def watch_repair(operator, update_bytes):
+    time.sleep(STATUS_DELAY_SECONDS)
+    status, ledger = operator.get_status(), operator.auditor.session.ledger
+    watcher = operator.start_watching(status.missing_shard_count)
+    while all(node.state == "active" for node in ledger.head.config.nodes.values()):
+        operator.auditor.run(ledger.wait_for_head(ledger.head.header.height + 1), TIMEOUT)
+    start, commits = time.time(), watcher.result()
+    seconds, read_count = commits[-1][0] - start, sum(commit[2] for commit in commits)
+    half_at = next(
+        at for at, _, _ in commits if 2 * sum(item[2] for item in commits if item[0] <= at) >= read_count
+    )
+    print_figures(
+        "repair",
+        members=len(operator.config.members),
+        started_at=start,
+        blobs=status.degraded_count,
+        blob_reads=read_count,
+        shards=status.missing_shard_count,
+        seconds=seconds,
+        half_seconds=half_at - start,
+        read_mb_per_second=read_count * update_bytes / seconds / 1e6,
+        degraded_afterwards=operator.get_status().degraded_count,
+    )
+
+
+@click.command(help=__doc__)
+@click.argument("directory", type=click.Path(path_type=Path))
+@click.argument("index", type=int)
+@click.argument("region")
+def main(directory, index, region):
+    cluster = ClusterDirectory(directory)
+    genesis = Home(cluster.auditor_home).genesis
+    member = genesis.config.members[index]
+    observer = next(item for item in reversed(genesis.config.members) if item.region != region)
+    with ExitStack() as stack:
+        operator = Operator(SimpleNamespace(cluster=cluster, genesis=genesis), stack)
+        if member.region == region:
+            lose_nodes(operator, [name for name, owner in operator.owners.items() if owner == member])
+        elif member == observer:
+            watch_repair(operator, genesis.update_length)
+
+
+if __name__ == "__main__":
+    main()
