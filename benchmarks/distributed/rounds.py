@@ -28,6 +28,7 @@ from fedvault.cluster.directory import ClusterDirectory
 
 PATH = click.Path(path_type=Path)
 TIMEOUT = 200
+MODEL_STAGE = "reading the model"
 
 
 @click.group(help=__doc__)
@@ -55,7 +56,7 @@ def run_rounds(directory, index, results, spreads, pause_seconds, label):
     start = time.time()
     for round_number, spread in enumerate(spreads, first_round):
         times = member.run_round(start + draw_arrivals(len(members), spread, round_number)[index])
-        start = pause_seconds + next(at for at, stage in times.stages if stage.startswith("reading the model"))
+        start = pause_seconds + get_stage_time(times, MODEL_STAGE)
         result = {
             "label": "cold" if round_number == first_round else label,
             "round": round_number,
@@ -91,6 +92,26 @@ def check_models(directory, results, first_round):
             if result["round"] >= first_round:
                 check_round(auditor, result)
                 click.echo(f"round {result['round']} matches")
+
+
+def get_stage_time(times, prefix):
+    return next(at for at, stage in times.stages if stage.startswith(prefix))
+
+
+def describe_stages(times):
+    """Return the median durations of a submission's three stages, and the last member's read of the model."""
+    rows = [
+        (
+            item.submitted_at,
+            get_stage_time(item, "sending shards"),
+            get_stage_time(item, "waiting for the ledger"),
+            item.saved_at,
+        )
+        for item in times
+    ]
+    prepare, upload, commit = (median(row[i + 1] - row[i] for row in rows) for i in range(3))
+    read = max(item.model_at for item in times) - min(get_stage_time(item, MODEL_STAGE) for item in times)
+    return f"prepare {prepare:.2f} upload {upload:.2f} commit {commit:.2f}; model read {read:.2f} s"
 
 
 def read_log_events(directory):
@@ -131,7 +152,8 @@ def print_report(directory, first_round, timeline):
         click.echo(
             f"round {round_number} {results[0]['label']} spread={results[0]['spread']:g} n={len(times)}: "
             f"round {figures.round_seconds:.2f} s, close-to-model {figures.close_to_model_seconds:.2f} s, "
-            f"saved min {saved[0]:.2f} p50 {median(saved):.2f} max {saved[-1]:.2f} s"
+            f"saved min {saved[0]:.2f} p50 {median(saved):.2f} max {saved[-1]:.2f} s; "
+            + describe_stages(times)
         )
         if timeline:
             print_timeline(times, log_events)
