@@ -8,7 +8,7 @@ active aggregator stops reporting when it is done, and the standbys then proceed
 import asyncio
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 from fedvault.formats.config import Endpoint
@@ -75,6 +75,13 @@ class Duty:
             yield
         finally:
             self._job_count -= 1
+
+    async def wait_for_silence(self, names: Sequence[str], silence_seconds: float) -> None:
+        """Return once none of `names` has reported for `silence_seconds`, counted from this call."""
+        last_time = time.monotonic()
+        while (remaining := last_time + silence_seconds - time.monotonic()) > 0:
+            await asyncio.sleep(remaining)
+            last_time = max([last_time, *(self._busy_times.get(name, 0.0) for name in names)])
 
     async def wait_for_turn(self) -> None:
         while not self.is_active:

@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, ReadShard
-from fedvault.formats.statements import Manifest
+from fedvault.formats.statements import AttestedManifest, Manifest
 
 
 class ShareAttestation(Struct, frozen=True, tag="share_attestation"):
@@ -33,6 +33,20 @@ class ReportBusy(Struct, frozen=True, tag="report_busy"):
     """The sender is working on the current round."""
 
 
+class StoreModelShard(Struct, frozen=True, tag="store_model_shard"):
+    """Upload the receiver's own copy of one shard of the attested model. Reply: the node's Receipt."""
+
+    attested: AttestedManifest
+    shard_index: Unsigned
+    holder_key: PublicKey
+
+
 AggregatorRequest: TypeAlias = (
-    GetStatus | AnnounceUpdate | ReportBusy | ShareAttestation | ReportUnreadable | RelayShard
+    GetStatus
+    | AnnounceUpdate
+    | ReportBusy
+    | ShareAttestation
+    | ReportUnreadable
+    | RelayShard
+    | StoreModelShard
 )

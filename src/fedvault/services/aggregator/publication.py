@@ -1,14 +1,17 @@
 """Encoding a round's model, and getting it stored and certified."""
 
 import asyncio
+import itertools
 import logging
+import time
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
 from fedvault.aggregation.outcome import Outcome
 from fedvault.client.certification import certify_blob
-from fedvault.client.shard_writer import Upload
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.client.shard_writer import HEDGE_SLACK_SECONDS, Upload
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import StoreShard
@@ -17,15 +20,17 @@ from fedvault.formats.statements import AttestedManifest, Manifest, StoredModel
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.duty import Duty
+from fedvault.services.aggregator.messages import StoreModelShard
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key
-from fedvault.tasks import start_tasks
+from fedvault.tasks import cancel_tasks, start_tasks
 
 RETRY_SECONDS = 0.5
 TAKEOVER_SECONDS = 0.5
-TAKEOVER_BYTES_PER_SECOND = 200e6
+MIN_UPLOAD_BYTES_PER_SECOND = 10e6
 
 logger = logging.getLogger(__name__)
 
@@ -67,47 +72,112 @@ async def encode_model(
     return Candidate(outcome, outcome.create_manifest(StoredModel(fingerprint, blob, generation)), table)
 
 
-async def _certify(
-    context: Context, workers: WorkerPool, candidate: Candidate, attested: AttestedManifest
-) -> None:
-    model = candidate.manifest.model
-    if model is None:
-        await context.ledger.submit_record(ModelRecord(attested, ()))
-        return
-    shard_bytes = Geometry(model.blob.header).shard_bytes
+class Publisher:
+    """For one round. Every aggregator that attests a model has its shards, so they share the upload."""
 
-    async def send(endpoint: Endpoint, index: int) -> Receipt:
+    def __init__(self, context: Context, workers: WorkerPool, attestations: Attestations, duty: Duty) -> None:
+        self._context, self._workers, self._attestations, self._duty = context, workers, attestations, duty
+        self._candidate: Candidate | None = None
+        self._requested_uploads: dict[int, asyncio.Task[Receipt]] = {}
+
+    async def _store_shard(
+        self, candidate: Candidate, attested: AttestedManifest, endpoint: Endpoint, index: int
+    ) -> Receipt:
+        assert candidate.manifest.model
+        workers, shard_bytes = self._workers, Geometry(candidate.manifest.model.blob.header).shard_bytes
         request = StoreShard(attested, index, candidate.table)
         command = commands.Store(endpoint, request, workers.shards_offset + index * shard_bytes, shard_bytes)
         receipt: Receipt = await workers.workers[index % len(workers.workers)].call(command, Receipt)
         logger.debug("stored a shard of the model")
         return receipt
 
-    storage = candidate.outcome.round_config.storage
-    upload = Upload(workers.genesis.consortium_id, model.blob, storage, context.health, send)
-    await certify_blob(context.ledger, upload, partial(ModelRecord, attested))
+    async def handle_store_request(self, request: StoreModelShard) -> Receipt:
+        """Each shard is uploaded on request once, which bounds the traffic that a peer can cause."""
+        candidate, index = self._candidate, request.shard_index
+        if candidate is None or candidate.manifest != request.attested.manifest:
+            raise UnavailableError("this aggregator does not publish the requested manifest")
+        model, nodes = candidate.manifest.model, self._context.ledger.head.config.nodes.values()
+        holders = [node.endpoint for node in nodes if node.endpoint.public_key == request.holder_key]
+        if not (model and holders) or index >= model.blob.header.code.shard_count:
+            raise InvalidInputError(f"shard_index={index} or holder_key does not exist")
+        if index in self._requested_uploads:
+            raise UnavailableError(f"shard_index={index} was already requested")
+        task = asyncio.create_task(self._store_shard(candidate, request.attested, holders[0], index))
+        self._requested_uploads[index] = task
+        try:
+            await asyncio.wait([task])
+        finally:
+            await cancel_tasks([task])
+        if task.cancelled():
+            raise UnavailableError("this aggregator no longer publishes the requested manifest")
+        return task.result()
 
+    async def _certify(self, candidate: Candidate, attested: AttestedManifest, peers: list[Endpoint]) -> None:
+        """`peers` each make the first attempt for an equal part of the shards."""
+        context, model = self._context, candidate.manifest.model
+        if model is None:
+            await context.ledger.submit_record(ModelRecord(attested, ()))
+            return
+        senders = zip(range(model.blob.header.code.shard_count), itertools.cycle([None, *peers]))
+        delegates = {index: peer for index, peer in senders if peer}
+        start_time, is_stored = time.monotonic(), asyncio.Event()
 
-async def publish(
-    context: Context, workers: WorkerPool, attestations: Attestations, candidate: Candidate
-) -> None:
-    """Attest the closed round's outcome and, once enough aggregators agree, have it certified.
+        async def wait_until_late() -> None:
+            await is_stored.wait()
+            await asyncio.sleep(time.monotonic() - start_time + HEDGE_SLACK_SECONDS)
 
-    The first of those that agree uploads at once. Each other one takes over a little later than the last.
-    """
-    async with start_tasks(attestations.share(candidate.manifest)):
-        attested = await attestations.wait_for_threshold(candidate.manifest)
+        async def send(endpoint: Endpoint, index: int) -> Receipt:
+            if peer := delegates.pop(index, None):
+                request = StoreModelShard(attested, index, endpoint.public_key)
+                call = context.pool.call(peer, request, Receipt)
+                async with start_tasks(call) as (delegation,), start_tasks(wait_until_late()) as (timer,):
+                    await asyncio.wait([delegation, timer], return_when=asyncio.FIRST_COMPLETED)
+                    if delegation.done() and not delegation.exception():
+                        return delegation.result()
+            receipt = await self._store_shard(candidate, attested, endpoint, index)
+            is_stored.set()
+            return receipt
+
+        storage = candidate.outcome.round_config.storage
+        upload = Upload(self._workers.genesis.consortium_id, model.blob, storage, context.health, send)
+        await certify_blob(context.ledger, upload, partial(ModelRecord, attested))
+
+    async def _wait_for_takeover(self, earlier_signers: list[str]) -> None:
+        """A signer that reports progress keeps its turn, but only for the time that a slow link needs."""
+        rank = len(earlier_signers)
+        timeout = rank * (TAKEOVER_SECONDS + self._workers.model_layout.length / MIN_UPLOAD_BYTES_PER_SECOND)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._duty.wait_for_silence(earlier_signers, rank * TAKEOVER_SECONDS)
+
+    async def _upload_in_turn(self, candidate: Candidate) -> None:
+        context, attested = self._context, await self._attestations.wait_for_threshold(candidate.manifest)
         logger.debug("has enough attestations")
+        aggregators, own_name = context.ledger.head.config.active_aggregators, context.home.name
         signers = {item.member for item in attested.attestations}
-        uploaders = [name for name in context.ledger.head.config.aggregators if name in signers]
-        rank = uploaders.index(context.home.name) if context.home.name in uploaders else len(uploaders)
-        await asyncio.sleep(
-            rank * (TAKEOVER_SECONDS + workers.model_layout.length / TAKEOVER_BYTES_PER_SECOND)
-        )
+        uploaders = [name for name in aggregators if name in signers]
+        earlier_signers = list(itertools.takewhile(own_name.__ne__, uploaders))
+        peers = [] if earlier_signers else [aggregators[name].endpoint for name in uploaders[1:]]
+        await self._wait_for_takeover(earlier_signers)
         while True:
             try:
-                return await _certify(context, workers, candidate, attested)
+                with self._duty.report_busy():
+                    return await self._certify(candidate, attested, peers)
             except FedvaultError as error:
                 logger.warning("cannot certify round %d yet: %s", candidate.manifest.round_number, error)
             await asyncio.sleep(RETRY_SECONDS)
-            attested = await attestations.wait_for_threshold(candidate.manifest)
+            attested, peers = await self._attestations.wait_for_threshold(candidate.manifest), []
+
+    async def publish(self, candidate: Candidate) -> None:
+        """Attest the closed round's outcome and, once enough aggregators agree, have it certified.
+
+        The first of those that agree directs the upload. Each other one takes over later than the last.
+        """
+        self._candidate = candidate
+        try:
+            async with start_tasks(self._attestations.share(candidate.manifest)):
+                await self._upload_in_turn(candidate)
+        finally:
+            # The next candidate overwrites the shards.
+            self._candidate, uploads, self._requested_uploads = None, self._requested_uploads, {}
+            await cancel_tasks(uploads.values())

@@ -20,7 +20,7 @@ from fedvault.services.aggregator.duty import Duty
 from fedvault.services.aggregator.exclusions import Exclusions
 from fedvault.services.aggregator.inputs import Inputs
 from fedvault.services.aggregator.loader import BlobLoader
-from fedvault.services.aggregator.publication import Candidate, encode_model, publish
+from fedvault.services.aggregator.publication import Candidate, Publisher, encode_model
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.tasks import cancel_tasks
 
@@ -42,7 +42,7 @@ class RoundRunner:
         head: Head,
         tasks: asyncio.TaskGroup,
     ) -> None:
-        self._context, self._workers, self._attestations = context, workers, attestations
+        self._context, self._workers = context, workers
         self._models, self._tasks, self._config = models, tasks, head.round_config
         self._round_number, parent = head.state.round.number, head.state.round.parent
         offsets = workers.model_offsets
@@ -50,6 +50,7 @@ class RoundRunner:
         self._parent_offset, self._model_offset = offsets[::-1] if is_second else offsets
         self._closed = asyncio.Event()
         self.duty = Duty(context, self._closed)
+        self.publisher = Publisher(context, workers, attestations, self.duty)
         self._preparation = tasks.create_task(self._prepare(parent))
         self._accumulator = Accumulator(
             workers,
@@ -137,7 +138,7 @@ class RoundRunner:
             candidate = await encode_model(self._context, workers, outcome, offset, fingerprint)
         logger.debug("encoded the model")
         await self._closed.wait()
-        await publish(self._context, self._workers, self._attestations, candidate)
+        await self.publisher.publish(candidate)
 
     async def _load_initial_model(self) -> bool:
         home, offset, length = self._context.home, self._model_offset, self._workers.model_layout.length

@@ -8,7 +8,7 @@ from functools import partial
 from fedvault.client.hedging import NodeHealth
 from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.config import Config
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.formats.signatures import SigningKey
@@ -24,6 +24,7 @@ from fedvault.services.aggregator.messages import (
     ReportBusy,
     ReportUnreadable,
     ShareAttestation,
+    StoreModelShard,
 )
 from fedvault.services.aggregator.relay import Relay
 from fedvault.services.aggregator.round_runner import RoundRunner
@@ -84,6 +85,10 @@ class Aggregator:
                 self._runner.exclusions.handle_report(identity.organization, request)
             case ReportBusy() if self._runner:
                 self._runner.duty.handle_report(identity.organization)
+            case StoreModelShard():
+                if self._runner is None:
+                    raise UnavailableError("the aggregator is between rounds")
+                return self._runner.publisher.handle_store_request(request)
             case RelayShard():
                 return self._relay.forward(identity.organization, request)
         return None
