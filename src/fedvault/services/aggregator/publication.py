@@ -158,15 +158,24 @@ class Publisher:
         uploaders = [name for name in aggregators if name in signers]
         earlier_signers = list(itertools.takewhile(own_name.__ne__, uploaders))
         peers = [] if earlier_signers else [aggregators[name].endpoint for name in uploaders[1:]]
-        await self._wait_for_takeover(earlier_signers)
-        while True:
-            try:
-                with self._duty.report_busy():
-                    return await self._certify(candidate, attested, peers)
-            except FedvaultError as error:
-                logger.warning("cannot certify round %d yet: %s", candidate.manifest.round_number, error)
+        # The report also keeps the standbys' reads off the links. It ends with the first failure.
+        with self._duty.report_busy():
+            await self._wait_for_takeover(earlier_signers)
+            is_certified = await self._try_certifying(candidate, attested, peers)
+        while not is_certified:
             await asyncio.sleep(RETRY_SECONDS)
-            attested, peers = await self._attestations.wait_for_threshold(candidate.manifest), []
+            attested = await self._attestations.wait_for_threshold(candidate.manifest)
+            is_certified = await self._try_certifying(candidate, attested, [])
+
+    async def _try_certifying(
+        self, candidate: Candidate, attested: AttestedManifest, peers: list[Endpoint]
+    ) -> bool:
+        try:
+            await self._certify(candidate, attested, peers)
+        except FedvaultError as error:
+            logger.warning("cannot certify round %d yet: %s", candidate.manifest.round_number, error)
+            return False
+        return True
 
     async def publish(self, candidate: Candidate) -> None:
         """Attest the closed round's outcome and, once enough aggregators agree, have it certified.
