@@ -21,6 +21,10 @@ def parse_address(address: str) -> tuple[str, int]:
     return host.removeprefix("[").removesuffix("]"), int(port)
 
 
+def is_loopback(host: str) -> bool:
+    return host.startswith("127.") or host in ("::1", "localhost")
+
+
 async def _resolve_address(address: str) -> list[Any]:
     host, port = parse_address(address)
     # A host given as bytes skips the IDNA codec, which takes longer to import than a handshake takes.
@@ -34,7 +38,7 @@ async def _resolve_address(address: str) -> list[Any]:
 def configure_socket(stream: socket.socket, peer_host: str, limits: Limits) -> None:
     """Set the options of `stream`, whose peer has the IP address `peer_host`."""
     stream.setblocking(False)
-    if peer_host.startswith("127.") or peer_host == "::1":
+    if is_loopback(peer_host):
         # Loopback has no queue to protect, and the pacing timers of BBR cost a sixth of the transport's CPU
         # time there (journal/22-socket-options.md). Reno is always available. Other links keep the default.
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")

@@ -13,6 +13,7 @@ from fedvault.formats.config import Config, Endpoint
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.duty import Duty
 from fedvault.services.aggregator.loader import BlobLoader
+from fedvault.services.aggregator.read_limiter import ReadLimiter
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
@@ -49,6 +50,7 @@ class Accumulator:
         )
         self._applied: dict[BlobLoader, float] = {}
         self._admission = asyncio.Lock()
+        self._read_limiter = ReadLimiter(workers.update_layout.length)
         self._is_summed = round_config.rule != "trimmed_mean"
 
     async def _set_multiplier(self, update: BlobLoader, offset: int, multiplier: float) -> Assessment:
@@ -59,15 +61,18 @@ class Accumulator:
 
     async def _add_update(self, update: BlobLoader, multiplier: float, relay: Endpoint | None) -> Assessment:
         workers = self._workers
-        async with AsyncExitStack() as stack:
+        async with AsyncExitStack() as stack, AsyncExitStack() as read_stack:
             # One update at a time waits for its turn, so that a standby can yield again between two.
             async with self._admission:
                 await self._duty.wait_for_turn()
                 stack.enter_context(self._duty.report_busy())
                 await asyncio.shield(self._preparation)
+                if update.is_remote:
+                    await read_stack.enter_async_context(self._read_limiter.reserve_permit())
                 offset = await stack.enter_async_context(workers.reserve_slot())
             logger.debug("reading an update")
             await update.read(offset, relay)
+            await read_stack.aclose()
             if not workers.update_layout.matches(
                 workers.memory[offset : offset + workers.update_layout.length]
             ):

@@ -18,6 +18,7 @@ from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Statement
 from fedvault.services.aggregator.commands import EncryptedBlob
 from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.read_limiter import has_remote_holder
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 
@@ -59,6 +60,10 @@ class BlobLoader:
         model = record.attested.manifest.model
         get_key = partial(context.keyring.get_model_key, model=model)
         return cls(context, workers, model.blob, model.fingerprint, get_key, found.holders)
+
+    @property
+    def is_remote(self) -> bool:
+        return has_remote_holder(get_endpoints(self._context.ledger.head.config, self.holders))
 
     def get_source(self, relay: Endpoint | None = None) -> EncryptedBlob:
         config = self._context.ledger.head.config

@@ -23,6 +23,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.sizes import divide_rounding_up, round_up
 from fedvault.services.aggregator import commands
+from fedvault.services.aggregator.read_limiter import has_remote_holder
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 from fedvault.tasks import gather_all, wait_uninterrupted
@@ -198,11 +199,13 @@ class WorkerPool:
             self._free_slots.put_nowait(offset)
 
     async def read_blob(self, source: commands.EncryptedBlob, offset: int) -> None:
-        """Decrypt the blob at `offset`. One read uses all workers; many at once use one each."""
+        """Decrypt the blob at `offset`. One read uses all workers; many at once use one each.
+
+        So does a read from other hosts: the link bounds it, and each worker would add a flow per holder.
+        """
         self._read_count += 1
-        parts = split_range(
-            Geometry(source.blob.header).stripe_count, max(1, len(self.workers) // self._read_count)
-        )
+        part_count = 1 if has_remote_holder(source.holders) else len(self.workers) // self._read_count
+        parts = split_range(Geometry(source.blob.header).stripe_count, max(1, part_count))
         assigned = list(
             zip(sorted(self.workers, key=lambda worker: worker.read_stripe_count), parts, strict=False)
         )
