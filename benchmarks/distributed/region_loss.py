@@ -41,9 +41,9 @@ def watch_repair(operator, update_bytes):
         operator.auditor.run(ledger.wait_for_head(ledger.head.header.height + 1), TIMEOUT)
     start, commits = time.time(), watcher.result()
     seconds, read_count = commits[-1][0] - start, sum(commit[2] for commit in commits)
-    half_at = next(
-        at for at, _, _ in commits if 2 * sum(item[2] for item in commits if item[0] <= at) >= read_count
-    )
+    blob_times = [at for at, _, blob_count in commits for _ in range(blob_count)]
+    # The middle 60% leave out the declarations, the handshakes and the last busy repairers.
+    early_at, late_at = blob_times[read_count // 5], blob_times[4 * read_count // 5]
     print_figures(
         "repair",
         members=len(operator.config.members),
@@ -52,8 +52,9 @@ def watch_repair(operator, update_bytes):
         blob_reads=read_count,
         shards=status.missing_shard_count,
         seconds=seconds,
-        half_seconds=half_at - start,
+        first_fifth_seconds=early_at - start,
         read_mb_per_second=read_count * update_bytes / seconds / 1e6,
+        steady_mb_per_second=0.6 * read_count * update_bytes / (late_at - early_at) / 1e6,
         degraded_afterwards=operator.get_status().degraded_count,
     )
 
