@@ -47,3 +47,26 @@ def test_standbys_take_over_from_aggregators_that_stay_busy(shared_cluster):
             current.submit_updates()
             current.close()
             current.check_model()
+
+
+@pytest.mark.parametrize(
+    ("behavior", "faulty_indexes"),
+    [
+        (behaviors.ignore_store_requests, [1, 2]),
+        (behaviors.forge_receipts, [1, 2]),
+        (behaviors.stall_publication, [0, 1]),
+    ],
+)
+def test_model_is_stored_although_two_of_its_signers_do_not_upload(shared_cluster, behavior, faulty_indexes):
+    cluster = shared_cluster
+    names = cluster.list_names("aggregator")
+    faulty = [names[index] for index in faulty_indexes]
+    cluster.kill(*names[3:])
+    with run_faulty(cluster, behavior, faulty):
+        current, fault_counts = ControlledRound(cluster), [count_faults(cluster, name) for name in faulty]
+        current.submit_updates()
+        current.close()
+        current.check_model()
+        for name, fault_count in zip(faulty, fault_counts, strict=True):
+            assert count_faults(cluster, name) > fault_count
+    cluster.start()

@@ -4,11 +4,13 @@ import asyncio
 
 from msgspec.structs import replace
 
+from fedvault.formats.blobs import Receipt
 from fedvault.formats.state import RoundState
 from fedvault.services.aggregator import loader
 from fedvault.services.aggregator.accumulator import Accumulator
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.duty import Duty
+from fedvault.services.aggregator.publication import Publisher
 from fedvault.services.aggregator.round_runner import RoundRunner
 from tests.support.faulty_servers import record_fault, wrap_method
 
@@ -58,3 +60,29 @@ def lose_storage_links(closed_address):
     def get_endpoints(original, *arguments):
         record_fault()
         return tuple(replace(endpoint, address=closed_address) for endpoint in original(*arguments))
+
+
+def _answer_store_requests(answer):
+    def handle_store_request(publisher, request):
+        record_fault()
+        return answer()
+
+    Publisher.handle_store_request = handle_store_request
+
+
+def ignore_store_requests():
+    _answer_store_requests(asyncio.Event().wait)
+
+
+def forge_receipts():
+    _answer_store_requests(lambda: asyncio.sleep(0, Receipt(0, bytes(64))))
+
+
+def stall_publication():
+    """Attest the right model, and report an upload that never ends."""
+
+    async def certify(*arguments):
+        record_fault()
+        await asyncio.Event().wait()
+
+    Publisher._certify = certify
