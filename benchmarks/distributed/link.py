@@ -1,7 +1,7 @@
 """What a link carries over plain TCP, as the baseline for rounds on separate machines.
 
-    receive                      on each host; it listens on every interface and discards what arrives
-    send MEGABYTES HOST...       to all HOSTS at once, until each has confirmed its last byte
+receive                      on each host; it listens on every interface and discards what arrives
+send MEGABYTES HOST...       to all HOSTS at once, until each has confirmed its last byte
 """
 
 import socket

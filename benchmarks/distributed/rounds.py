@@ -95,7 +95,8 @@ def check_models(directory, results, first_round):
 
 
 def get_stage_time(times, prefix):
-    return next(at for at, stage in times.stages if stage.startswith(prefix))
+    """An update that was already certified skips the stages of its submission."""
+    return next((at for at, stage in times.stages if stage.startswith(prefix)), times.saved_at)
 
 
 def describe_stages(times):
