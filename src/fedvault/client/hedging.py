@@ -19,22 +19,25 @@ def compute_transfer_timeout(byte_count: int) -> float:
 class HedgeTimer:
     """Times a group of equal transfers against each other, which adapts to any link speed and load.
 
-    The rest are late once they have taken twice as long as the faster half, plus `slack_seconds`.
+    The rest are late once they have taken twice as long as the faster half, plus `slack_seconds`. The
+    last few are late sooner: a fifth of the elapsed time, plus `slack_seconds`, after all the others.
     """
 
     def __init__(self, transfer_count: int, transfer_bytes: int, slack_seconds: float) -> None:
         self._start = time.monotonic()
-        self._remaining_in_half = (transfer_count + 1) // 2
+        self._transfer_count = self._remaining_count = transfer_count
         self._slack_seconds = slack_seconds
         self._interval = FIRST_REPLY_SECONDS + transfer_count * transfer_bytes / FIRST_REPLY_BYTES_PER_SECOND
         self._deadline = self._start + self._interval
 
     def record_completion(self) -> None:
-        self._remaining_in_half -= 1
-        if self._remaining_in_half == 0:
-            now = time.monotonic()
+        self._remaining_count -= 1
+        now = time.monotonic()
+        if self._remaining_count == self._transfer_count // 2:
             self._interval = now - self._start + self._slack_seconds
             self._deadline = now + self._interval
+        if self._remaining_count == self._transfer_count // 7:
+            self._deadline = min(self._deadline, now + (now - self._start) / 5 + self._slack_seconds)
 
     def get_timeout(self) -> float:
         return max(0.0, self._deadline - time.monotonic())
