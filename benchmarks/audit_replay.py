@@ -1,13 +1,11 @@
-"""Time `fedvault audit verify` on a full-size round, against hashing the round's inputs on one core.
+"""Time `audit replay`, `export` and `verify` of a full-size round, against hashing its inputs on one core.
 
-    python -m benchmarks.audit_replay [--members 40] [--rule clipped_mean] [--workers N...] [--live]
+    python -m benchmarks.audit_replay [--members 40] [--rule clipped_mean] [--workers N] [--directory DIR]
 
-Run it from the repository root. The bundle comes from a ledger in memory with real signatures and payloads;
-one update is scaled, so that it is clipped. Each timed run is a new process, from its start to its exit, and
-reads the bundle from the page cache. The baseline hashes the same files from memory maps that are already
-faulted in, which is the fastest that one core can hash them.
-
-With --live, a local cluster runs one round, and `audit replay` and `audit export` are timed against it.
+Run it from the repository root; it needs 6 GB of disk. A local cluster runs one round, in which one update is
+scaled so that it is clipped. Each timed run is a new process, from its start to its exit. The CPU time is the
+command's, without the storage nodes'. `verify` reads the bundle from the page cache. The baseline hashes the
+same files from memory maps that are already faulted in, which is the fastest that one core can hash them.
 """
 
 import argparse
@@ -21,27 +19,11 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from blake3 import blake3
-
-
-def create_bundle(directory, member_count, rule, layout):
-    """Return the model's fingerprint and the paths of the inputs."""
-    from fedvault.adapters.synthetic import load_layout
-    from fedvault.audit.bundle import get_payload_name
-    from fedvault.disk.home import write_json_file
-    from fedvault.formats.genesis import GenesisFile
-    from tests.support.bundles import AuditedConsortium
-
-    consortium = AuditedConsortium(member_count, load_layout(layout)[0], rule)
-    consortium.submit(0, consortium.create_payload(scale=50))
-    manifest = consortium.finish_round()
-    bundle_directory = consortium.export_rounds(directory / "bundle", 1)
-    write_json_file(directory / "genesis.json", GenesisFile(consortium.genesis, {}))
-    input_paths = [bundle_directory / get_payload_name(item.fingerprint) for item in manifest.inputs]
-    return manifest.model.fingerprint.hex(), input_paths
 
 
 def time_hashing(paths):
@@ -73,7 +55,7 @@ def time_command(arguments, fingerprint, worker_count=0):
 
 
 def run_live_round(cluster_directory, member_count, rule, layout, connection):
-    """Send the auditor's home and the model's fingerprint, and keep the cluster until a message arrives."""
+    """Send the auditor's home and the fingerprints, and keep the cluster until a message arrives."""
     from fedvault import Client
     from fedvault.adapters.synthetic import load_layout
     from fedvault.adapters.writer import save_adapter
@@ -88,54 +70,51 @@ def run_live_round(cluster_directory, member_count, rule, layout, connection):
         cluster_directory, members, storage_nodes=4, model=model_directory, aggregation={"rule": rule}
     ) as cluster:
         parent = cluster.get_client().get_model()
-        for member in cluster.members:
+
+        def submit_update(member):
+            update = cluster.create_update(member, 1, parent)
+            if member == cluster.members[0]:
+                update = {name: values * 2 for name, values in update.items()}
             with Client(cluster.get_home(member)) as client:
-                client.submit_update(cluster.create_update(member, 1, parent), round_number=1)
-        connection.send((cluster.get_home(), cluster.get_client().wait_for_model(1, 600).fingerprint))
+                return client.submit_update(update, round_number=1).fingerprint
+
+        with ThreadPoolExecutor(6) as executor:
+            inputs = list(executor.map(submit_update, cluster.members))
+        connection.send((cluster.get_home(), inputs, cluster.get_client().wait_for_model(1, 600).fingerprint))
         connection.recv()
 
 
-def measure_live(directory, options):
+def measure_commands(directory, options):
+    # A child inherits its parent's peak memory, so the payloads must never be in this process.
     connection, child_connection = multiprocessing.Pipe()
     arguments = (directory / "cluster", options.members, options.rule, options.layout, child_connection)
     process = multiprocessing.Process(target=run_live_round, args=arguments)
     process.start()
     child_connection.close()
-    home, fingerprint = connection.recv()
+    home, inputs, fingerprint = connection.recv()
+    source, bundle, ratios = ["--round", "1", "--home", home], directory / "bundle", defaultdict(list)
+    commands = [
+        (["export", *source, "--output", bundle], None),
+        (["verify", bundle, "--genesis", home / "genesis.json"], fingerprint),
+        (["replay", *source], fingerprint),
+    ]
     try:
-        source = ["--round", "1", "--home", home]
-        commands = [
-            (["replay", *source], fingerprint),
-            (["export", *source, "--output", directory / "bundle"], None),
-            (["verify", directory / "bundle", "--genesis", home / "genesis.json"], fingerprint),
-        ]
         for _ in range(options.repeats):
-            for command, expected in commands:
-                seconds, cpu_seconds, peak_mb = time_command(command, expected)
-                print(f"{command[0]}={seconds:.3f} s cpu={cpu_seconds:.2f} s peak={peak_mb:.0f} MB")
-            shutil.rmtree(directory / "bundle")
+            results = [time_command(command, expected, options.workers) for command, expected in commands]
+            hash_seconds = time_hashing(bundle / "payloads" / f"{name}.safetensors" for name in inputs)
+            for (command, _), (seconds, cpu_seconds, peak_mb) in zip(commands, results, strict=True):
+                ratios[command[0]].append(seconds / hash_seconds)
+                print(
+                    f"{command[0]}={seconds:.3f} s hash={hash_seconds:.3f} s "
+                    f"ratio={seconds / hash_seconds:.2f} cpu={cpu_seconds:.2f} s peak={peak_mb:.0f} MB",
+                    flush=True,
+                )
+            shutil.rmtree(bundle)
     finally:
         connection.send(None)
         process.join()
-
-
-def measure_offline(directory, options):
-    # A child inherits its parent's peak memory, so the payloads must never be in this process.
-    with ProcessPoolExecutor(1) as pool:
-        arguments = (directory, options.members, options.rule, options.layout)
-        fingerprint, input_paths = pool.submit(create_bundle, *arguments).result()
-    command = ["verify", directory / "bundle", "--genesis", directory / "genesis.json"]
-    for worker_count in options.workers:
-        ratios = []
-        for _ in range(options.repeats):
-            hash_seconds = time_hashing(input_paths)
-            seconds, cpu_seconds, peak_mb = time_command(command, fingerprint, worker_count)
-            ratios.append(seconds / hash_seconds)
-            print(
-                f"workers={worker_count or 'default'} hash={hash_seconds:.3f} s verify={seconds:.3f} s "
-                f"ratio={ratios[-1]:.2f} cpu={cpu_seconds:.2f} s peak={peak_mb:.0f} MB"
-            )
-        print(f"workers={worker_count or 'default'} median ratio {statistics.median(ratios):.2f}")
+    for name, values in ratios.items():
+        print(f"{name} median ratio {statistics.median(values):.2f}")
 
 
 def main():
@@ -143,15 +122,12 @@ def main():
     parser.add_argument("--members", type=int, default=40)
     parser.add_argument("--rule", default="clipped_mean")
     parser.add_argument("--layout", help="a layout file; by default the built-in 60 MB layout")
-    parser.add_argument(
-        "--workers", type=int, nargs="*", default=[0], help="counts to time; 0 is the default"
-    )
-    parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--directory", help="the parent of the temporary bundle")
-    parser.add_argument("--live", action="store_true")
+    parser.add_argument("--workers", type=int, default=0, help="by default, the commands' own default")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--directory", help="the parent of the temporary cluster and bundle")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.directory) as name:
-        (measure_live if options.live else measure_offline)(Path(name), options)
+        measure_commands(Path(name), options)
 
 
 if __name__ == "__main__":

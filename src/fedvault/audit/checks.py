@@ -31,7 +31,11 @@ class CheckError(IntegrityError):
 
     def __init__(self, check: Check, detail: str) -> None:
         super().__init__(f"check {check.value} ({check.label}) failed: {detail}")
-        self.check = check
+        self.check, self._detail = check, detail
+
+    def __reduce__(self) -> tuple[type["CheckError"], tuple[Check, str]]:
+        """A worker process may raise it."""
+        return CheckError, (self.check, self._detail)
 
 
 @contextmanager

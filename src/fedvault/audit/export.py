@@ -1,12 +1,9 @@
-"""Exports from a running cluster, and the replay of its rounds.
+"""Exports from a running cluster.
 
 An export does not recompute the model: the bundle of a wrong model is the proof that it is wrong.
 """
 
-import shutil
-import tempfile
-from collections.abc import Generator, Mapping
-from contextlib import closing
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
@@ -14,19 +11,13 @@ from fedvault.audit import bundle, writer
 from fedvault.audit.anchors import create_canonical_anchor
 from fedvault.audit.chain import EndedRound, create_genesis_opening
 from fedvault.audit.live import LiveCluster
-from fedvault.audit.payloads import Workers
-from fedvault.audit.reports import RoundsReport, create_rounds_report
-from fedvault.audit.rounds import RoundVerifier, list_payloads
+from fedvault.audit.readers import PayloadKey, Readers
+from fedvault.audit.rounds import list_payloads
 from fedvault.audit.verify import derive_rounds
 from fedvault.client import blob_reads, ledger_reads
-from fedvault.client.session import Session
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import CommitProof, RecordProof
-from fedvault.formats.round_records import ModelRecord
-
-MAX_CONCURRENT_READS = 6
-MAX_CONCURRENT_READ_BYTES = 2**28
 
 
 def _write_blocks(
@@ -42,7 +33,7 @@ def _write_blocks(
     return history_path, commit
 
 
-def _write_round_ledger(
+def write_round_ledger(
     cluster: LiveCluster, directory: Path, first_round: int, last_round: int
 ) -> tuple[bundle.BundleProof, list[EndedRound]]:
     if last_round < first_round:
@@ -64,71 +55,26 @@ def _write_round_ledger(
     return proof, rounds
 
 
-async def _read_model(session: Session, round_number: int) -> memoryview:
-    """Return the certified bytes without parsing them, as a wrong model need not match the spec."""
-    found = await blob_reads.find_certified(session.ledger, round_number, MODEL_MEMBER)
-    record = found.proof.record
-    if not isinstance(record, ModelRecord) or (model := record.attested.manifest.model) is None:
-        raise IntegrityError(f"round {round_number} is named as a parent, but has no model")
-    config = await session.wait_for_group_key("models", model.key_generation, round_number)
-    content_key = session.keyring.get_model_key(config, model)
-    return await blob_reads.read_payload(session, model.blob, found.holders, content_key, model.fingerprint)
+def _write_payload(
+    directory: Path, fingerprints: Mapping[PayloadKey, bytes], key: PayloadKey, payload: memoryview
+) -> None:
+    writer.write_payload(directory, fingerprints[key], payload)
 
 
-def _read_payloads(
-    cluster: LiveCluster, payloads: Mapping[tuple[int, str], bytes]
-) -> Generator[tuple[bytes, memoryview], None, None]:
-    """Yield each distinct payload with its fingerprint. Close the iterator."""
-    keys_by_fingerprint = {fingerprint: key for key, fingerprint in payloads.items()}
-
-    async def read_payload(fingerprint: bytes) -> tuple[bytes, memoryview]:
-        round_number, member = keys_by_fingerprint[fingerprint]
-        if member == MODEL_MEMBER:
-            return fingerprint, await _read_model(cluster.session, round_number)
-        return fingerprint, (await blob_reads.get_update(cluster.session, round_number, member)).payload
-
-    window_size = max(
-        min(MAX_CONCURRENT_READ_BYTES // cluster.genesis.update_length, MAX_CONCURRENT_READS), 1
-    )
-    reads = (partial(read_payload, fingerprint) for fingerprint in keys_by_fingerprint)
-    with closing(cluster.run_ahead(reads, window_size)) as results:
-        for count, result in enumerate(results, 1):
-            cluster.report_progress(count, len(keys_by_fingerprint))
-            yield result
-
-
-def export_rounds(cluster: LiveCluster, first_round: int, last_round: int, output_directory: Path) -> None:
+def export_rounds(
+    cluster: LiveCluster, readers: Readers, first_round: int, last_round: int, output_directory: Path
+) -> None:
     """Write the bundle of a range of ended rounds. The home must be able to read their updates."""
-    genesis = cluster.genesis
+    payloads: dict[PayloadKey, bytes] = {}
+    written: set[bytes] = set()
     with writer.stage_bundle(output_directory) as directory:
-        _, rounds = _write_round_ledger(cluster, directory, first_round, last_round)
-        payloads = {key: value for ended in rounds for key, value in list_payloads(genesis, ended).items()}
-        with closing(_read_payloads(cluster, payloads)) as results:
-            for fingerprint, payload in results:
-                writer.write_payload(directory, fingerprint, payload)
+        for ended in write_round_ledger(cluster, directory, first_round, last_round)[1]:
+            fingerprints = list_payloads(cluster.genesis, ended)
+            keys = {value: key for key, value in fingerprints.items() if value not in written}
+            readers.read_payloads(cluster, keys.values(), partial(_write_payload, directory, fingerprints))
+            payloads |= fingerprints
+            written.update(keys)
         writer.write_readme(directory, payloads)
-
-
-def replay_rounds(
-    cluster: LiveCluster, first_round: int, last_round: int, worker_count: int | None = None
-) -> RoundsReport:
-    """Run every check of a bundle. One round's plaintext at a time is in a private temporary directory."""
-    genesis, reports = cluster.genesis, []
-    with (
-        tempfile.TemporaryDirectory(prefix="fedvault-replay-") as name,
-        Workers(genesis, worker_count) as workers,
-    ):
-        directory = Path(name)
-        proof, rounds = _write_round_ledger(cluster, directory, first_round, last_round)
-        verifier = RoundVerifier(genesis, directory, workers)
-        for ended in rounds:
-            (directory / bundle.PAYLOAD_DIRECTORY_NAME).mkdir()
-            with closing(_read_payloads(cluster, list_payloads(genesis, ended))) as results:
-                for fingerprint, payload in results:
-                    (directory / bundle.get_payload_name(fingerprint)).write_bytes(payload)
-            reports.append(verifier.verify_round(ended))
-            shutil.rmtree(directory / bundle.PAYLOAD_DIRECTORY_NAME)
-    return create_rounds_report(genesis, proof.anchor, reports)
 
 
 def export_ledger(cluster: LiveCluster, output_directory: Path) -> int:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Generator, Iterable, Iterator
+from functools import partial
 from typing import Any, TypeVar
 
 from fedvault.audit import writer
@@ -22,11 +23,12 @@ from fedvault.tasks import cancel_tasks, run_with_timeout, set_stage
 T = TypeVar("T")
 
 
-class LiveCluster:
-    """`total_timeout` bounds all reads together. Without it, `read_timeout` bounds each one.
+def _compute_timeout(read_timeout: float, deadline: float | None) -> float:
+    return read_timeout if deadline is None else round(max(deadline - time.monotonic(), 0.0), 1)
 
-    The caller's thread does all computation and file output, so an interruption leaves no writer running.
-    """
+
+class LiveCluster:
+    """`total_timeout` bounds all reads together. Without it, `read_timeout` bounds each one."""
 
     def __init__(
         self,
@@ -35,25 +37,22 @@ class LiveCluster:
         total_timeout: float | None = None,
         on_progress: Callable[[int, int], None] = lambda completed, total: None,
     ) -> None:
-        self._client, self._read_timeout, self.report_progress = client, read_timeout, on_progress
-        self._deadline = None if total_timeout is None else time.monotonic() + total_timeout
+        self._client, self.report_progress = client, on_progress
+        deadline = None if total_timeout is None else time.monotonic() + total_timeout
+        # Picklable, for worker processes, which have the same monotonic clock.
+        self.get_timeout = partial(_compute_timeout, read_timeout, deadline)
         self.session, self.ledger, self.genesis = (
             client.session,
             client.session.ledger,
             client.session.genesis,
         )
 
-    def _get_timeout(self) -> float:
-        if self._deadline is None:
-            return self._read_timeout
-        return round(max(self._deadline - time.monotonic(), 0.0), 1)
-
     def run(self, operation: Coroutine[Any, Any, T]) -> T:
         async def run_stage() -> T:
             set_stage("reading the ledger")
             return await operation
 
-        return self._client.run(run_stage(), self._get_timeout())
+        return self._client.run(run_stage(), self.get_timeout())
 
     def run_ahead(
         self, operations: Iterable[Callable[[], Coroutine[Any, Any, T]]], window_size: int
@@ -63,7 +62,7 @@ class LiveCluster:
 
         async def start(operation: Callable[[], Coroutine[Any, Any, T]]) -> None:
             async def run_operation() -> T:
-                return await run_with_timeout(operation(), self._get_timeout())
+                return await run_with_timeout(operation(), self.get_timeout())
 
             pending.append(asyncio.create_task(run_operation()))
 

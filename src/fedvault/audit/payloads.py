@@ -133,19 +133,35 @@ def _compute_range_in_worker(computation: Computation, start: int) -> RangeResul
     return compute_range(computation, start, _range_buffers)
 
 
+def _get_worker_count(requested_count: int | None) -> int:
+    return requested_count or min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
+
+
+def start_processes(
+    genesis: Genesis, worker_count: int | None, initializer: Callable[[], None]
+) -> ProcessPoolExecutor | None:
+    """Return None for a single worker, and if the consortium's rounds are too small to need processes."""
+    worker_count = _get_worker_count(worker_count)
+    if worker_count == 1 or genesis.update_length * len(genesis.config.members) < MIN_PARALLEL_BYTES:
+        return None
+    # A fork saves every worker its imports, but is safe only without other threads.
+    context = multiprocessing.get_context("fork" if threading.active_count() == 1 else "spawn")
+    processes = ProcessPoolExecutor(worker_count, context, initializer)
+    # The first task forks all workers, which must precede the caller's first thread.
+    processes.submit(os.getpid)
+    return processes
+
+
+def create_lost_worker_error() -> UnavailableError:
+    return UnavailableError("a worker process was killed; retry with fewer workers")
+
+
 class Workers:
     """The threads and processes of one verification. Small rounds use no processes."""
 
     def __init__(self, genesis: Genesis, worker_count: int | None = None) -> None:
-        worker_count = worker_count or min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
-        self._threads = ThreadPoolExecutor(worker_count)
-        self._processes: ProcessPoolExecutor | None = None
-        if worker_count > 1 and genesis.update_length * len(genesis.config.members) >= MIN_PARALLEL_BYTES:
-            # A fork saves every worker its imports, but is safe only without other threads.
-            context = multiprocessing.get_context("fork" if threading.active_count() == 1 else "spawn")
-            self._processes = ProcessPoolExecutor(worker_count, context, initialize_worker)
-            # The first task forks all workers, which must precede the first hashing thread.
-            self._processes.submit(os.getpid)
+        self._processes = start_processes(genesis, worker_count, initialize_worker)
+        self._threads = ThreadPoolExecutor(_get_worker_count(worker_count))
 
     def __enter__(self) -> Self:
         return self
@@ -170,6 +186,6 @@ class Workers:
             else:
                 yield from map(partial(compute_range, computation, buffers=[]), starts)
         except BrokenExecutor as error:
-            raise UnavailableError("a worker process was killed; retry with fewer workers") from error
+            raise create_lost_worker_error() from error
         except OSError as error:
             raise CheckError(Check.FINGERPRINTS, f"cannot read a payload: {error}") from error

@@ -1,5 +1,6 @@
 """Recomputation of one ended round from its plaintext payloads."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 from blake3 import blake3
@@ -40,8 +41,8 @@ def list_payloads(genesis: Genesis, ended: EndedRound) -> dict[tuple[int, str], 
     return payloads
 
 
-class RoundVerifier:
-    """Runs the checks from the fingerprints to the model on the payloads in the bundle `directory`."""
+class BundleMeasurer:
+    """Verifies the fingerprints of the payloads in the bundle `directory`, and computes on them."""
 
     def __init__(self, genesis: Genesis, directory: Path, workers: Workers) -> None:
         self._genesis, self._directory, self._workers = genesis, directory, workers
@@ -67,7 +68,7 @@ class RoundVerifier:
             has_model=bool(manifest.model and inputs),
         )
 
-    def _measure_updates(self, ended: EndedRound, manifest: Manifest) -> tuple[dict[str, Assessment], bytes]:
+    def measure_updates(self, ended: EndedRound, manifest: Manifest) -> tuple[dict[str, Assessment], bytes]:
         """Assess each update that has a payload, and return the recomputed model's fingerprint too."""
         state, payloads = ended.state, list_payloads(self._genesis, ended)
         pending_digests = {
@@ -111,50 +112,56 @@ class RoundVerifier:
         }
         return assessments, model_hasher.digest()
 
-    def verify_round(self, ended: EndedRound) -> RoundReport:
-        state, manifest = ended.state, ended.manifest
-        inputs: list[InputReport] = []
-        excluded: list[ExclusionReport] = []
-        fingerprint = None
-        if manifest:
-            measured, recomputed = self._measure_updates(ended, manifest)
-            # An update of the spec's length lacks a payload only if the manifest attests its exclusion.
-            assessments = {
-                member: Assessment(
-                    reason="corrupt_payload" if length == self._genesis.update_length else "spec_mismatch"
-                )
-                for member, length in ended.update_lengths.items()
-            } | measured
-            expected = decide_outcome(state, ended.config, assessments)
-            excluded = _verify_exclusions(manifest, expected)
-            inputs = _verify_clip_factors(manifest, expected, assessments)
-            if manifest.model and manifest.model.fingerprint != recomputed:
-                raise CheckError(
-                    Check.MODEL,
-                    f"the inputs of round {state.number} give the model {recomputed.hex()}, "
-                    f"but the ledger certified {manifest.model.fingerprint.hex()}",
-                )
-            fingerprint = recomputed.hex() if manifest.model else None
-        input_members = {entry.member for entry in state.get_input_set()}
-        return RoundReport(
-            round=state.number,
-            outcome=(
-                ("model" if state.parent else "initial_model")
-                if fingerprint
-                else ("no_model" if manifest else "rolled_back")
-            ),
-            fingerprint=fingerprint,
-            parent=state.parent.fingerprint.hex() if state.parent else None,
-            parent_round=state.parent.round_number if state.parent else None,
-            rule=ended.config.rule,
-            inputs=inputs,
-            excluded=excluded,
-            revoked=[
-                RevocationReport(entry.member, entry.revoked_index, entry.member not in input_members)
-                for entry in state.updates
-                if entry.revoked_index is not None
-            ],
-        )
+
+def verify_round(
+    genesis: Genesis,
+    ended: EndedRound,
+    measure_updates: Callable[[EndedRound, Manifest], tuple[dict[str, Assessment], bytes]],
+) -> RoundReport:
+    """Run the checks from the fingerprints to the model."""
+    state, manifest = ended.state, ended.manifest
+    inputs: list[InputReport] = []
+    excluded: list[ExclusionReport] = []
+    fingerprint = None
+    if manifest:
+        measured, recomputed = measure_updates(ended, manifest)
+        # An update of the spec's length lacks a payload only if the manifest attests its exclusion.
+        assessments = {
+            member: Assessment(
+                reason="corrupt_payload" if length == genesis.update_length else "spec_mismatch"
+            )
+            for member, length in ended.update_lengths.items()
+        } | measured
+        expected = decide_outcome(state, ended.config, assessments)
+        excluded = _verify_exclusions(manifest, expected)
+        inputs = _verify_clip_factors(manifest, expected, assessments)
+        if manifest.model and manifest.model.fingerprint != recomputed:
+            raise CheckError(
+                Check.MODEL,
+                f"the inputs of round {state.number} give the model {recomputed.hex()}, "
+                f"but the ledger certified {manifest.model.fingerprint.hex()}",
+            )
+        fingerprint = recomputed.hex() if manifest.model else None
+    input_members = {entry.member for entry in state.get_input_set()}
+    return RoundReport(
+        round=state.number,
+        outcome=(
+            ("model" if state.parent else "initial_model")
+            if fingerprint
+            else ("no_model" if manifest else "rolled_back")
+        ),
+        fingerprint=fingerprint,
+        parent=state.parent.fingerprint.hex() if state.parent else None,
+        parent_round=state.parent.round_number if state.parent else None,
+        rule=ended.config.rule,
+        inputs=inputs,
+        excluded=excluded,
+        revoked=[
+            RevocationReport(entry.member, entry.revoked_index, entry.member not in input_members)
+            for entry in state.updates
+            if entry.revoked_index is not None
+        ],
+    )
 
 
 def _describe_payload(key: tuple[int, str]) -> str:
@@ -171,7 +178,12 @@ def _verify_fingerprint(key: tuple[int, str], fingerprint: bytes, digests: FileD
             f"{get_payload_name(fingerprint)}, {_describe_payload(key)}, "
             f"has the BLAKE3 {digests.fingerprint.hex()}",
         )
-    if key[1] == MODEL_MEMBER and not digests.matches_layout:
+    if key[1] == MODEL_MEMBER:
+        verify_model_layout(key, digests.matches_layout)
+
+
+def verify_model_layout(key: tuple[int, str], matches_layout: bool) -> None:
+    if not matches_layout:
         raise CheckError(Check.MODEL, f"{_describe_payload(key)} does not match the adapter spec")
 
 

@@ -11,7 +11,7 @@ from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Workers
 from fedvault.audit.records import verify_record_file
 from fedvault.audit.reports import LedgerReport, Report, RoundsReport, create_rounds_report, describe_anchor
-from fedvault.audit.rounds import RoundVerifier, list_payloads
+from fedvault.audit.rounds import BundleMeasurer, list_payloads, verify_round
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import Block
 from fedvault.formats.genesis import Genesis
@@ -50,8 +50,8 @@ def _verify_rounds(
     fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(genesis, ended).values()}
     bundle.verify_file_list(directory, fingerprints)
     with Workers(genesis, worker_count) as workers:
-        verifier = RoundVerifier(genesis, directory, workers)
-        reports = [verifier.verify_round(ended) for ended in rounds]
+        measurer = BundleMeasurer(genesis, directory, workers)
+        reports = [verify_round(genesis, ended, measurer.measure_updates) for ended in rounds]
     return create_rounds_report(genesis, proof.anchor, reports)
 
 

@@ -20,6 +20,7 @@ from fedvault.cli.output import format_records, print_result, show_progress
 
 if TYPE_CHECKING:
     from fedvault.audit.live import LiveCluster
+    from fedvault.audit.readers import Readers
     from fedvault.audit.reports import Report
 
 READ_TIMEOUT_SECONDS = 300.0
@@ -47,6 +48,13 @@ def _connect(home: Path, timeout: float, description: str) -> "Iterator[LiveClus
 
     with Client(home) as client, show_progress(description) as on_progress:
         yield LiveCluster(client, timeout, get_explicit_timeout(), on_progress)
+
+
+def _start_readers(home: Path, worker_count: int | None) -> "Readers":
+    from fedvault.audit.readers import Readers
+    from fedvault.disk.home import Home
+
+    return Readers(Home(home.expanduser()), worker_count)
 
 
 def _print_report(report: "Report") -> None:
@@ -77,11 +85,11 @@ def replay(
     round_number: int, last_round: int | None, workers: int | None, home: Path, timeout: float
 ) -> None:
     """Recompute a round's model from the running cluster."""
-    from fedvault.audit.export import replay_rounds
+    from fedvault.audit.replay import replay_rounds
 
-    with _connect(home, timeout, "Replaying") as cluster:
+    with _start_readers(home, workers) as readers, _connect(home, timeout, "Replaying") as cluster:
         report = replay_rounds(
-            cluster, round_number, round_number if last_round is None else last_round, workers
+            cluster, readers, round_number, round_number if last_round is None else last_round
         )
     _print_report(report)
 
@@ -92,14 +100,17 @@ def replay(
 @_round_option
 @_last_round_option
 @_output_directory_option
+@_workers_option
 @_live_options
-def export(round_number: int, last_round: int | None, output: Path, home: Path, timeout: float) -> None:
+def export(
+    round_number: int, last_round: int | None, output: Path, workers: int | None, home: Path, timeout: float
+) -> None:
     """Write a bundle of rounds. It has the members' updates in plaintext."""
     from fedvault.audit.export import export_rounds
 
     last_round = round_number if last_round is None else last_round
-    with _connect(home, timeout, "Exporting") as cluster:
-        export_rounds(cluster, round_number, last_round, output)
+    with _start_readers(home, workers) as readers, _connect(home, timeout, "Exporting") as cluster:
+        export_rounds(cluster, readers, round_number, last_round, output)
     subject = (
         f"round {last_round}" if last_round == round_number else f"rounds {round_number} to {last_round}"
     )

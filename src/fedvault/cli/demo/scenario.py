@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from fedvault.adapters.synthetic import generate_update, load_layout
 from fedvault.audit.export import export_rounds
 from fedvault.audit.live import LiveCluster
+from fedvault.audit.readers import Readers
 from fedvault.audit.reports import RoundsReport
 from fedvault.audit.verify import verify_export
 from fedvault.cli import reference
@@ -207,9 +208,13 @@ def run_demo(options: DemoOptions) -> dict[str, Any]:
             _print_line()
             scenario.show_incidents(model)
             killed = scenario.read_without_holders(parent)
-            with show_progress("Exporting the audit bundle"):
+            with show_progress("Exporting the audit bundle"), Readers(auditor.home) as readers:
                 export_rounds(
-                    LiveCluster(auditor, options.timeout), model.round_number, model.round_number, bundle
+                    LiveCluster(auditor, options.timeout),
+                    readers,
+                    model.round_number,
+                    model.round_number,
+                    bundle,
                 )
         if options.keep_running:
             control.start_processes(cluster, killed, timeout=options.timeout)
