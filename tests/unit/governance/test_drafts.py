@@ -71,7 +71,9 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.AddAuditor(replace(create_auditor("other"), decryption_key=value)),
         formats.EditOrganization("north", (formats.SetKey("admin", value),)),
         formats.EditOrganization("north", (formats.AddStorageNode(1, endpoint),)),
-        formats.EditOrganization("north", (formats.RegisterAggregator(replace(member.aggregator, decryption_key=value)),)),
+        formats.EditOrganization(
+            "north", (formats.RegisterAggregator(replace(member.aggregator, decryption_key=value)),)
+        ),
         formats.RevokeUpdate(1, "north", value),
         formats.RollBack(1, value),
     ]
@@ -81,7 +83,10 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.SetWeight("north", 2): ["set the weight of north to 2"],
         formats.SetParameters(close_early=False): ["set close_early = False"],
         formats.RotateGroupKey("models"): ["rotate the models key"],
-        formats.SetAggregators(("north",)): ["change the aggregators, which read updates in plaintext", "add north"],
+        formats.SetAggregators(("north",)): [
+            "change the aggregators, which read updates in plaintext",
+            "add north",
+        ],
     }
     assert {change: describe_change(change) for change in others} == others
     assert {type(change) for change in (*changes, *others)} == set(get_args(formats.Change))
