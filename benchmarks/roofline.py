@@ -4,6 +4,7 @@ import argparse
 import multiprocessing
 import os
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -76,11 +77,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", default="/var/tmp", help="on the disk to measure")
     parser.add_argument("--tls-seconds-per-gb", type=float, default=1.09, help="from transport.py")
+    parser.add_argument("--threads", action="store_true", help="one process with a thread for each core")
     arguments = parser.parse_args()
     core_count = len(os.sched_getaffinity(0))
     barrier, results = multiprocessing.Barrier(core_count), multiprocessing.Queue()
     for _ in range(core_count):
-        multiprocessing.Process(target=measure_steps, args=(barrier, results)).start()
+        (threading.Thread if arguments.threads else multiprocessing.Process)(
+            target=measure_steps, args=(barrier, results)
+        ).start()
     samples = [results.get() for _ in range(core_count)]
     step = {name: median(sample[name] for sample in samples) for name in samples[0]}
     step["tls"] = arguments.tls_seconds_per_gb * LENGTH / 1e9

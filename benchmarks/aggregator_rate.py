@@ -1,0 +1,59 @@
+"""Time one aggregator, confined to 8 cores, on a whole round that is already stored."""
+
+import argparse
+import os
+import signal
+import time
+
+from fedvault import Client
+from fedvault.cli.bench import usage
+from fedvault.cli.bench.scenario import run_benchmark_cluster
+from fedvault.cluster import control
+from fedvault.cluster.creation import create_default_settings
+
+CORE_COUNT = 8
+
+
+def measure_round(benchmark, auditor):
+    cluster, genesis = benchmark.cluster, benchmark.genesis
+    names = [f"{member}-aggregator" for member in genesis.config.aggregators]
+    log_path, round_number = cluster.get_log_path(names[0]), benchmark.next_round
+    for pid in usage.list_process_tree(cluster.get_pid(names[0])):
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            os.sched_setaffinity(int(thread_id), sorted(os.sched_getaffinity(0))[:CORE_COUNT])
+
+    def resume_after_close(_):
+        while auditor.get_round(round_number).state == "open":
+            time.sleep(0.5)
+        with log_path.open() as log:
+            log.read()
+            start = time.monotonic()
+            control.signal_processes(cluster, names[:1], signal.SIGCONT)
+            while "encoded the model" not in log.read():
+                time.sleep(0.005)
+        seconds = time.monotonic() - start
+        rate = len(genesis.config.members) * genesis.update_length / seconds / 1e9
+        print(f"{seconds:.3f} s, {rate:.2f} GB/s", flush=True)
+        control.signal_processes(cluster, names[1:], signal.SIGCONT)
+
+    control.signal_processes(cluster, names, signal.SIGSTOP)
+    benchmark.run_round(0.0, resume_after_close)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--members", type=int, default=40)
+    parser.add_argument("--rounds", type=int, default=3)
+    arguments = parser.parse_args()
+    os.environ["FEDVAULT_LOG_LEVEL"] = "debug"
+    settings = create_default_settings(arguments.members)
+    with (
+        run_benchmark_cluster(settings, None, None, arguments.rounds, 120) as benchmark,
+        Client(benchmark.cluster.auditor_home) as auditor,
+    ):
+        for _ in range(arguments.rounds):
+            measure_round(benchmark, auditor)
+
+
+if __name__ == "__main__":
+    main()
