@@ -23,7 +23,9 @@ MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
 MAX_SCAN_CPU_FRACTION = 0.05
 MIN_RETRY_SECONDS = 2.0
-MAX_RETRY_SECONDS = 600.0
+# Also the longest that a blob stays degraded after the cause of a failed repair has ended.
+MAX_RETRY_SECONDS = 30.0
+UNPLACEABLE_RETRY_SECONDS = 600.0
 RATE_WINDOW_SECONDS = 30.0
 SETTLE_SECONDS = 0.25
 MAX_SETTLE_STEPS = 20
@@ -41,7 +43,7 @@ class Repairer:
         self._job_ended = asyncio.Event()
         self._planned_digest = b""
         self._config_changed = asyncio.Event()
-        self._is_pass_outdated = False
+        self._pass_outdated = asyncio.Event()
         self._failing_since: float | None = None
         # (end time, start time, shard bytes) of recent repairs.
         self._completions: deque[tuple[float, float, int]] = deque(maxlen=1024)
@@ -81,7 +83,7 @@ class Repairer:
                 node.repair_needed.set()
                 await asyncio.sleep(0)
                 await node.pacer.wait_for_turn(0)
-            self._is_pass_outdated = True
+            self._pass_outdated.set()
         node.repair_needed.set()
         await self._config_changed.wait()
         # Nodes that fail together are declared in consecutive blocks. Starting at the first one would read
@@ -105,11 +107,14 @@ class Repairer:
 
     async def _repair_blob(self, assignment: Assignment) -> None:
         node, entry, start_time = self._node, assignment.entry, time.monotonic()
-        movable = list(self.relocator.plan_moves(entry)) if self._turns.is_own_turn(entry) else []
+        is_own_turn = self._turns.is_own_turn(entry)
+        movable = list(self.relocator.plan_moves(entry)) if is_own_turn else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
         if not movable and not in_place:
-            # No node can take the shard within the caps. A new config ends this backoff.
-            self._postpone(assignment.position, time.time() + MAX_RETRY_SECONDS)
+            # A turn that ended while the job waited for a slot can return at any time, so it has no backoff.
+            if is_own_turn:
+                # No node can take the shard within the caps. A new config ends this backoff.
+                self._postpone(assignment.position, time.time() + UNPLACEABLE_RETRY_SECONDS)
             return
         images = await self.rebuilder.obtain_shards(assignment, movable + in_place)
         for index in in_place:
@@ -168,22 +173,27 @@ class Repairer:
         node, last, scan_seconds = self._node, None, 0.0
         deadline = time.monotonic() + MAX_PASS_SECONDS
         node.repair_needed.clear()
-        self._is_pass_outdated = False
+        self._pass_outdated.clear()
         while True:
-            start_time = time.monotonic()
+            # CPU time: a pause of the process during the scan must not multiply into the sleep below.
+            start_time = time.thread_time()
             page = self._database.list_repair_queue(last)
             due = [assignment.position for assignment in page if self._is_due(assignment)]
-            scan_seconds += time.monotonic() - start_time
+            scan_seconds += time.thread_time() - start_time
             if not page:
                 break
             for position in due:
                 await self._start_job(position)
-                if self._is_pass_outdated or time.monotonic() > deadline:
+                if self._pass_outdated.is_set() or time.monotonic() > deadline:
                     return
             last = page[-1]
             await asyncio.sleep(0)
             await node.pacer.wait_for_turn(0)
-        await asyncio.sleep(scan_seconds / MAX_SCAN_CPU_FRACTION)
+        if last is None:
+            self._failing_since = None
+        with suppress(TimeoutError):
+            async with asyncio.timeout(scan_seconds / MAX_SCAN_CPU_FRACTION):
+                await self._pass_outdated.wait()
         with suppress(TimeoutError):
             async with asyncio.timeout(MIN_PASS_INTERVAL_SECONDS if last else None):
                 await node.repair_needed.wait()

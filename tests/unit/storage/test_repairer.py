@@ -1,0 +1,111 @@
+"""After a transient failure, a degraded blob is due again soon."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from fedvault.buffers import BufferPool
+from fedvault.disk.assignments import Assignment, AssignmentDatabase
+from fedvault.disk.shard_files import ShardFiles
+from fedvault.errors import UnavailableError
+from fedvault.formats.blobs import Blob, BlobHeader, Code
+from fedvault.formats.signatures import SigningKey
+from fedvault.formats.state import BlobEntry
+from fedvault.services.storage import repairer as repairer_module
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.replica import LedgerReplica
+from tests.support.consortium import create_genesis
+
+GENESIS = create_genesis(4)
+BLOB = Blob(BlobHeader(1, "member-00", 30_000, Code(2, 2, 4096)), bytes(32))
+ASSIGNMENT = Assignment(BlobEntry(0, bytes(32), BLOB, (0, 2, 4, 6), (0,) * 4), 0, False, 1)
+
+
+@pytest.fixture
+def setup(tmp_path, monkeypatch):
+    """A repairer with one degraded blob, whose sources always fail. `offset` advances its clocks."""
+    files = ShardFiles(tmp_path, GENESIS.consortium_id, BufferPool(0))
+    database = AssignmentDatabase(":memory:")
+    replica = LedgerReplica(GENESIS, GENESIS.config.nodes[0].name, database, files.get_size)
+    node = Node("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
+    repairer = repairer_module.Repairer(node)
+    state = SimpleNamespace(repairer=repairer, node=node, is_own_turn=True, offset=0.0)
+
+    async def obtain_shards(assignment, indexes):
+        raise UnavailableError("too few sources")
+
+    clocks = SimpleNamespace(
+        time=lambda: 1e9 + state.offset,
+        monotonic=lambda: time.monotonic() + state.offset,
+        thread_time=time.thread_time,
+    )
+    monkeypatch.setattr(repairer_module, "time", clocks)
+    repairer.rebuilder.obtain_shards = obtain_shards
+    repairer.relocator.plan_moves = lambda entry: {1: 3}
+    repairer._turns.is_own_turn = lambda entry: state.is_own_turn
+    database.put_assignment(ASSIGNMENT)
+    return state
+
+
+def run_job(setup):
+    """Attempt the repair, and return the seconds until the next attempt."""
+    setup.repairer._running.add(ASSIGNMENT.position)
+    asyncio.run(setup.repairer._run_job(ASSIGNMENT.position))
+    return max(0.0, setup.node.database.find_assignment(ASSIGNMENT.position).retry_at - 1e9 - setup.offset)
+
+
+def test_turn_that_ends_before_the_job_starts_causes_no_backoff(setup):
+    setup.is_own_turn = False
+    assert run_job(setup) == 0
+
+
+def test_blob_that_no_node_can_take_is_postponed(setup):
+    setup.repairer.relocator.plan_moves = lambda entry: {}
+    assert run_job(setup) == 600
+
+
+def test_backoff_is_bounded_after_a_long_outage(setup):
+    assert run_job(setup) == 2
+    setup.offset = 3600.0
+    assert run_job(setup) == 30
+
+
+def test_backoff_starts_again_once_the_queue_was_empty(setup):
+    run_job(setup)
+    setup.node.database.delete_assignment(ASSIGNMENT.position)
+
+    async def run_empty_pass():
+        asyncio.get_running_loop().call_soon(setup.node.repair_needed.set)
+        await setup.repairer.run_pass()
+
+    asyncio.run(run_empty_pass())
+    setup.offset = 86_400.0
+    setup.node.database.put_assignment(ASSIGNMENT)
+    assert run_job(setup) == 2
+
+
+def test_process_pause_during_a_scan_does_not_delay_the_next_pass(setup):
+    def pause_process(entry):
+        setup.offset += 3600.0
+        return False
+
+    setup.repairer._turns.is_own_turn = pause_process
+    asyncio.run(asyncio.wait_for(setup.repairer.run_pass(), 20))
+    assert setup.offset == 3600
+
+
+def test_new_config_ends_the_sleep_after_a_long_scan(setup, monkeypatch):
+    monkeypatch.setattr(repairer_module, "MAX_SCAN_CPU_FRACTION", 1e-12)
+    setup.is_own_turn = False
+
+    async def change_config_after_scan():
+        run_pass = asyncio.create_task(setup.repairer.run_pass())
+        await asyncio.sleep(0.1)
+        assert not run_pass.done()
+        update_queue = asyncio.create_task(setup.repairer.update_queue())
+        await asyncio.wait_for(run_pass, 20)
+        update_queue.cancel()
+
+    asyncio.run(change_config_after_scan())
