@@ -1,15 +1,18 @@
 """Times repair on a local cluster: python -m benchmarks.repair --help
 
 `loss` removes 4 shards of every blob of one round, on 14 holders with 4 spare nodes.
-`storm` removes the 8 fullest nodes of a region, alone and just before rounds, and compares healthy rounds.
+`storm` removes the 8 nodes of a region that hurt most, alone and just before rounds, and compares healthy
+rounds. It ends with 8 nodes and then a whole region, each followed by the loss of 4 more nodes.
 Every rebuilt shard file is compared with the lost one.
 """
 
 import argparse
 import os
+import random
 import shutil
+import tempfile
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -17,6 +20,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from fedvault import Client
+from fedvault.buffers import BufferPool
 from fedvault.cli.bench import usage
 from fedvault.cli.bench.scenario import run_benchmark_cluster
 from fedvault.client import storage_admin
@@ -29,6 +33,9 @@ TIMEOUT = 600
 SETTLE_SECONDS = 3.0
 # Long enough for every repairer to have reads in flight when the round starts, which is the worst case.
 REPAIR_START_SECONDS = 0.4
+# CPU seconds per GB with every core busy, from transport.py and roofline.py.
+TLS_SECONDS_PER_GB, HASH_SECONDS_PER_GB, REBUILD_SECONDS_PER_GB = 1.09, 0.25, 0.55
+DISK_THREAD_COUNT, DISK_SAMPLE_FILE_COUNT = 64, 1024
 
 
 def print_figures(name, **figures):
@@ -74,6 +81,25 @@ class Operator:
             path for name in names for path in self.cluster.get_data_directory(name).glob("shards/*/*.shard")
         ]
 
+    def locate_blobs(self, end_round):
+        """Return the holders' names by (round number, member), for the rounds in [1, end_round)."""
+
+        def locate_blob(subject):
+            locations = self.auditor.run(storage_admin.locate_shards(self.auditor.session, *subject), TIMEOUT)
+            return [location.node for location in locations]
+
+        members = ["", *(member.name for member in self.config.members)]
+        subjects = [(round_number, member) for round_number in range(1, end_round) for member in members]
+        return dict(zip(subjects, self.executor.map(locate_blob, subjects), strict=True))
+
+    def read_blob(self, subject):
+        """Raise FedvaultError unless the blob decrypts to its certified fingerprint."""
+        round_number, member = subject
+        if member:
+            self.auditor.get_update(round_number, member, timeout=TIMEOUT)
+        else:
+            self.auditor.get_model(round_number, timeout=TIMEOUT)
+
     def read_cpu_seconds(self):
         seconds = defaultdict(float)
         for process in self.cluster.select_processes():
@@ -81,10 +107,13 @@ class Operator:
                 seconds[process.role] += usage.read_cpu_seconds(pid)
         return seconds
 
+    def hash_files(self, paths):
+        return dict(zip(map(get_shard_name, paths), self.executor.map(hash_file, paths), strict=True))
+
     def delete_nodes(self, names):
         """Kill and wipe the nodes; return the hash of each file that they had, by name without generation."""
         control.stop_processes(self.cluster, names, grace_seconds=0)
-        hashes = {path.name.rpartition("-")[0]: hash_file(path) for path in self.list_files(names)}
+        hashes = self.hash_files(self.list_files(names))
         for directory in map(self.cluster.get_data_directory, names):
             shutil.rmtree(directory)
             directory.mkdir()
@@ -92,10 +121,9 @@ class Operator:
         return hashes
 
     def check_rebuilt_files(self, hashes):
-        for path in self.list_files(self.owners):
-            if (expected := hashes.pop(path.name.rpartition("-")[0], None)) is not None:
-                assert hash_file(path) == expected, f"{path} differs from the lost shard"
-        assert not hashes, f"{len(hashes)} lost shards have no file"
+        paths = [path for path in self.list_files(self.owners) if get_shard_name(path) in hashes]
+        wrong = hashes.items() - self.hash_files(paths).items()
+        assert not wrong, f"{len(wrong)} lost shards have no file or a different one"
 
     def restore_nodes(self, names):
         control.start_processes(self.cluster, names, timeout=TIMEOUT)
@@ -125,7 +153,50 @@ def hash_file(path):
     return blake3().update_mmap(path).digest()
 
 
+def get_shard_name(path):
+    return path.name.rpartition("-")[0]
+
+
+def measure_disk_rates(operator):
+    """Return the bytes per second at which the disk reads random shard files, and writes new ones."""
+    # The import sets OPENBLAS_NUM_THREADS, which the cluster's aggregators must not inherit.
+    from benchmarks import roofline
+
+    paths, buffers = operator.list_files(operator.owners), BufferPool(2**30)
+    paths = random.Random(0).sample(paths, min(len(paths), DISK_SAMPLE_FILE_COUNT))
+
+    def read_file(path):
+        with open(path, "rb", 0, opener=lambda name, flags: os.open(name, flags | os.O_DIRECT)) as file:
+            return file.readinto(buffers.allocate(2**23))
+
+    with ThreadPoolExecutor(DISK_THREAD_COUNT) as executor:
+        list(executor.map(read_file, paths[: 4 * DISK_THREAD_COUNT]))
+        start = time.perf_counter()
+        read_rate = sum(executor.map(read_file, paths)) / (time.perf_counter() - start)
+    with tempfile.TemporaryDirectory(dir=paths[0].parents[3]) as directory:
+        file_count = min(len(paths) // 8, 2 * DISK_THREAD_COUNT)
+        write_seconds = roofline.measure_disk(Path(directory), file_count)
+    return read_rate, file_count * roofline.GEOMETRY.shard_bytes / write_seconds
+
+
+def print_roofline(operator, read_bytes, lost_bytes, seconds):
+    """Every blob is read once. A repairer has one of its 10 sources on its own disk."""
+    read_rate, write_rate = measure_disk_rates(operator)
+    cpu_seconds = (
+        (0.9 * read_bytes + lost_bytes) * TLS_SECONDS_PER_GB
+        + (read_bytes + lost_bytes) * HASH_SECONDS_PER_GB
+        + lost_bytes * REBUILD_SECONDS_PER_GB
+    ) / 1e9
+    floors = {
+        "cpu_floor": cpu_seconds / len(os.sched_getaffinity(0)),
+        "disk_floor": read_bytes / read_rate + lost_bytes / write_rate,
+    }
+    rates = {"disk_read_gb_s": read_rate / 1e9, "disk_write_gb_s": write_rate / 1e9}
+    print_figures("roofline", **floors, **rates, fraction=max(floors.values()) / seconds)
+
+
 def time_repair(operator, names, update_bytes):
+    """Leaves the nodes lost."""
     operator.connect_owners(names)
     hashes = operator.delete_nodes(names)
     status = operator.get_status()
@@ -139,19 +210,19 @@ def time_repair(operator, names, update_bytes):
     read_count = sum(commit[2] for commit in commits)
     print_figures(
         "repair",
+        nodes=len(names),
         blobs=status.degraded_count,
         blob_reads=read_count,
         shards=status.missing_shard_count,
         seconds=end - start,
-        declaration_seconds=declared - start,
-        restored_mb_per_second=lost_bytes / (end - start) / 1e6,
-        read_mb_per_second=read_count * update_bytes / (end - start) / 1e6,
-        storage_cpu_seconds=end_cpu["storage"] - start_cpu["storage"],
-        validator_cpu_seconds=end_cpu["validator"] - start_cpu["validator"],
-        load=os.getloadavg()[0],
+        declared_at=declared - start,
+        first_commit_at=commits[0][0] - start,
+        restored_mb_s=round(lost_bytes / (end - start) / 1e6),
+        storage_cpu=end_cpu["storage"] - start_cpu["storage"],
+        validator_cpu=end_cpu["validator"] - start_cpu["validator"],
     )
     operator.check_rebuilt_files(hashes)
-    operator.restore_nodes(names)
+    print_roofline(operator, status.degraded_count * update_bytes, lost_bytes, end - start)
 
 
 def run_loss(arguments):
@@ -166,22 +237,46 @@ def run_loss(arguments):
         operator.restore_nodes(names[-4:])
         for _ in range(arguments.repeats):
             time_repair(operator, names[:4], benchmark.genesis.update_length)
+            operator.restore_nodes(names[:4])
             names = names[4:] + names[:4]
 
 
-def select_fullest_nodes(operator, count=8):
+def select_worst_nodes(operator, blobs, count=8):
+    """Return `count` nodes of one region: first all of one blob's holders there, as many as any blob has in
+    one region, and then the fullest. Among the regions, the choice that loses the most shards wins.
+    """
     nodes = sorted(operator.get_status().nodes, key=lambda node: -node.shard_count)
-    totals, selected = Counter(), defaultdict(list)
-    for node in nodes:
-        if len(selected[node.region]) < count:
-            selected[node.region].append(node.name)
-            totals[node.region] += node.shard_count
-    return selected[totals.most_common(1)[0][0]]
+    shard_counts, choices = {node.name: node.shard_count for node in nodes}, []
+    for region in {node.region for node in nodes}:
+        names = [node.name for node in nodes if node.region == region]
+        shared = max((set(holders).intersection(names) for holders in blobs.values()), key=len)
+        selected = sorted(names, key=lambda name: name not in shared)[:count]
+        choices.append((len(shared), sum(map(shard_counts.get, selected)), selected))
+    return max(choices)[2]
+
+
+def check_further_loss(benchmark, operator, lost_names, blobs):
+    """`blobs` has the holders before the repair. Kill 4 surviving holders of the blob that lost most, so
+    that its read needs every rebuilt shard, and read each repaired blob that has a shard on them.
+    """
+    code, lost = operator.config.storage.code, set(lost_names)
+    repaired = operator.locate_blobs(benchmark.next_round)
+    assert all(len(set(holders) - lost) == code.shard_count for holders in repaired.values())
+    worst = max(blobs.values(), key=lambda holders: len(lost.intersection(holders)))
+    killed = [name for name in worst if name not in lost][: code.parity_shards]
+    control.stop_processes(operator.cluster, killed, grace_seconds=0)
+    subjects = [key for key in blobs if lost & set(blobs[key]) and set(killed) & set(repaired[key])]
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(operator.read_blob, subjects))
+    figures = {"stored_blobs": len(blobs), "max_lost_shards": len(lost.intersection(worst))}
+    print_figures("further loss", **figures, killed=len(killed), blobs_read=len(subjects))
+    control.start_processes(operator.cluster, killed, timeout=TIMEOUT)
 
 
 def time_round(benchmark, operator, arrivals, spread_seconds, is_repairing):
-    names, details = select_fullest_nodes(operator), {}
+    details = {}
     if is_repairing:
+        names = select_worst_nodes(operator, operator.locate_blobs(benchmark.next_round))
         operator.connect_owners(names)
         hashes = operator.delete_nodes(names)
         move_count = operator.get_status().missing_shard_count
@@ -203,7 +298,6 @@ def time_round(benchmark, operator, arrivals, spread_seconds, is_repairing):
         median_saved=figures.saved_seconds[len(figures.saved_seconds) // 2],
         max_saved=figures.saved_seconds[-1],
         **details,
-        load=os.getloadavg()[0],
     )
 
 
@@ -220,7 +314,12 @@ def run_storm(arguments):
             for arrivals, spread_seconds in spreads.items():
                 for is_repairing in (False, True):
                     time_round(benchmark, operator, arrivals, spread_seconds, is_repairing)
-            time_repair(operator, select_fullest_nodes(operator), benchmark.genesis.update_length)
+        for count in (8, None):
+            blobs = operator.locate_blobs(benchmark.next_round)
+            names = select_worst_nodes(operator, blobs, count)
+            time_repair(operator, names, benchmark.genesis.update_length)
+            check_further_loss(benchmark, operator, names, blobs)
+            operator.restore_nodes(names)
         print_figures("peak memory", **benchmark.read_peak_memory())
 
 

@@ -56,8 +56,8 @@ def measure_steps(barrier, results):
     results.put(seconds)
 
 
-def measure_disk(directory):
-    """Return the seconds to write and fsync the 560 shards of a round, with nothing else running."""
+def measure_disk(directory, file_count=14 * MEMBER_COUNT):
+    """Return the seconds to write and fsync `file_count` shards, with nothing else running."""
     data = BufferPool(0).allocate(round_up(GEOMETRY.shard_bytes, 4096))
     data[:] = os.urandom(len(data))
 
@@ -69,7 +69,7 @@ def measure_disk(directory):
 
     with ThreadPoolExecutor(64) as executor:
         start = time.perf_counter()
-        list(executor.map(write_shard, [directory / str(index) for index in range(14 * MEMBER_COUNT)]))
+        list(executor.map(write_shard, [directory / str(index) for index in range(file_count)]))
         return time.perf_counter() - start
 
 
