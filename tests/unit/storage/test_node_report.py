@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
+from fedvault.buffers import BufferPool
 from fedvault.disk.assignments import AssignmentDatabase
-from fedvault.disk.shard_buffers import BufferPool
 from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import UnavailableError
 from fedvault.formats.signatures import SigningKey
