@@ -63,6 +63,21 @@ def send_load(home, history, seed, until_stdin_closes):
     run_load(home, history, seed, stop_event)
 
 
+@main.command("await-recovery")
+@home_option
+@history_option
+def await_recovery(home, history):
+    """Record whether a new round ends and every blob gets all its shards, while the load still runs."""
+    from fedvault import Client
+    from tests.history.records import HistoryWriter
+    from tests.history.recovery import wait_for_new_round, wait_for_redundancy
+
+    writer = HistoryWriter(history, "recovery")
+    with Client(home) as client:
+        click.echo(writer.record_call("await_progress", {}, lambda: wait_for_new_round(client), int))
+    click.echo(writer.record_call("await_repair", {}, lambda: wait_for_redundancy(home), dict))
+
+
 @main.command("read-back")
 @home_option
 @history_option

@@ -1,6 +1,7 @@
 """One check for each promise of docs/promises.md. Each yields a description of every violation."""
 
 import math
+from collections import defaultdict
 
 import numpy as np
 
@@ -132,6 +133,9 @@ def _check_model(reference, number, state, genesis):
         yield "an update was certified after the close"
     if excluded.keys() - candidates.keys():
         yield f"the exclusions {excluded} are not all in the input set"
+    # The load sends only well-formed payloads, so any other reason would drop a correct update.
+    if set(excluded.values()) - {*CONTENT_REASONS, "unreadable"}:
+        yield f"the exclusions {excluded} reject a well-formed payload"
     usable = {member: fingerprint for member, fingerprint in candidates.items() if member not in excluded}
     if (manifest is not None) != (len(usable) >= genesis["min_updates"]):
         yield f"{len(usable)} inputs are usable, and the manifest is {manifest}"
@@ -152,7 +156,7 @@ def _check_model(reference, number, state, genesis):
     updates = dict(zip(candidates, updates, strict=True))
     for member, update in updates.items():
         reason = payloads.find_exclusion_reason(parent, update)
-        # An exclusion for another reason is attested, and the content does not decide it.
+        # The content does not decide an exclusion as `unreadable`.
         if excluded.get(member) in (None, *CONTENT_REASONS) and excluded.get(member) != reason:
             yield f"the exclusion reason of {member} is {excluded.get(member)}, expected {reason}"
             return
@@ -238,12 +242,17 @@ def check_progress(reference):
 
 def check_errors(reference):
     """A call ends by its timeout, with a result, a retryable error or a refusal that applies to it."""
+    last_starts = defaultdict(float)
     for event in reference.events:
-        if "timeout" not in event.arguments or event.end == math.inf:
+        last_starts[event.writer_id] = max(last_starts[event.writer_id], event.monotonic_start)
+    for event in reference.events:
+        if "timeout" not in event.arguments:
             continue
         if event.error not in {None, *RETRYABLE_CODES, *EXPECTED_REFUSALS.get(event.operation, ())}:
             yield f"unexpected error: {event}"
-        overrun = event.duration - event.arguments["timeout"]
+        # A call without an end lasted at least until its process began its last call.
+        min_duration = last_starts[event.writer_id] - event.monotonic_start
+        overrun = (event.duration if event.end < math.inf else min_duration) - event.arguments["timeout"]
         if overrun > MAX_TIMEOUT_OVERRUN_SECONDS:
             yield f"the call outlasted its timeout by {overrun:.1f} s: {event}"
 

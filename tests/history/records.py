@@ -14,7 +14,8 @@ from pathlib import Path
 class Event:
     """A call or a fault. `end` is infinite if the client was killed, so the outcome is unknown.
 
-    `start` and `end` are Unix times. `duration` is a call's time on the monotonic clock, which timeouts use.
+    `start` and `end` are Unix times. `duration` is a call's time on the monotonic clock, which timeouts use,
+    and `monotonic_start` its start on that clock. A restarted client has a new `writer_id`.
     """
 
     client: str
@@ -25,7 +26,9 @@ class Event:
     result: object = None
     error: str | None = None
     message: str = ""
-    duration: float = 0.0
+    duration: float | None = None
+    monotonic_start: float = 0.0
+    writer_id: str = ""
 
     @property
     def succeeded(self):
@@ -45,7 +48,7 @@ class HistoryWriter:
     def __init__(self, directory, client):
         self.directory, self.client = Path(directory), client
         self.directory.mkdir(parents=True, exist_ok=True)
-        self._lock = threading.Lock()
+        self._lock, self._writer_id = threading.Lock(), uuid.uuid4().hex[:8]
 
     def _append(self, **fields):
         # The leading newline ends a line that a killed predecessor left incomplete.
@@ -54,7 +57,14 @@ class HistoryWriter:
 
     def begin_event(self, operation, arguments, start=None):
         event_id = uuid.uuid4().hex[:16]
-        self._append(id=event_id, operation=operation, arguments=arguments, start=start or time.time())
+        self._append(
+            id=event_id,
+            operation=operation,
+            arguments=arguments,
+            start=start or time.time(),
+            monotonic_start=time.monotonic(),
+            writer_id=self._writer_id,
+        )
         return event_id
 
     def end_event(self, event_id, **outcome):

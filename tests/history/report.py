@@ -5,6 +5,8 @@ from collections import Counter
 from tests.history.reference import Reference
 
 MAX_EXAMPLE_COUNT = 5
+# Without an event of this operation, the check cannot fail for the reason that it names.
+REQUIRED_OPERATIONS = {"quorum": "no_quorum", "repair": "await_repair", "progress": "await_progress"}
 
 
 def _format_counts(values):
@@ -33,6 +35,8 @@ def format_report(events, violations):
         durations = [f"{event.end - event.start:.1f}" for event in reference.select(operation)]
         lines.append(f"{operation} seconds: {' '.join(durations)}")
     for name, texts in violations.items():
-        lines.append(f"{name}: {f'FAILED, {len(texts)} violations' if texts else 'passed'}")
+        is_exercised = name not in REQUIRED_OPERATIONS or reference.select(REQUIRED_OPERATIONS[name])
+        verdict = "passed" if is_exercised else "not exercised"
+        lines.append(f"{name}: {f'FAILED, {len(texts)} violations' if texts else verdict}")
         lines += [f"  {text}" for text in texts[:MAX_EXAMPLE_COUNT]]
     return "\n".join(lines)

@@ -8,15 +8,19 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fedvault import FedvaultError
 from fedvault.cluster.control import fetch_statuses
 from fedvault.cluster.directory import AUDITOR_NAME
-from tests.cluster.harness import run_cli, wait_until
+from tests.cluster.harness import wait_until
 from tests.history.proxy import create_environment
 from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
+from tests.history.recovery import (
+    RECOVERY_TIMEOUT_SECONDS,
+    run_command,
+    wait_for_new_round,
+    wait_for_redundancy,
+)
 
-RECOVERY_TIMEOUT_SECONDS = 240.0
 OBSERVATION_INTERVAL_SECONDS = 0.5
 
 
@@ -93,19 +97,17 @@ class System:
         shutil.copytree(self.cluster.get_data_directory(name), target)
         self.cluster.resume(name)
 
-    def _run_cli(self, *arguments, home=AUDITOR_NAME):
-        options = ["--home", self.cluster.get_home(home), "--json", "--timeout", RECOVERY_TIMEOUT_SECONDS]
-        return run_cli(*arguments, *options, expected_status=None)
-
     def _run_as_owner(self, node, *arguments):
-        def run_command():
+        home = self.cluster.get_home(self.processes[node].member)
+
+        def retry_command():
             deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-            while (result := self._run_cli(*arguments, home=self.processes[node].member)).exit_status == 4:
+            while (result := run_command(home, *arguments)).exit_status == 4:
                 if time.monotonic() > deadline:
                     break
             assert result.exit_status == 0, f"{arguments}: {result}"
 
-        self.pending.append(self.executor.submit(run_command))
+        self.pending.append(self.executor.submit(retry_command))
 
     def destroy_nodes(self, names):
         self.kill_processes(names)
@@ -143,17 +145,7 @@ class System:
         """Return whether every process becomes ready and a round that opens after this call ends."""
 
         def wait_for_round():
-            client = self.recorder.client
-            number = client.get_round(timeout=RECOVERY_TIMEOUT_SECONDS).round_number
-
-            def is_round_ended():
-                self.observe_processes()
-                try:
-                    return client.get_round(timeout=5).round_number > number + 1
-                except FedvaultError:
-                    return False
-
-            wait_until(is_round_ended, RECOVERY_TIMEOUT_SECONDS, 0.3)
+            number = wait_for_new_round(self.recorder.client, self.observe_processes)
             self.cluster.start(*self.running, timeout=RECOVERY_TIMEOUT_SECONDS)
             return number
 
@@ -162,19 +154,13 @@ class System:
     def await_repair(self):
         """Scrub the nodes with damaged disks; return whether every blob then gets all its shards."""
 
-        def wait_for_redundancy():
+        def scrub_and_wait():
             while self.damaged_nodes:
                 node = self.damaged_nodes.pop()
                 self._run_as_owner(node, "storage", "scrub", "--node", node)
             while self.pending:
                 self.pending.pop().result()
-            deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-            while (status := self._run_cli("storage", "status").json).get("degraded_count", 1):
-                if time.monotonic() > deadline:
-                    break
-                self.observe_processes()
-                time.sleep(1)
-            return {key: status[key] for key in ("blob_count", "degraded_count", "unreadable_count")}
+            return wait_for_redundancy(self.cluster.auditor_home, self.observe_processes)
 
-        status, _ = self.writer.record_call("await_repair", {}, wait_for_redundancy, lambda value: value)
+        status, _ = self.writer.record_call("await_repair", {}, scrub_and_wait, lambda value: value)
         return status is not None and not status["degraded_count"]

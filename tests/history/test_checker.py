@@ -1,6 +1,7 @@
 """The checker accepts the history of a scripted session, and refuses each corruption of it."""
 
 import copy
+import math
 import time
 
 import numpy as np
@@ -129,6 +130,10 @@ def exclude_for_wrong_reason(history):
     history.get_final_round(1)["excluded"][0]["reason"] = "out_of_range"
 
 
+def exclude_well_formed_payload(history):
+    history.get_final_round(1)["excluded"][0]["reason"] = "corrupt_payload"
+
+
 def save_without_quorum(history):
     saved = history.find("submit", round=2)
     history.events.append(Event("injector", "no_quorum", {}, saved.start - 1, saved.end + 1))
@@ -183,6 +188,12 @@ def hang_past_timeout(history):
     call.duration += call.arguments["timeout"] + 31
 
 
+def hang_until_killed(history):
+    call = history.repeat_at_end(history.find("get_model"))
+    call.end, call.duration = math.inf, None
+    call.monotonic_start -= call.arguments["timeout"] + 31
+
+
 CORRUPTIONS = {
     "durability": [lose_saved_update, lose_payload],
     "reads": [return_other_update, return_other_model],
@@ -193,6 +204,7 @@ CORRUPTIONS = {
         perturb_model_element,
         skip_clipping,
         exclude_for_wrong_reason,
+        exclude_well_formed_payload,
     ],
     "quorum": [save_without_quorum],
     "authenticity": [forge_update, forge_revocation],
@@ -205,7 +217,7 @@ CORRUPTIONS = {
     ],
     "agreement": [fork_log],
     "progress": [halt_rounds],
-    "errors": [raise_unexpected_error, hang_past_timeout],
+    "errors": [raise_unexpected_error, hang_past_timeout, hang_until_killed],
 }
 
 
