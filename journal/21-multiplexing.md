@@ -15,7 +15,8 @@ synchronous step, so a body can be dropped between any two steps. The receiver d
 Closing the connection on cancellation would be simpler, but would fail the peer's other calls on every hedge.
 
 **Oldest body first**, not round robin: the first stripe completes as early as possible, which is what a pipelined
-reader needs. A queued call then shows no progress of its own, so `get_received_bytes` reports the connection's.
+reader needs. A queued call then shows no progress of its own. Hedging times transfers against each other instead, and
+the byte counters that were built for it found no user (journal/91).
 
 **Cancellation is synchronous.** `Task.cancel` calls the `cancel` of the future that the task awaits, and ours
 detaches the buffers there. A `finally` block would run one loop iteration later, after a possible write into a

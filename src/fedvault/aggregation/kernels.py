@@ -157,18 +157,10 @@ def accumulate_updates(
     """Add rint(delta * multiplier) of each (update, multiplier) to `sums`, and measure each update.
 
     A segment with a non-finite or out-of-range delta is skipped, but the update's other segments are added:
-    the caller removes an update that it excludes with `subtract_update`.
+    the caller subtracts an update that it excludes. Rounding to even is symmetric, so accumulating with
+    `-multiplier` is the exact inverse, for any update.
     """
     return _process_updates(sums, parent, updates)
-
-
-def subtract_update(sums: NDArray[np.int64], parent: Elements, update: Elements, multiplier: float) -> None:
-    """Undo `accumulate_updates` exactly, for any update.
-
-    Rounding to even is symmetric, so this equals accumulating with `-multiplier`. A caller may use that form
-    to combine several subtractions and additions in one pass.
-    """
-    _process_updates(sums, parent, [(update, -multiplier)])
 
 
 def measure_update(parent: Elements, update: Elements) -> Measurement:

@@ -21,7 +21,7 @@ from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, TlsContext, TlsSessi
 
 # Chunks that one connection moves before the event loop serves the others.
 CHUNKS_PER_EVENT = 4
-# The longest run of body bytes that may arrive without updating a call's progress.
+# Below `Limits.min_body_bytes`, so that the server sees a slow upload advance.
 MAX_LOW_WATERMARK_BYTES = 128 << 10
 
 logger = logging.getLogger(__name__)
@@ -320,8 +320,6 @@ class Connection(ABC):
         output_offset = self._session.encrypt(HEADER.pack(DATA, call_id, length, 0), output_offset)
         output_offset = self._session.encrypt(body.buffer[body.offset : body.offset + length], output_offset)
         body.offset += length
-        if body.progress is not None:
-            body.progress.sent_bytes = body.offset
         if not body.is_accepted:
             self._window_bytes -= length
         elif body.offset == len(body.buffer):

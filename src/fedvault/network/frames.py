@@ -55,14 +55,6 @@ def get_byte_view(buffer: Buffer) -> memoryview:
     return memoryview(buffer).cast("B")
 
 
-@dataclass(slots=True)
-class Progress:
-    """Body bytes of one call so far, updated while it runs. Sent bytes may still be in a kernel buffer."""
-
-    sent_bytes: int = 0
-    received_bytes: int = 0
-
-
 @dataclass(slots=True, eq=False)
 class IncomingBody:
     """A body being received: into `buffer`, or into `spool` while there is no buffer yet."""
@@ -71,7 +63,6 @@ class IncomingBody:
     length: int
     buffer: memoryview | None = None
     spool: bytearray | None = None
-    progress: Progress | None = None
     offset: int = 0
 
 
@@ -82,7 +73,6 @@ class OutgoingBody:
     buffer: memoryview
     is_accepted: bool
     on_sent: Callable[[], object] | None = None
-    progress: Progress | None = None
     offset: int = 0
 
 

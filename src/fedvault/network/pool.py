@@ -11,12 +11,12 @@ from fedvault.formats.encoding import Buffer, decode_union
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
 from fedvault.network.connection import Connection
-from fedvault.network.frames import IncomingBody, OutgoingBody, Progress, get_byte_view
+from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
 from fedvault.network.limits import DEFAULT_LIMITS, Limits
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 
-__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "Endpoint", "Progress", "UnexpectedServerKeyError"]
+__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "Endpoint", "UnexpectedServerKeyError"]
 
 T = TypeVar("T")
 
@@ -54,7 +54,6 @@ class _PendingCall(asyncio.Future[bytes]):
     connection: "_ClientConnection"
     call_id: int
     into: memoryview | None
-    progress: Progress | None
     payload: bytes | None
 
     def cancel(self, msg: Any = None) -> bool:
@@ -122,7 +121,6 @@ class _ClientConnection(Connection):
         payload: bytes,
         body: Buffer,
         into: memoryview | None,
-        progress: Progress | None,
         on_sent: Callable[[], object] | None,
     ) -> _PendingCall:
         if self.is_closed:
@@ -130,16 +128,14 @@ class _ClientConnection(Connection):
         if self.queued_bytes > self.limits.max_queued_bytes:
             raise UnavailableError(f"{self._peer.address}: {self.queued_bytes} bytes are already queued")
         call = _PendingCall(loop=self.loop)
-        call.connection, call.progress, call.payload = self, progress, None
+        call.connection, call.payload = self, None
         call.into = None if into is None else get_byte_view(into)
         call.call_id = self._last_call_id = self._last_call_id + 1
         body_length = 0
         if len(body):
             view = get_byte_view(body)
             body_length = len(view)
-            self.outgoing_bodies[call.call_id] = OutgoingBody(
-                view, is_accepted=False, on_sent=on_sent, progress=progress
-            )
+            self.outgoing_bodies[call.call_id] = OutgoingBody(view, is_accepted=False, on_sent=on_sent)
         self._calls[call.call_id] = call
         self.send_frame(frames.REQUEST, call.call_id, payload, body_length)
         return call
@@ -188,15 +184,13 @@ class _ClientConnection(Connection):
             self.fail_call(call, UnavailableError(message))
         elif body_length:
             call.payload = payload
-            body = IncomingBody(call.call_id, body_length, call.into, progress=call.progress)
+            body = IncomingBody(call.call_id, body_length, call.into)
             self.parser.bodies[call.call_id] = body
         else:
             self.end_call(call, cancel_remote=False)
             call.set_result(payload)
 
     def handle_body_progress(self, body: IncomingBody, length: int) -> None:
-        if body.progress is not None:
-            body.progress.received_bytes = body.offset
         if body.offset == body.length:
             call = self._calls[body.call_id]
             assert call.payload is not None
@@ -275,7 +269,6 @@ class ConnectionPool:
         body: Buffer = b"",
         into: memoryview | None = None,
         timeout: float | None = None,
-        progress: Progress | None = None,
         on_sent: Callable[[], object] | None = None,
     ) -> T: ...
 
@@ -289,7 +282,6 @@ class ConnectionPool:
         body: Buffer = b"",
         into: memoryview | None = None,
         timeout: float | None = None,
-        progress: Progress | None = None,
         on_sent: Callable[[], object] | None = None,
     ) -> Any: ...
 
@@ -302,7 +294,6 @@ class ConnectionPool:
         body: Buffer = b"",
         into: memoryview | None = None,
         timeout: float | None = None,
-        progress: Progress | None = None,
         on_sent: Callable[[], object] | None = None,
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
@@ -325,7 +316,7 @@ class ConnectionPool:
             await connection.call_slots.acquire()
         call = timer = None
         try:
-            call = connection.start_call(payload, body, into, progress, on_sent)
+            call = connection.start_call(payload, body, into, on_sent)
             if deadline is not None:
                 timer = loop.call_at(deadline, connection.expire_call, call, timeout or 0.0)
             reply = await call
@@ -363,14 +354,6 @@ class ConnectionPool:
         if peer.is_down:
             self._reconnect_after_backoff(peer)
         return peer.is_down
-
-    def get_received_bytes(self, endpoint: Endpoint) -> int:
-        """Return the bytes received on the current connection to `endpoint`.
-
-        Bodies arrive one after another, so this shows that a peer is live while a call awaits its turn.
-        """
-        connection = self._get_peer(endpoint).connection
-        return 0 if connection is None else connection.received_bytes
 
     async def connect(self, endpoint: Endpoint) -> None:
         """Complete the handshake with `endpoint` ahead of a call; raise UnavailableError if it fails."""

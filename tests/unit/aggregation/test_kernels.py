@@ -13,7 +13,6 @@ from fedvault.aggregation.kernels import (
     finalize_mean,
     measure_update,
     merge_measurements,
-    subtract_update,
 )
 from fedvault.aggregation.rules import compute_clip_factors, compute_divisor, compute_multiplier
 
@@ -142,7 +141,7 @@ def test_bad_update_has_a_reason_and_subtracts_exactly(values, expected_reason):
     parts = [accumulate_updates(sums[r], parent[r], [(update[r], 2.0**55)])[0] for r in ranges]
     assert merge_measurements(parts)[1] == merge_measurements(parts[::-1])[1] == expected_reason
     assert not np.array_equal(sums, original)
-    subtract_update(sums, parent, update, 2.0**55)
+    accumulate_updates(sums, parent, [(update, -(2.0**55))])
     assert np.array_equal(sums, original)
 
 

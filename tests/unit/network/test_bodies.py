@@ -9,7 +9,6 @@ from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.encoding import encode
 from fedvault.network import frames
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
-from fedvault.network.pool import Progress
 from fedvault.network.server import Reply
 from tests.unit.network.support import (
     Echo,
@@ -70,10 +69,9 @@ async def test_concurrent_bodies_round_trip(allocation_delay):
     async with start_pair(service, **service.options) as (pool, endpoint, _):
 
         async def check_round_trip(length):
-            body, into, progress = DATA[length : 2 * length], memoryview(bytearray(length)), Progress()
-            await pool.call(endpoint, Transfer(), None, body=body, into=into, progress=progress)
+            body, into = DATA[length : 2 * length], memoryview(bytearray(length))
+            await pool.call(endpoint, Transfer(), None, body=body, into=into)
             assert into.obj == body
-            assert progress == Progress(length, length)
 
         lengths = [0, 1, 16_384, 262_145, 750_000, BODY_WINDOW_BYTES, BODY_WINDOW_BYTES + 1, 6_000_000]
         await asyncio.gather(*(check_round_trip(length) for length in lengths * 2))
@@ -93,10 +91,13 @@ async def test_refused_bodies_leave_the_connection_usable():
     cases += [(lambda *_: memoryview(bytearray(1)), "unavailable"), (lambda *_: DATA, "unavailable")]
     for allocate_body, code in cases:
         async with start_pair(allocate_body=allocate_body) as (pool, endpoint, _):
+            connection = await get_raw_connection(pool, endpoint)
             for _ in range(3):
-                progress = Progress()
-                await expect_error(pool.call(endpoint, Echo(), bytes, body=DATA, progress=progress), code)
-                assert progress.sent_bytes <= BODY_WINDOW_BYTES
+                task = asyncio.create_task(pool.call(endpoint, Echo(), bytes, body=DATA))
+                await asyncio.sleep(0)
+                (body,) = connection.outgoing_bodies.values()
+                await expect_error(task, code)
+                assert body.offset <= BODY_WINDOW_BYTES
             assert not pool.is_down(endpoint)
 
 
@@ -116,11 +117,9 @@ async def test_cancelled_download_never_writes_again():
     service = Service()
     async with start_pair(service) as (pool, endpoint, _), Relay(endpoint.address) as relay:
         relay.budgets["reply"] = 200_000
-        into, progress = memoryview(bytearray(len(DATA))), Progress()
-        call = pool.call(relay.endpoint, Transfer(len(DATA)), None, into=into, progress=progress)
-        task = asyncio.create_task(call)
-        await wait_until(lambda: progress.received_bytes)
-        assert pool.get_received_bytes(relay.endpoint) > progress.received_bytes
+        into = memoryview(bytearray(len(DATA)))
+        task = asyncio.create_task(pool.call(relay.endpoint, Transfer(len(DATA)), None, into=into))
+        await wait_until(lambda: into[:16] == DATA[:16])
         task.cancel()
         into[:] = bytes(len(into))
         relay.budgets["reply"] = 1 << 60
@@ -197,7 +196,7 @@ async def test_on_sent_fires_on_disconnect_and_for_a_notification():
 @run_async
 async def test_small_call_overtakes_a_large_body(is_upload):
     length = 60_000_000
-    buffer, progress = memoryview(bytearray(length)), Progress()
+    buffer = memoryview(bytearray(length))
 
     def handle_call(call):
         return Reply(None, bytes(call.request.length))
@@ -206,11 +205,14 @@ async def test_small_call_overtakes_a_large_body(is_upload):
         request, options = (
             (Transfer(), {"body": buffer}) if is_upload else (Transfer(length), {"into": buffer})
         )
-        task = asyncio.create_task(pool.call(endpoint, request, None, progress=progress, **options))
-        while not progress.sent_bytes + progress.received_bytes:
+        connection = await get_raw_connection(pool, endpoint)
+        bodies = connection.outgoing_bodies if is_upload else connection.parser.bodies
+        task = asyncio.create_task(pool.call(endpoint, request, None, **options))
+        while not any(body.offset for body in bodies.values()):
             await asyncio.sleep(0)
+        (body,) = bodies.values()
         await pool.call(endpoint, Transfer(), None)
-        assert progress.sent_bytes + progress.received_bytes < length / 2
+        assert body.offset < length / 2
         await task
 
 
