@@ -1,8 +1,8 @@
-"""Timeouts that name what they waited for, and the lifetime of concurrent attempts."""
+"""Timeouts that name what they waited for, waits for conditions, and the lifetime of concurrent tasks."""
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -43,6 +43,46 @@ async def run_with_timeout(
         raise UnavailableError(f"timeout after {timeout:g} s while {stage.description}", stage.code) from None
     finally:
         _stage.reset(token)
+
+
+async def wait_at_most(operation: Awaitable[object], timeout: float | None) -> None:
+    """Cancel `operation` after `timeout` seconds. Python 3.11's `wait_for` can lose a cancellation."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout):
+            await operation
+
+
+class ConditionWaiters:
+    """Tasks that wait for predicates of some state. Its owner calls `notify` after each change."""
+
+    def __init__(self) -> None:
+        self._predicates: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        # Set while some task's predicate is false.
+        self.is_waiting = asyncio.Event()
+
+    async def wait_until(self, predicate: Callable[[], bool], timeout: float | None) -> bool:
+        """Return whether `predicate` holds within `timeout` seconds."""
+        if predicate():
+            return True
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._predicates[future] = predicate
+        self.is_waiting.set()
+        try:
+            await wait_at_most(future, timeout)
+        finally:
+            del self._predicates[future]
+            self._clear_if_idle()
+        return predicate()
+
+    def notify(self) -> None:
+        for future, predicate in self._predicates.items():
+            if not future.done() and predicate():
+                future.set_result(None)
+        self._clear_if_idle()
+
+    def _clear_if_idle(self) -> None:
+        if all(future.done() for future in self._predicates):
+            self.is_waiting.clear()
 
 
 async def cancel_tasks(tasks: Collection["asyncio.Future[Any]"]) -> None:

@@ -211,6 +211,15 @@ def compute_fault_limit(validator_count: int) -> int:
     return (validator_count - 1) // 3
 
 
+def compute_majority(count: int) -> int:
+    return count // 2 + 1
+
+
+def compute_default_min_updates(member_count: int) -> int:
+    """The faulty members are then fewer than half of any round's inputs."""
+    return 2 * compute_fault_limit(member_count) + 1
+
+
 def compute_quorum(validator_count: int) -> int:
     """Return q = n - f. Any two quorums share at least f + 1 validators."""
     return validator_count - compute_fault_limit(validator_count)

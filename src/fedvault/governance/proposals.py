@@ -14,7 +14,12 @@ from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Config, compute_fault_limit, compute_quorum
+from fedvault.formats.config import (
+    Config,
+    compute_default_min_updates,
+    compute_majority,
+    compute_quorum,
+)
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.records import Record
 from fedvault.formats.requests import ProposalQuery
@@ -57,14 +62,6 @@ class ProposalStatus:
         }
 
 
-def _compute_majority(count: int) -> int:
-    return count // 2 + 1
-
-
-def _compute_default_min_updates(count: int) -> int:
-    return 2 * compute_fault_limit(count) + 1
-
-
 def _scale_parameter(
     value: int, old_count: int, new_count: int, compute_default: Callable[[int], int], minimum: int
 ) -> int | None:
@@ -89,13 +86,13 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
         aggregator_threshold=_scale_parameter(
             config.aggregator_threshold,
             *aggregator_counts,
-            _compute_majority,
-            _compute_majority(aggregator_counts[1]),
+            compute_majority,
+            compute_majority(aggregator_counts[1]),
         ),
         governance_threshold=_scale_parameter(
-            config.governance_threshold, *counts, compute_quorum, _compute_majority(counts[1])
+            config.governance_threshold, *counts, compute_quorum, compute_majority(counts[1])
         ),
-        min_updates=_scale_parameter(config.rounds.min_updates, *counts, _compute_default_min_updates, 1),
+        min_updates=_scale_parameter(config.rounds.min_updates, *counts, compute_default_min_updates, 1),
     )
     for change in changes:
         if isinstance(change, formats.SetParameters):

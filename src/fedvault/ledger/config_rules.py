@@ -9,7 +9,7 @@ from nacl import bindings
 from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.config import Auditor, Config, Endpoint, Group, Member
+from fedvault.formats.config import Auditor, Config, Endpoint, Group, Member, compute_majority
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
@@ -153,7 +153,7 @@ def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
         is_valid = member and member.aggregator
         _require(is_valid, f"an entry of {key}", name, "an active member that has registered an aggregator")
     count = len(aggregators)
-    _check_range("aggregation.threshold", config.aggregator_threshold, count // 2 + 1, count)
+    _check_range("aggregation.threshold", config.aggregator_threshold, compute_majority(count), count)
 
 
 def _count_missing_slots(config: Config) -> int:
@@ -173,7 +173,9 @@ def check_config(config: Config, previous: Config | None = None) -> None:
     _check_keys(config)
     _check_aggregators(config.aggregators, config)
     active_count = len(config.active_members)
-    _check_range("governance.threshold", config.governance_threshold, active_count // 2 + 1, active_count)
+    _check_range(
+        "governance.threshold", config.governance_threshold, compute_majority(active_count), active_count
+    )
     rounds, storage = config.rounds, config.storage
     _check_range("rounds.min_updates", rounds.min_updates, 1, active_count)
     _require(rounds.deadline_seconds > 0, "rounds.deadline_seconds", rounds.deadline_seconds, "more than 0")

@@ -20,6 +20,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from fedvault.client.api import Client
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.network.sockets import parse_address
 from fedvault.operations.metrics import collect_metrics
 from fedvault.operations.observer import Observer
 from fedvault.status_page.overview import OverviewSource
@@ -123,19 +124,20 @@ class Monitor(ThreadingHTTPServer):
     """It has no authentication, so it listens on loopback unless the operator chooses otherwise."""
 
     def __init__(self, client: Client, address: str, allowed_hosts: Collection[str]) -> None:
-        host, _, port = address.rpartition(":")
-        if not host or not re.fullmatch(r"[0-9]{1,5}", port) or int(port) >= 2**16:
-            raise InvalidInputError(f"--listen is {address!r}, expected HOST:PORT")
+        try:
+            host, port = parse_address(address)
+        except InvalidInputError:
+            raise InvalidInputError(f"--listen is {address!r}, expected HOST:PORT") from None
         self.client, self.observer = client, Observer(client.session)
         self.routes = _Routes(self.observer)
         self.allowed_hosts = {name.lower() for name in ("localhost", host, *allowed_hosts)}
-        self.address_family = socket.AF_INET6 if host.startswith("[") else socket.AF_INET
+        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._connection_slots = threading.Semaphore(MAX_CONNECTION_COUNT)
         try:
-            super().__init__((host.strip("[]"), int(port)), _Handler)
+            super().__init__((host, port), _Handler)
         except OSError as error:
             raise InvalidInputError(f"cannot listen on {address}: {error.strerror}") from error
-        self.url = f"http://{host}:{self.server_port}/"
+        self.url = f"http://{address.rpartition(':')[0]}:{self.server_port}/"
 
     def verify_request(self, request: Any, client_address: Any) -> bool:
         return self._connection_slots.acquire(blocking=False)

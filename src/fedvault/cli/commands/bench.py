@@ -1,6 +1,5 @@
 """`fedvault bench`."""
 
-import signal
 from pathlib import Path
 
 import click
@@ -45,7 +44,6 @@ def bench(
     """
     from fedvault.cli.bench.scenario import format_report, run_scenario
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     patterns = {"burst": 0.0, "uneven": spread_seconds}
     spreads = {name: spread for name, spread in patterns.items() if arrivals in (name, "both")}
     report = run_scenario(members, layout, directory, spreads, rounds, timeout)

@@ -5,7 +5,15 @@ from pathlib import Path
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.options import DIRECTORY, OUTPUT_FILE, PATH, ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.options import (
+    DIRECTORY,
+    OUTPUT_FILE,
+    PATH,
+    ROUND_NUMBER,
+    client_options,
+    format_examples,
+    get_explicit_timeout,
+)
 from fedvault.cli.output import print_result
 
 TRANSFER_TIMEOUT_SECONDS = 300
@@ -116,8 +124,7 @@ def get_model(round_number: int | None, wait: bool, output: Path, home: Path, ti
 
     Without --wait, the default timeout is 300 seconds.
     """
-    source = click.get_current_context().get_parameter_source("timeout")
-    if not wait and source is click.core.ParameterSource.DEFAULT:
+    if not wait and get_explicit_timeout() is None:
         timeout = TRANSFER_TIMEOUT_SECONDS
     with open_client(home) as client:
         if wait and round_number is not None:

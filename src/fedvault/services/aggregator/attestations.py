@@ -12,7 +12,7 @@ from fedvault.formats.round_records import AttestationEvidenceRecord, ModelRecor
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.messages import ShareAttestation
-from fedvault.tasks import gather_all
+from fedvault.tasks import gather_all, wait_at_most
 
 RESEND_SECONDS = 1.0
 
@@ -39,9 +39,9 @@ class Attestations:
             raise RefusedError(f"the attestation lacks the signature of aggregator {member!r}")
         self._latest[member] = attestation
         self._changed.set()
-        self._note_disagreements()
+        self._record_disagreements()
 
-    def _note_disagreements(self) -> None:
+    def _record_disagreements(self) -> None:
         own = self._own_manifest
         for member, item in self._latest.items():
             if own and item.manifest.round_number == own.round_number and item.manifest != own:
@@ -54,7 +54,7 @@ class Attestations:
         attestation = ShareAttestation(manifest, context.sign(Tag.ATTESTATION, manifest))
         self._own_manifest, self._latest[context.home.name] = manifest, attestation
         self._changed.set()
-        self._note_disagreements()
+        self._record_disagreements()
         while True:
             for peer in context.get_peers():
                 context.pool.notify(peer, attestation)
@@ -71,10 +71,8 @@ class Attestations:
             )
             if len(matching) >= self._context.ledger.head.config.aggregator_threshold:
                 return AttestedManifest(manifest, matching)
-            # Governance can lower the threshold meanwhile. Python 3.11's wait_for could lose a cancellation.
-            with suppress(TimeoutError):
-                async with asyncio.timeout(RESEND_SECONDS):
-                    await self._changed.wait()
+            # Governance can lower the threshold meanwhile.
+            await wait_at_most(self._changed.wait(), RESEND_SECONDS)
 
     async def _report_if_wrong(self, member: str, item: ShareAttestation) -> None:
         ledger, manifest = self._context.ledger, item.manifest

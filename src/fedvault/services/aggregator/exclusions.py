@@ -72,7 +72,7 @@ class Exclusions:
             return False
         return True
 
-    def _has_given_up(self, member: str) -> bool:
+    def _is_read_timed_out(self, member: str) -> bool:
         round_state = self._context.ledger.head.state.round
         is_outage = len(self._failing_since) > max(1, len(round_state.updates) // 3)
         failed_seconds = time.monotonic() - self._failing_since[member]
@@ -85,7 +85,7 @@ class Exclusions:
         loader = await self._get_loader(member)
         while self._is_input(member) and not await self._is_readable(loader):
             self._failing_since.setdefault(member, time.monotonic())
-            signature = context.sign(Tag.EXCLUSION, value) if self._has_given_up(member) else None
+            signature = context.sign(Tag.EXCLUSION, value) if self._is_read_timed_out(member) else None
             for peer in context.get_peers():
                 context.pool.notify(peer, ReportUnreadable(*value, signature))
             if signature:

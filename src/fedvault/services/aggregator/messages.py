@@ -15,7 +15,7 @@ class ShareAttestation(Struct, frozen=True, tag="share_attestation"):
 
 
 class ReportUnreadable(Struct, frozen=True, tag="report_unreadable"):
-    """The sender cannot read an input. `signature` is its EXCLUSION signature, once it has given up."""
+    """The sender cannot read an input. `signature` is its EXCLUSION signature, once its reads time out."""
 
     round_number: Unsigned
     member: Name

@@ -4,13 +4,12 @@ once while a request waits for newer state.
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 
 from fedvault.client.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.formats.blocks import Block, BlockBatch
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.tasks import start_tasks
+from fedvault.tasks import ConditionWaiters, start_tasks, wait_at_most
 
 LAZY_INTERVAL_SECONDS = 1.0
 # While updates arrive, a node gains nothing from seeing them soon, and competes with the round for CPU time.
@@ -26,34 +25,18 @@ class LedgerFollower:
     def __init__(self, ledger: LedgerClient, replica: LedgerReplica) -> None:
         self._ledger, self._replica = ledger, replica
         self.listeners: list[Callable[[Sequence[Block]], None]] = []
-        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
-        self._has_waiters = asyncio.Event()
+        self._waiters = ConditionWaiters()
+        self._has_waiters = self._waiters.is_waiting
 
     async def wait_until(self, predicate: Callable[[], bool], timeout: float | None) -> bool:
         """Return whether `predicate`, a function of the replica, holds within `timeout` seconds."""
-        if predicate():
-            return True
-        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._waiters[future] = predicate
-        self._has_waiters.set()
-        try:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(timeout):
-                    await future
-        finally:
-            del self._waiters[future]
-            self._update_demand()
-        return predicate()
+        return await self._waiters.wait_until(predicate, timeout)
 
     async def wait_for_height(self, height: int, timeout: float | None) -> bool:
         return await self.wait_until(lambda: self._replica.header.height >= height, timeout)
 
     async def wait_for_round_end(self, round_number: int, timeout: float) -> bool:
         return await self.wait_until(lambda: self._replica.state.round.number > round_number, timeout)
-
-    def _update_demand(self) -> None:
-        if all(future.done() for future in self._waiters):
-            self._has_waiters.clear()
 
     async def _wait_for_overdue_waiter(self) -> None:
         await self._has_waiters.wait()
@@ -81,15 +64,12 @@ class LedgerFollower:
         self._replica.apply_blocks(batch.blocks)
         for listener in self.listeners:
             listener(batch.blocks)
-        for future, predicate in self._waiters.items():
-            if not future.done() and predicate():
-                future.set_result(None)
-        self._update_demand()
+        self._waiters.notify()
         if self._replica.header.height < batch.anchor.commit.header.height:
             return
         if self._replica.state.config_digest != self._ledger.head.state.config_digest:
             await self._ledger.wait_for_head(self._replica.header.height)
         is_mid_round = any(isinstance(record, UpdateRecord) for record in batch.blocks[-1].records)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(MID_ROUND_INTERVAL_SECONDS if is_mid_round else LAZY_INTERVAL_SECONDS):
-                await self._has_waiters.wait()
+        await wait_at_most(
+            self._has_waiters.wait(), MID_ROUND_INTERVAL_SECONDS if is_mid_round else LAZY_INTERVAL_SECONDS
+        )

@@ -3,7 +3,6 @@
 import asyncio
 import secrets
 import time
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -15,6 +14,7 @@ from fedvault.formats.encoding import decode
 from fedvault.formats.storage_requests import RunScrub, ScrubReport
 from fedvault.services.storage.node import Node
 from fedvault.shards.geometry import Geometry
+from fedvault.tasks import wait_at_most
 
 # The pauses add up to this. It leaves a day of the promised 14 for the reads and for round traffic.
 SCRUB_PERIOD_SECONDS = 13 * 86_400
@@ -157,7 +157,5 @@ class Scrubber:
             self._scrub_requested.set()
         elif self._report is None or self._report.scrub_id != request.scrub_id:
             raise RefusedError(f"the node has no scrub with scrub_id={request.scrub_id}", "not_found")
-        with suppress(TimeoutError):
-            async with asyncio.timeout(request.wait_ms / 1000):
-                await self._scrub_ended.wait()
+        await wait_at_most(self._scrub_ended.wait(), request.wait_ms / 1000)
         return self._report

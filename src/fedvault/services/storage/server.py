@@ -21,6 +21,7 @@ from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer import Repairer
 from fedvault.services.storage.scrubber import Scrubber
 from fedvault.services.storage.uploads import Uploads
+from fedvault.tasks import wait_at_most
 
 READY_WAIT_SECONDS = 1.0
 REPORT_WAIT_SECONDS = 5.0
@@ -95,9 +96,7 @@ class StorageServer:
 
     async def _identify_peer(self, peer_key: bytes) -> Identity:
         if not self._is_ready.is_set():
-            with suppress(TimeoutError):
-                async with asyncio.timeout(READY_WAIT_SECONDS):
-                    await self._is_ready.wait()
+            await wait_at_most(self._is_ready.wait(), READY_WAIT_SECONDS)
             if not self._is_ready.is_set():
                 raise UnavailableError("the storage node is recovering")
         if (peer := self._node.replica.config.identities.get(peer_key)) is None:

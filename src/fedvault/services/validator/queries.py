@@ -1,8 +1,6 @@
 """Answers to clients' reads of the committed ledger."""
 
-import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -15,6 +13,7 @@ from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_config
+from fedvault.tasks import ConditionWaiters
 
 EVIDENCE_PAGE_SIZE = 10_000
 QUERY_WAIT_MS = 10_000
@@ -25,26 +24,19 @@ class LedgerQueries:
 
     def __init__(self, ledger: Ledger) -> None:
         self.ledger = ledger
-        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        self._waiters = ConditionWaiters()
 
     def notify_commit(self) -> None:
-        for future, predicate in self._waiters.items():
-            if not future.done() and predicate():
-                future.set_result(None)
+        self._waiters.notify()
 
     async def wait_until(self, predicate: Callable[[], bool], wait_ms: int) -> bool:
         """Return whether `predicate`, a function of the committed ledger, holds within `wait_ms`."""
-        if predicate():
-            return True
-        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._waiters[future] = predicate
-        try:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(wait_ms / 1000):
-                    await future
-        finally:
-            del self._waiters[future]
-        return predicate()
+        return await self._waiters.wait_until(predicate, wait_ms / 1000)
+
+    async def wait_for_height(self, min_height: int) -> None:
+        """Raise UnavailableError after QUERY_WAIT_MS."""
+        if not await self.wait_until(lambda: self.ledger.head.header.height >= min_height, QUERY_WAIT_MS):
+            raise UnavailableError(f"the validator has not reached min_height={min_height}")
 
     async def answer(self, request: requests.LedgerRead) -> object:
         ledger = self.ledger

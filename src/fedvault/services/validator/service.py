@@ -30,7 +30,7 @@ from fedvault.services.validator import data_directory as files
 from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.peers import Peers
-from fedvault.services.validator.queries import QUERY_WAIT_MS, LedgerQueries
+from fedvault.services.validator.queries import LedgerQueries
 from fedvault.services.validator.storage_monitor import StorageMonitor
 
 VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
@@ -108,7 +108,7 @@ class Validator:
         return key, options.listen_address or (member.validator.address if member else None)
 
     def _load_keys(self) -> list[SigningKey]:
-        return [SigningKey(seed) for seed in self._options.home.load_secrets(self._options.key_name)]
+        return self._options.home.load_signing_keys(self._options.key_name)
 
     async def run(self) -> None:
         """Return when the key or the address has changed."""
@@ -192,10 +192,7 @@ class Validator:
         try:
             match request:
                 case requests.SubmitRecord(record, epoch, min_height):
-                    if not await self._queries.wait_until(
-                        lambda: ledger.head.header.height >= min_height, QUERY_WAIT_MS
-                    ):
-                        raise UnavailableError(f"the validator has not reached min_height={min_height}")
+                    await self._queries.wait_for_height(min_height)
                     ledger_index = await self._driver.submit_record(sender, record)
                     return prover.create_record_proof(ledger, ledger_index, epoch)
                 case requests.ReadBarrier(epoch):

@@ -35,7 +35,7 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
 from fedvault.network.pool import ConnectionPool
-from fedvault.services.validator.queries import QUERY_WAIT_MS, LedgerQueries
+from fedvault.services.validator.queries import LedgerQueries
 from fedvault.tasks import cancel_tasks
 
 MAX_WATCHES_PER_ORGANIZATION = 64
@@ -73,11 +73,7 @@ class StorageMonitor:
     async def answer(self, sender: bytes, request: StorageLedgerRequest) -> HealthPage | LossVote | None:
         ledger = self._ledger
         if isinstance(request, ScanBlobs):
-            min_height = request.min_height
-            if not await self._queries.wait_until(
-                lambda: ledger.head.header.height >= min_height, QUERY_WAIT_MS
-            ):
-                raise UnavailableError(f"the validator has not reached min_height={min_height}")
+            await self._queries.wait_for_height(request.min_height)
             return health.scan_blobs(ledger.store, ledger.head.config, request)
         return self._answer_report(ledger.head.config.identities.get(sender), request)
 
