@@ -22,5 +22,5 @@ before the final fix and passes after it.
 
 - A flood of connections that never finish the handshake evicts honest handshakes once 512 are pending. Established
   connections are not evicted. There is no limit per source address.
-- The 48 MiB budget is per key, so 13 faulty members together can make one node hold 624 MiB.
+- The 48 MiB budget is per key, so 13 faulty members with 7 keys each can make one node hold 4.3 GiB (journal/92).
 - The usage limit fails the calls in flight once per 256 GiB, with a retryable error.
