@@ -10,7 +10,7 @@ The client, the services, the transport, the disk layer, the ledger, the formats
 | `bench` imported the reference model and the resource check from `demo` | Both are in `cli/` |
 | Four spellings of rounding up | `formats/sizes.py` |
 | The validator and the storage node each had a table of waiting predicates | `tasks.ConditionWaiters` |
-| Six waits with a timeout, each written out | `tasks.wait_at_most` |
+| Waits with a timeout, each written out | `tasks.wait_at_most` |
 | Founding and governance each computed the default thresholds. Governance recognizes a default by its value, so a difference would have frozen them. | One function each in `formats/config.py` |
 | Second copies of the wait for a height, the address parser, key loading and the test for an explicit `--timeout` | Removed |
 | `Progress`, `get_received_bytes` and `subtract_update` had only tests as users | Removed. Those tests read the same offsets from the connection. |
@@ -23,3 +23,9 @@ The client, the services, the transport, the disk layer, the ledger, the formats
 - **`adapters.allocate_buffer` and `BufferPool`.** The first is one aligned numpy allocation, for callers without a pool.
 - **The safetensors header parser, the TLS session and GF(256) inversion.** The libraries cannot work in a given buffer
   (journal/20, 41). The inversion has to run without ISA-L and numpy.
+
+## A race in a test
+
+Under load, `test_rule_matches_its_definition` failed once with "round 2 is closed". The test submits the close record through
+a client, which hedges after 0.75 s, and a validator refuses a close that has already committed. Submitting it twice gives the
+same error. No client of the product sends a close, so the test now accepts a refusal if the committed close is its own record.

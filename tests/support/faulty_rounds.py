@@ -3,6 +3,7 @@
 import numpy as np
 
 from fedvault.disk.home import Home
+from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import CloseRecord
 from fedvault.formats.statements import ValidatorSignatures
@@ -61,7 +62,14 @@ class ControlledRound:
         ]
         votes = {index: key.sign(Tag.CLOSE, consortium_id, value) for index, key in enumerate(keys)}
         record = CloseRecord(self.number, 0, False, ValidatorSignatures.from_mapping(votes))
-        self.auditor.run(self.auditor.session.ledger.submit_record(record), TIMEOUT)
+        ledger = self.auditor.session.ledger
+        try:
+            self.auditor.run(ledger.submit_record(record), TIMEOUT)
+        except RefusedError:
+            # A hedged copy is refused once the first has committed, because only validators send closes.
+            close_index = self.auditor.get_round(self.number).close_index
+            if close_index is None or self.auditor.run(ledger.get_record(close_index)).record != record:
+                raise
 
     def check_model(self, members=None, excluded=None, reader=None, timeout=TIMEOUT):
         """Wait for the model, and check that it is exactly that of the updates of `members`."""
