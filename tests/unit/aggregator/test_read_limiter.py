@@ -40,9 +40,13 @@ def test_stalled_read_releases_its_permit_exactly_once(monkeypatch):
 
     async def run_reads():
         limiter = ReadLimiter(60 * 10**6)
-        async with asyncio.timeout(30), limiter.reserve_permit(), limiter.reserve_permit():
-            async with limiter.reserve_permit():
-                pass
+        async with (
+            asyncio.timeout(30),
+            limiter.reserve_permit(),
+            limiter.reserve_permit(),
+            limiter.reserve_permit(),
+        ):
+            pass
         return await count_concurrent_reads(limiter, 9)
 
     assert asyncio.run(run_reads()) == 2

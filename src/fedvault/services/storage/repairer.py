@@ -16,6 +16,7 @@ from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
 from fedvault.services.storage.turns import Turns
 from fedvault.shards.errors import InvalidBlobError
+from fedvault.tasks import wait_at_most
 
 CONCURRENT_REPAIRS = 2
 # A pass starts again after this long, because a more urgent blob may have become this node's turn.
@@ -191,9 +192,5 @@ class Repairer:
             await node.pacer.wait_for_turn(0)
         if last is None:
             self._failing_since = None
-        with suppress(TimeoutError):
-            async with asyncio.timeout(scan_seconds / MAX_SCAN_CPU_FRACTION):
-                await self._pass_outdated.wait()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(MIN_PASS_INTERVAL_SECONDS if last else None):
-                await node.repair_needed.wait()
+        await wait_at_most(self._pass_outdated.wait(), scan_seconds / MAX_SCAN_CPU_FRACTION)
+        await wait_at_most(node.repair_needed.wait(), MIN_PASS_INTERVAL_SECONDS if last else None)
