@@ -1,8 +1,7 @@
 # What the code assumes about its libraries
 
 Each assumption was read against the library's documentation or source, or tried. The versions were OpenSSL 4.0 and 4.1
-(`cryptography` 50 and 51), SQLite 3.40, PEFT 0.22 and Python 3.11. Every mismatch had passed the whole test suite: the
-fixtures had been made under the same assumptions as the code.
+(`cryptography` 50 and 51), SQLite 3.40, PEFT 0.22 and Python 3.11.
 
 ## Mismatches
 
