@@ -6,8 +6,8 @@ idle, 0.2 s for the model's certificate, and 0.5 s for 40 reads.
 
 ## Each change by itself
 Machine B, one switch at a time against the same commit, eight variants in rotation, three passes. Each run has two
-bursts and one uneven round. The first 10 of the 24 runs had a starved host, so the table shows the last pass, and the
-middle pass where it was clean. Standbys are in entry 05.
+bursts and one uneven round. The first 11 of the 24 runs had a starved host, so the table leaves them out, except the
+eleventh (the first two figures of the second row). Standbys are in entry 05.
 
 | Variant | Burst, s | Burst close-to-model, s | Uneven close-to-model, s | CPU s, burst |
 | --- | --- | --- | --- | --- |
