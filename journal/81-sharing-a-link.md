@@ -15,13 +15,17 @@ Everything else on that host waited behind them, including its storage nodes.
 | Change | Effect by itself |
 | --- | --- |
 | The next signer takes over after 0.5 s of silence, not after a fixed 0.8 s | 14 shards stored instead of 20 to 40. **No faster alone** (6.1 and 10.1 s): the duplicate uploads had been hedging the slowest shard. |
-| Each signer uploads a third of the shards, at the first signer's request | The median shard is stored 0.44 s after the attestations, against 0.54 to 0.58 s. The slowest was no earlier. |
+| Each signer uploads a third of the shards, at the first signer's request | The median shard is stored 0.45 s after the attestations, against 0.55 to 0.58 s. The slowest was no earlier. |
 | An aggregator reads 128 MB from other hosts at a time, one worker per update. Signers report that they are busy, so standbys start no reads. | Measured together. Median saved 2.1 to 1.55 s, maximum 4.3-14.6 to 3.5 s. |
-| The first signer waits for its whole own part before it judges another signer late | The slowest shard is stored after 0.7 to 1.0 s, against 0.6 to 2.0 s. |
+| The first signer waits for its whole own part before it judges another signer late | The slowest shard is stored after 0.7 to 1.3 s, against 0.6 to 2.0 s. |
 
 The last row was a bug in the shared upload. Its fallback came at twice the time of the first own shard plus 0.5 s. That
-shard often went to a nearby node in 50 ms, so uploads that were about to end started again. The slowest shard took 1.3 s
-in three consecutive rounds, which was too regular for packet loss.
+shard often went to a nearby node in 50 to 180 ms, so uploads that were about to end could start again. The slowest shard
+took 1.2 to 1.4 s in three consecutive rounds, which was too regular for packet loss.
+
+Sharing the upload has **no demonstrated gain** in close-to-model at 1 Gbit/s: one uploader stored its slowest shard after
+1.07 s in the one round whose timeline was read. The slowest flow sets the time, not the 0.73 s of the sender's link.
+It should gain on slower links and with larger models, which was not measured.
 
 The first signer alone chooses the holders and checks every receipt, so a lying signer costs one attempt. A signer that
 reports progress for ever keeps its turn for 0.5 s plus 1 s per 10 MB, where it used to lose it after 0.8 s.

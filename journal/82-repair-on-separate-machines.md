@@ -31,7 +31,7 @@ the 12 to 28 declarations commit further apart than the 0.25 s for which a repai
 Rebuilding 8.8 TB reads 73 TB. With 152 surviving nodes on 1 Gbit/s each, 46 to 68 MB/s per link gives **2.0 to 2.9
 hours**, where the links alone would allow 1.15. The rows with one node per link are the closer case, and give 2.3 to
 2.9. So the goal of 2 hours is missed. With one link per member it takes about 7.7 hours. Pauses for rounds come on top.
-Each node repaired only 5 to 15 blobs in these runs, so some were idle early; a long queue may do better.
+Each node repaired only 3 to 15 blobs in these runs, so some were idle early; a long queue may do better.
 
 ## Rounds during a repair
 
