@@ -55,6 +55,10 @@ several blocks in sequence, and between them a leader with no round record fills
 these figures are the cost without it. Holding background records in the validators while a round advances would close
 the gap. It changes when view timers run, and was not tried.
 
+`python -m benchmarks.history relocate DIR` commits all 1.5 million with the validators alone. It was **stopped after
+600,064**, for lack of time: 1,890 a second on 6 cores of a machine at load 80, which projects to 13 minutes for all. A
+validator had 56.6 MB after the first half of those and 56.9 MB after the second, and 26 open files.
+
 ## 1,000 rounds
 
 `python -m benchmarks.history soak DIR`, on the idle machine: 4 members, back-to-back rounds, the same 4 clients throughout.
