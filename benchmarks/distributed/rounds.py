@@ -21,9 +21,9 @@ import click
 
 from fedvault import Client
 from fedvault.adapters.synthetic import generate_update
+from fedvault.cli import reference
 from fedvault.cli.bench.member import Member, MemberTimes
 from fedvault.cli.bench.runner import MAX_CHECK_THREADS, draw_arrivals, summarize_times
-from fedvault.cli import reference
 from fedvault.cluster.directory import ClusterDirectory
 
 PATH = click.Path(path_type=Path)

@@ -120,13 +120,15 @@ class Publisher:
             return
         senders = zip(range(model.blob.header.code.shard_count), itertools.cycle([None, *peers]))
         delegates = {index: peer for index, peer in senders if peer}
-        start_time, is_stored = time.monotonic(), asyncio.Event()
+        own_count = model.blob.header.code.shard_count - len(delegates)
+        start_time, is_own_part_stored = time.monotonic(), asyncio.Event()
 
         async def wait_until_late() -> None:
-            await is_stored.wait()
+            await is_own_part_stored.wait()
             await asyncio.sleep(time.monotonic() - start_time + HEDGE_SLACK_SECONDS)
 
         async def send(endpoint: Endpoint, index: int) -> Receipt:
+            nonlocal own_count
             if peer := delegates.pop(index, None):
                 request = StoreModelShard(attested, index, endpoint.public_key)
                 call = context.pool.call(peer, request, Receipt)
@@ -135,7 +137,9 @@ class Publisher:
                     if delegation.done() and not delegation.exception():
                         return delegation.result()
             receipt = await self._store_shard(candidate, attested, endpoint, index)
-            is_stored.set()
+            own_count -= 1
+            if own_count == 0:
+                is_own_part_stored.set()
             return receipt
 
         storage = candidate.outcome.round_config.storage
