@@ -1,8 +1,8 @@
 """Times the repair after a region loses its storage nodes, on a consortium from consortium.py.
 
-Run `python -m benchmarks.distributed.region_loss DIR INDEX REGION` on every host at once. The region's members
-wipe their nodes and declare them lost, and restore them empty after the repair. One other member prints the
-figures. The loss of a region degrades nearly every blob, which gives the longest repair for a short history.
+Run `python -m benchmarks.distributed.region_loss DIR INDEX REGION` on every host at once. The region's
+members wipe their nodes and declare them lost, and restore them empty after the repair. One other member
+prints the figures. A region's loss degrades nearly every blob: the longest repair for a short history.
 """
 
 import time
