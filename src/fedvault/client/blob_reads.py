@@ -12,7 +12,8 @@ from fedvault.client.session import Session
 from fedvault.client.shard_reader import BlobSource, get_endpoints
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.blobs import MODEL_MEMBER, Blob
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, Code
+from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import Statement, StoredModel
@@ -81,6 +82,23 @@ async def _read_once(
     return payload
 
 
+def _select_mirrors(config: Config, name: str, code: Code) -> tuple[int, dict[int, Endpoint]]:
+    """Return the first shard and the mirrors of `name`'s group: `data_shards` members of nearby regions."""
+    members = sorted(config.active_members.values(), key=lambda member: (member.region, member.name))
+    names = [member.name for member in members]
+    if name not in names:
+        return 0, {}
+    first = names.index(name) // code.data_shards * code.data_shards
+    nodes = {
+        config.node_owners[key].name: node for key, node in config.nodes.items() if node.state == "active"
+    }
+    return first, {
+        index % code.shard_count: nodes[owner].endpoint
+        for index, owner in enumerate(names[first : first + code.data_shards], first)
+        if owner in nodes
+    }
+
+
 async def read_payload(
     session: Session, blob: Blob, holders: Sequence[int], content_key: bytes, fingerprint: bytes
 ) -> memoryview:
@@ -93,9 +111,9 @@ async def read_payload(
     if header.is_model:
         # The fingerprint alone proves a model, and the chunk hashes are needed only to find a lying holder.
         with suppress(IntegrityError, UnavailableError):
-            source = BlobSource(
-                blob, get_endpoints(session.ledger.head.config, holders), first_shard, verify_chunks=False
-            )
+            config = session.ledger.head.config
+            first, mirrors = _select_mirrors(config, session.home.name, header.code)
+            source = BlobSource(blob, get_endpoints(config, holders), first, False, mirrors)
             return await _read_once(session, source, content_key, fingerprint)
     is_located = False
     while True:

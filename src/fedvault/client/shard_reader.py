@@ -1,8 +1,8 @@
 """Hedged reads of a blob from its holders, with every chunk checked against the shard root."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from fedvault.buffers import BufferPool
 from fedvault.client.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
@@ -10,6 +10,7 @@ from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
+from fedvault.formats.storage_requests import MirrorShard
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.codec import decode_stripes
 from fedvault.shards.errors import describe_blob
@@ -39,6 +40,8 @@ class BlobSource:
     holders: Sequence[Endpoint | None]
     first_shard: int = 0
     verify_chunks: bool = True
+    # By shard index, the nodes to ask in place of the holders.
+    mirrors: Mapping[int, Endpoint] = field(default_factory=dict)
 
 
 class ShardReader:
@@ -58,9 +61,10 @@ class ShardReader:
             blob, shard_index, stripes.start, len(stripes), include_table=source.verify_chunks
         )
         timeout = compute_transfer_timeout(len(data))
-        table: bytes = await self._pool.call(
-            *self.route_request(holder, request), bytes, into=data, timeout=timeout
-        )
+        route = self.route_request(holder, request)
+        if mirror := source.mirrors.get(shard_index):
+            route = mirror, MirrorShard(holder.public_key, request)
+        table: bytes = await self._pool.call(*route, bytes, into=data, timeout=timeout)
         if source.verify_chunks:
             verify_table(self._consortium_id, blob, table)
             verify_chunks(blob.header, table, shard_index, stripes, data)

@@ -5,7 +5,7 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta
 
 from fedvault.formats.blobs import Blob, ReceiptClaim
-from fedvault.formats.encoding import Name, Signature, Struct, Unsigned
+from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
 from fedvault.formats.repair import LossClaim
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
 
@@ -79,8 +79,22 @@ class ScrubReport(Struct, frozen=True):
     repaired_count: Unsigned = 0
 
 
+class MirrorShard(Struct, frozen=True, tag="mirror_shard"):
+    """Answer `request` for the current model from a copy of the shard on `holder_key`. Same reply."""
+
+    holder_key: PublicKey
+    request: ReadShard
+
+
 StorageRequest: TypeAlias = (
-    GetStatus | StoreShard | ReadShard | StoreRepairedShard | ChallengeShard | GetNodeReport | RunScrub
+    GetStatus
+    | MirrorShard
+    | StoreShard
+    | ReadShard
+    | StoreRepairedShard
+    | ChallengeShard
+    | GetNodeReport
+    | RunScrub
 )
 
 

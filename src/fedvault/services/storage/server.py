@@ -16,6 +16,7 @@ from fedvault.network.server import Call, Server
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.follower import LAZY_INTERVAL_SECONDS
+from fedvault.services.storage.mirror import Mirror
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer import Repairer
@@ -50,6 +51,7 @@ class StorageServer:
         self._uploads, self._reads = Uploads(node), Reads(node)
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
         self._collector = Collector(node, self._repairer.rebuilder)
+        self._mirror = Mirror(node)
         self._last_round_state = node.replica.state.round
         node.follower.listeners.append(self._record_round_progress)
         self.server = Server(
@@ -119,6 +121,8 @@ class StorageServer:
         match request:
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
+            case storage.MirrorShard():
+                return await self._mirror.read_shard(peer, request)
             case storage.ChallengeShard():
                 return await self._reads.answer_challenge(peer, request)
             case storage.GetNodeReport():
