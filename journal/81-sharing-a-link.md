@@ -37,7 +37,7 @@ The read limit has a cost. With 2-core aggregators and 30 members, a burst took 
 
 | Option | Result | Decision |
 | --- | --- | --- |
-| Relaying the model (commit e73a098): in each group of 10 members, one storage node each fetches a shard and serves the other nine | The read took 2.2 to 4.4 s, against 1.9 to 2.3 s. The estimate was 0.7 s. | Slower at 40 members. It relays only whole shards, over connections that it must first open. Neither was fixed. |
+| Relaying the model (commit e73a098): in each group of 10 members, one storage node each fetches a shard and serves the other nine | The read took 2.2 to 4.4 s, against 1.9 to 2.3 s. The estimate was 0.7 s. | Slower at 40 members, and faster at 100 (journal 83). It relays only whole shards, over connections that it must first open. Neither was fixed. |
 | Ranking the nodes on aggregators' hosts last | Upload 1.23 s against 1.4 to 1.9 s before the read limit, and 1.13 to 1.27 s against 1.25 to 1.31 s after it | Too little for 14% more data on every other node |
 | Read windows of 3 MB instead of 11 MB | The read took 1.90 and 1.97 s, against 2.09 and 2.25 s. One window for all took 2.54 and 2.86 s. | 8 MB in flight would cap a faster link at 80 ms near 800 Mbit/s |
 | CUBIC instead of BBR | Upload 1.08 to 1.16 s, against 1.24 to 1.45 s. Plain TCP was slower with it (0.96 s against 0.75 s). | The operator's setting stays; these rounds did not alternate |
