@@ -216,8 +216,11 @@ def compute_majority(count: int) -> int:
 
 
 def compute_default_min_updates(member_count: int) -> int:
-    """The faulty members are then fewer than half of any round's inputs."""
-    return 2 * compute_fault_limit(member_count) + 1
+    """The faulty members are then fewer than half of any round's inputs.
+
+    Suspensions can leave under 4 members, where f = 0. A model of one input would reveal that update.
+    """
+    return min(member_count, 2 * max(compute_fault_limit(member_count), 1) + 1)
 
 
 def compute_quorum(validator_count: int) -> int:

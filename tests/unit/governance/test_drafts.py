@@ -11,6 +11,7 @@ from fedvault.formats.blobs import Code
 from fedvault.governance.descriptions import describe_change
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
+from fedvault.ledger.governance_changes import apply_change
 from tests.support.consortium import create_genesis, create_member
 from tests.support.governance import create_auditor
 
@@ -33,6 +34,18 @@ REMOVAL = formats.SetState("member-06", "removed")
 def test_default_thresholds_follow_the_counts_and_others_stay_in_range(threshold, change, expected):
     changes = add_threshold_changes(replace(CONFIG, governance_threshold=threshold), [change])
     assert changes == ([formats.SetParameters(**expected), change] if expected else [change])
+
+
+def test_suspensions_never_let_a_model_have_one_of_several_members_as_its_only_input():
+    config = create_genesis(4).config
+    for member, state, expected in [
+        ("member-03", "suspended", 3),
+        ("member-02", "suspended", 2),
+        ("member-02", "active", 3),
+    ]:
+        for change in add_threshold_changes(config, [formats.SetState(member, state)]):
+            config = apply_change(config, change)
+        assert config.rounds.min_updates == expected
 
 
 def test_explicit_parameter_replaces_the_derived_one():
