@@ -4,6 +4,7 @@ import os
 
 from blake3 import blake3
 
+from fedvault import Client
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
 
 TRAINED = ADAPTERS / "llama_f32" / "trained"
@@ -30,7 +31,13 @@ def test_round_through_the_commands(create_cluster, tmp_path):
     assert (evidence["kind"], evidence["member"], evidence["round"]) == ("conflicting_updates", sender, 1)
     assert get_error("submit", TRAINED, "--round", 2, home=revoker) == "round_not_open"
     assert get_error("submit", TRAINED, "--round", 1, home="auditor-0") == "unauthorized"
-    assert get_error("model", "get", "--round", 1, "--output", tmp_path / "early") == "not_found"
+    for number, phrase in [(1, "--wait"), (5, "the current round is 1")]:
+        arguments = ("model", "get", "--round", number, "--output", tmp_path / "early")
+        error = cluster.run_cli(*arguments, expected_status=3)
+        assert (error["error"], phrase in error["message"]) == ("not_found", True)
+    assert get_error("keys", "sync", "--watch", "--timeout", 0.5, expected_status=4) == "timeout"
+    with Client(cluster.get_home(sender)) as client:
+        assert client.submit_update(TRAINED, parent=client.get_model()).to_json() == certificate
     waiting = ("model", "get", "--round", 1, "--wait", "--output")
     assert get_error(*waiting, tmp_path / "early", "--timeout", 0.5, expected_status=4) == "timeout"
     assert not (tmp_path / "early").exists()

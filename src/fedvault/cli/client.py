@@ -1,5 +1,6 @@
 """A client for one command."""
 
+import gc
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -27,10 +28,37 @@ def _show_stages() -> Iterator[Callable[[str], None] | None]:
 @contextmanager
 def open_client(home: Path) -> "Iterator[Client]":
     """Yield the home's client. A terminal on standard error shows the stage that the command is in."""
+    # Imports create objects that live until exit, so a collection among them frees nothing.
+    gc.disable()
     from fedvault.client.api import Client
 
+    gc.freeze()
+    gc.enable()
     with _show_stages() as on_progress, Client(home, on_progress) as client:
         # A command uses each buffer once. A virtual machine may have to fetch every new huge page from its
         # host, which more than doubled the time of `submit` (journal/52-command-start-up.md).
         client.session.buffers.uses_huge_pages = False
         yield client
+
+
+def prefault_submission_buffers(client: "Client") -> None:
+    """Map a submission's two buffers on another thread, while this one imports numpy and reads the adapter.
+
+    This saves 0.1 s at 60 MB (journal/97-command-times.md).
+    """
+    import ctypes
+    import threading
+
+    from fedvault.formats.blobs import BlobHeader
+    from fedvault.shards.geometry import Geometry
+
+    session = client.session
+    length, code = session.genesis.update_length, session.ledger.head.round_config.storage.code
+    geometry = Geometry(BlobHeader(0, session.home.name, length, code))
+
+    def prefault() -> None:
+        for size in (length, geometry.shard_count * geometry.shard_bytes):
+            # memset releases the GIL. The buffer returns to the pool when the call ends.
+            ctypes.memset((ctypes.c_ubyte * size).from_buffer(session.buffers.allocate(size)), 0, size)
+
+    threading.Thread(target=prefault).start()

@@ -110,7 +110,7 @@ class Client:
         adapter: "Adapter",
         round_number: int | None = None,
         *,
-        parent: "Adapter | None" = None,
+        parent: "Adapter | results.Model | None" = None,
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
         skip_checks: bool = False,
     ) -> results.Certificate:
@@ -124,10 +124,13 @@ class Client:
         if (round_number is None) == (parent is None):
             raise InvalidInputError("expected exactly one of round_number and parent")
         session, genesis = self.session, self.session.genesis
-        buffer = session.buffers.allocate(genesis.update_length)
+        buffer, parent_fingerprint = session.buffers.allocate(genesis.update_length), b""
+        if isinstance(parent, results.Model):
+            parent_fingerprint = bytes.fromhex(parent.fingerprint)
+        elif parent is not None:
+            model_spec = replace(genesis.spec, dtype="float32")
+            parent_fingerprint = blake3(build_payload(parent, model_spec, output=buffer)).digest()
         payload = build_payload(adapter, genesis.spec, skip_checks=skip_checks, output=buffer)
-        model_spec = replace(genesis.spec, dtype="float32")
-        parent_fingerprint = b"" if parent is None else blake3(build_payload(parent, model_spec)).digest()
 
         async def submit() -> results.Certificate:
             if round_number is None:

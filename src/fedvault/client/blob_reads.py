@@ -32,7 +32,12 @@ async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> t
     entry = await ledger.run_query(requests.BlobQuery(round_number, member), BlobEntry | None, head)
     if entry is None:
         subject = "model" if member == MODEL_MEMBER else f"certified update of {member!r}"
-        raise RefusedError(f"round {round_number} has no {subject}", "not_found")
+        message, current = f"round {round_number} has no {subject}", head.state.round.number
+        if round_number > current:
+            message += f": it has not opened, and the current round is {current}"
+        elif round_number == current and member == MODEL_MEMBER:
+            message += " yet: wait for its end with `model get --wait` or wait_for_model"
+        raise RefusedError(message, "not_found")
     return head, entry
 
 

@@ -52,6 +52,11 @@ class Home:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        if not (directory / IDENTITY_FILE_NAME).exists():
+            raise InvalidInputError(
+                f"{directory} has no {IDENTITY_FILE_NAME}, expected a home: a directory from "
+                "`fedvault found`, or members/NAME or auditors/NAME in a local cluster's directory"
+            )
         self.identity = read_json_file(directory / IDENTITY_FILE_NAME, HomeIdentity)
         self.name = self.identity.name
 

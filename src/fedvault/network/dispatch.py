@@ -65,7 +65,8 @@ class ServerConnection(Connection):
     def _check_authorization(self) -> bool:
         if self._server.is_authorized(self.peer_key):
             return True
-        self.refuse(RefusedError(f"public_key={self.peer_key.hex()} is not authorized", "unauthorized"))
+        cause = "it is replaced or not on the ledger, or its owner is suspended, removed or lacks the role"
+        self.refuse(RefusedError(f"public_key={self.peer_key.hex()} is not authorized: {cause}"))
         return False
 
     def refuse(self, error: FedvaultError) -> None:

@@ -48,10 +48,11 @@ def test_command_has_help_with_an_example_and_a_json_option(path, capsys):
     assert "--json" in output or path == ("completion",)
 
 
-@pytest.mark.parametrize("page", ["cli.md", "founding.md", "operations.md", "configuration.md"])
+@pytest.mark.parametrize("page", sorted(path.name for path in DOCS.glob("*.md")))
 def test_documented_commands_use_existing_options(page):
     text = (DOCS / page).read_text().replace("\\\n", " ")
-    for line in re.findall(r"^(?:sudo .*?)?fedvault ([^#\n]*)", text, re.MULTILINE):
+    code = "".join(text.split("```")[1::2])
+    for line in re.findall(r"^(?:sudo .*?)?fedvault ([^#\n]*)", code, re.MULTILINE):
         words = shlex.split(line)
         command = COMMANDS.get(tuple(words[:1])) or COMMANDS[tuple(words[:2])]
         options = {option for parameter in command.params for option in parameter.opts}
@@ -65,7 +66,9 @@ def test_documented_commands_use_existing_options(page):
         ("round show --bogus", "--bogus"),
         ("round show", "--home"),
         ("round show --home {missing}", "does not exist"),
-        ("round show --home {empty}", "identity.json"),
+        ("round show --home {empty}", "no identity.json, expected a home"),
+        ("--home {empty} round show", "--home must follow the subcommand"),
+        ("--timeout=3 round show", "--timeout must follow the subcommand"),
         ("round show x --home {empty}", "'x'"),
         ("round show --home {empty} --timeout nan", "--timeout"),
         ("round show --home {empty} --timeout -1", "--timeout"),

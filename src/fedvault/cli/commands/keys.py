@@ -7,7 +7,13 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.commands.governance import parse_public_key, run_operation
-from fedvault.cli.options import client_options, format_examples, home_option, offline_options
+from fedvault.cli.options import (
+    client_options,
+    format_examples,
+    get_explicit_timeout,
+    home_option,
+    offline_options,
+)
 from fedvault.cli.output import format_records, print_progress, print_result
 
 if TYPE_CHECKING:
@@ -72,7 +78,7 @@ def disable_submit(home: Path, timeout: float) -> None:
 
 
 @keys.command(epilog=format_examples("keys sync", "keys sync --watch"))
-@click.option("--watch", is_flag=True, help="Keep running, and act whenever it is due.")
+@click.option("--watch", is_flag=True, help="Keep running, up to a given --timeout, and act when it is due.")
 @client_options()
 def sync(watch: bool, home: Path, timeout: float) -> None:
     """Confirm new group keys, and share old ones with new readers. Aggregators do this by themselves."""
@@ -91,5 +97,5 @@ def sync(watch: bool, home: Path, timeout: float) -> None:
             await maintainer.run(lambda: ledger.wait_for_head(ledger.head.header.height + 1))
         return actions
 
-    actions = run_operation(home, None if watch else timeout, synchronize)
+    actions = run_operation(home, get_explicit_timeout() if watch else timeout, synchronize)
     print_result({"actions": actions}, actions or "Nothing is due from this home.")

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from fedvault.cli.client import open_client
+from fedvault.cli.client import open_client, prefault_submission_buffers
 from fedvault.cli.options import (
     DIRECTORY,
     OUTPUT_FILE,
@@ -54,6 +54,7 @@ def submit(
     if (round_number is None) == (parent is None):
         raise click.UsageError("expected exactly one of --round and --parent")
     with open_client(home) as client:
+        prefault_submission_buffers(client)
         certificate = client.submit_update(
             adapter, round_number, parent=parent, timeout=timeout, skip_checks=skip_checks
         )
@@ -116,7 +117,7 @@ def model() -> None:
     ),
 )
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the latest model.")
-@click.option("--wait", is_flag=True, help="Wait until that round has ended.")
+@click.option("--wait", is_flag=True, help="Wait until --round has ended. Without --round, it has no effect.")
 @click.option("--output", type=DIRECTORY, required=True, help="The PEFT adapter directory to write.")
 @client_options(WAIT_TIMEOUT_SECONDS)
 def get_model(round_number: int | None, wait: bool, output: Path, home: Path, timeout: float) -> None:
