@@ -17,7 +17,7 @@ aggregator's host had a validator of 63 MB, storage nodes of 54 to 124 MB, and w
 
 ## Relaying pays at 100 members
 
-With the prototype on the branch `relay-model` (journal 81), the model's read took **2.79 and 2.76 s**, against 4.85 and
+With the prototype in commit e73a098 (journal 81), the model's read took **2.79 and 2.76 s**, against 4.85 and
 4.88 s. With new connections, the comparison is the first of those against 6.45 s. These were burst rounds, of 67.7 and
 64.1 s, and did not alternate with the default. At 40 members the same code took 2.7 to 3.2 s, so its time does not grow
 with the members, and it should win from about 55. It is not in the product: it has no tests, any member can evict a
