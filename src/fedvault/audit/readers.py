@@ -62,7 +62,10 @@ def _initialize_reader(stop_receiver: Connection) -> None:
 
 @cache
 def _get_worker_client(home_directory: Path) -> Client:
-    return Client(home_directory)
+    client = Client(home_directory)
+    # The first touch of huge pages costs more than a short-lived worker gains (journal/97-command-times.md).
+    client.session.buffers.uses_huge_pages = False
+    return client
 
 
 def _consume_in_worker(
