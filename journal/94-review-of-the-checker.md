@@ -21,6 +21,16 @@ monotonic clock. **It is as strict as before.**
 The failing history had no monotonic times, so the change was never applied to it. That the machine was suspended rests
 on the evidence in journal 71. The runs of journal 95 are the real test.
 
+## The change to `ControlledRound.close` (9c9aa2f)
+
+This test function signs a close record with every validator's key and submits it as a client. It now accepts a refusal.
+**It is as strict as before:** it does so only if the round's committed close, read with its proof, equals the submitted
+record. A close that the validators made themselves, or none, still raises.
+
+Could the refusal hide a product bug, in which a user's hedged request commits and is reported as refused? A close has
+no duplicate rule, but no product code submits one as a client. Updates, revocations, models, exclusions, proposals,
+approvals, withdrawals, edits, node states and relocations were read for this: a repeated one gets the committed record.
+
 ## Gaps, closed in 142e3bc
 
 | Wrong behavior that passed | Now |
