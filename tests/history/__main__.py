@@ -38,11 +38,12 @@ def main():
 @click.option("--mean-gap-seconds", default=3.0, show_default=True, help="The mean time between two faults.")
 @click.option("--max-fault-seconds", default=12.0, show_default=True)
 @click.option("--deadline-seconds", default=4.0, show_default=True, help="The rounds' deadline.")
-def run_all(directory, seed, members, **durations):
+@click.option("--loss-phase-interval", default=2, show_default=True, help="Phases per forced node loss.")
+def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
     from tests.history.run import Scenario, run_scenario
 
-    scenario = Scenario(seed, members, **durations)
+    scenario = Scenario(seed, members, **options)
     run_scenario(directory.absolute(), scenario, click.echo)
     check_directory(directory / "history")
 

@@ -24,7 +24,11 @@ LAYOUT = {
 
 @dataclass
 class Scenario:
-    """`seconds` counts only the phases with faults. `required_kinds` are injected first, in order."""
+    """`seconds` counts only the phases with faults. `required_kinds` are injected first, in order.
+
+    Every `loss_phase_interval`-th phase begins with a loss of storage nodes; 0 disables that. The loss needs
+    a phase's whole damage budget, so a random draw rarely permits it.
+    """
 
     seed: int
     member_count: int = 7
@@ -35,6 +39,7 @@ class Scenario:
     max_fault_seconds: float = 12
     deadline_seconds: float = 4
     required_kinds: tuple[str, ...] = ()
+    loss_phase_interval: int = 0
 
 
 def write_layout(path):
@@ -45,9 +50,13 @@ def write_layout(path):
 def _run_phases(system, scenario, report_progress):
     injector = FaultInjector(system, scenario.seed, scenario.max_fault_seconds)
     remaining_seconds, required_kinds = scenario.seconds, scenario.required_kinds
+    phase_number = 0
     while system.await_progress() and system.await_repair() and remaining_seconds > 0:
         report_progress(f"{time.strftime('%X')} recovered; {remaining_seconds:.0f} s of faults remain")
         injector.reset_damage()
+        phase_number += 1
+        if scenario.loss_phase_interval and phase_number % scenario.loss_phase_interval == 0:
+            required_kinds = ("lose_nodes", *required_kinds)
         seconds = min(remaining_seconds, scenario.phase_seconds)
         injector.run_phase(seconds, scenario.mean_gap_seconds, required_kinds)
         remaining_seconds, required_kinds = remaining_seconds - seconds, ()
