@@ -30,3 +30,14 @@ A member can still force that rebuild. Keeping announced payloads until they are
 
 The check of announced against certified holders also stopped at the shorter list, so a short announcement hid wrong
 holders from it. It now compares the whole lists. That change has no test: it only saves time.
+
+## Two tests whose fault did not always occur
+
+A run on two shared cores failed two tests. In both, the round was right, and the assertion that the fault had *happened* failed.
+
+- The stalled announcement is added by the first aggregator for certain, but the other two could finish the round before its
+  timeout. The test now pauses the third, so the round depends on the first.
+- The clients still avoided the faulty nodes after the previous case, so no upload was refused. They now start each case
+  without that memory.
+
+Both changes make the fault certain. No assertion, limit or seed changed.

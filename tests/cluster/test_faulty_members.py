@@ -233,5 +233,11 @@ def test_announced_update_whose_holders_stop_answering_does_not_hold_up_the_roun
         update = CraftedUpdate(cluster, SENDER, current.updates[SENDER])
         announce_until_added(update, [receipt.node_id for receipt in update.upload_shards()])
         trigger.touch()
-        finish_round(current)
+        # Without the last of the three aggregators, the round needs the one that added the update.
+        last_aggregator = f"{cluster.genesis.config.aggregators[-1]}-aggregator"
+        cluster.pause(last_aggregator)
+        try:
+            finish_round(current)
+        finally:
+            cluster.resume(last_aggregator)
     assert "building the sums again: TimeoutError" in cluster.read_log(f"{SENDER}-aggregator")

@@ -3,6 +3,7 @@
 import pytest
 
 from fedvault import Client, IntegrityError
+from fedvault.client.hedging import NodeHealth
 from tests.cluster.harness import TIMEOUT, write_small_layout
 from tests.support import faulty_storage as behaviors
 from tests.support.faulty_rounds import ControlledRound, flatten_tensors
@@ -45,6 +46,9 @@ def test_round_and_reads_are_right_with_a_faulty_member_of_four_nodes(shared_clu
     cluster = shared_cluster
     current = ControlledRound(cluster)
     with run_faulty(cluster, behavior, cluster.list_names("storage", "member-00"), *arguments):
+        # A client that still avoids these nodes after an earlier case would never meet the fault.
+        for member in cluster.members:
+            cluster.get_client(member).session.reader.health = NodeHealth()
         current.submit_updates()
         check_reads(current, current.check_model())
 
