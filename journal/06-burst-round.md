@@ -69,3 +69,9 @@ The same effect makes the *first* round on A take 8 to 16 s, while 25 GB are tou
   would still have to see every byte.
 - **An integrity-only TLS suite for shards**, which are ciphertext already. It would save 11 of the 15.8 AES passes, but
   the headline is to include TLS as users know it.
+
+## Taken back: slower following on storage nodes
+To save signature checks, a node paused 4 s instead of 1 s after a block with updates. I never measured that by itself. Late
+on, the membership test failed once because a process did not answer a few seconds after its member rotated every key. No
+process had crashed. The likely cause is that a node learned of its new key up to 4 s late, and was reopening its server
+just then. The pause is 1 s again, and the test is unchanged.

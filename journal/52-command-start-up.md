@@ -39,3 +39,9 @@ One of these runs ended with SIGSEGV after printing its result, with "memoryview
 cffi pointers that were exported from memoryviews. When both are garbage in a cycle, CPython may clear the memoryview first, and
 crashes when the pointer is released. It could also have hit any program that dropped a `Client`. The pointers now export from
 the underlying mappings. A first test did not reproduce it; one that controls the order of creation does so every time.
+
+## A lost SIGTERM
+
+A test that terminates `audit export` hung once under load. The command's standard error had the cause: the signal's
+`KeyboardInterrupt` was raised inside a weak reference callback, where Python prints and discards exceptions. Any command could
+so ignore Ctrl-C. `sys.unraisablehook` now sends the signal again, and a test raises it inside a finalizer.

@@ -6,6 +6,7 @@ import importlib
 import os
 import signal
 import sys
+import threading
 from collections.abc import Sequence
 
 import click
@@ -111,6 +112,16 @@ def run_command(arguments: Sequence[str]) -> int:
     return status if isinstance(status, int) else 0
 
 
+def repeat_ignored_interrupt(unraisable: "sys.UnraisableHookArgs") -> None:
+    """Python discards an exception that is raised inside a finalizer, and with it the user's signal."""
+    if unraisable.exc_type is KeyboardInterrupt:
+        timer = threading.Timer(0.05, signal.pthread_kill, (threading.main_thread().ident, signal.SIGINT))
+        timer.daemon = True
+        timer.start()
+    else:
+        sys.__unraisablehook__(unraisable)
+
+
 def main() -> None:
     # No command uses BLAS, whose thread per core spins when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -119,6 +130,7 @@ def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) == signal.SIG_DFL:
             signal.signal(signal_number, signal.default_int_handler)
+    sys.unraisablehook = repeat_ignored_interrupt
     exit_status = run_command(sys.argv[1:])
     # The interpreter's final collections would otherwise traverse every object of every imported module.
     gc.freeze()

@@ -7,13 +7,10 @@ from collections.abc import Callable, Sequence
 
 from fedvault.client.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.formats.blocks import Block, BlockBatch
-from fedvault.formats.round_records import UpdateRecord
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.tasks import ConditionWaiters, start_tasks, wait_at_most
 
 LAZY_INTERVAL_SECONDS = 1.0
-# While updates arrive, a node gains nothing from seeing them soon, and competes with the round for CPU time.
-MID_ROUND_INTERVAL_SECONDS = 4.0
 # An idle poll asks two validators and then starts again, so the node keeps two connections, not one to each.
 LAZY_HEDGE_SECONDS = 20.0
 LAZY_POLL_SECONDS = 28.0
@@ -69,7 +66,4 @@ class LedgerFollower:
             return
         if self._replica.state.config_digest != self._ledger.head.state.config_digest:
             await self._ledger.wait_for_head(self._replica.header.height)
-        is_mid_round = any(isinstance(record, UpdateRecord) for record in batch.blocks[-1].records)
-        await wait_at_most(
-            self._has_waiters.wait(), MID_ROUND_INTERVAL_SECONDS if is_mid_round else LAZY_INTERVAL_SECONDS
-        )
+        await wait_at_most(self._has_waiters.wait(), LAZY_INTERVAL_SECONDS)
