@@ -75,3 +75,12 @@ To save signature checks, a node paused 4 s instead of 1 s after a block with up
 on, the membership test failed once because a process did not answer a few seconds after its member rotated every key. No
 process had crashed. The likely cause is that a node learned of its new key up to 4 s late, and was reopening its server
 just then. The pause is 1 s again, and the test is unchanged.
+
+## Late measurements (machine A, commit 0405514)
+The disk was slower than in the runs above, for the peers too: bursts took 2.57-2.83 s, and MinIO's 4.30-4.54 s against
+3.81-3.89 s an hour earlier. Only ratios within one run compare.
+
+- With the earlier hedge (entry 07), a paused holder took 4.01 s against a healthy 2.56-2.90 s.
+- A paused aggregator took 6.35 s, where an earlier run had 4.01 s. I did not get a timeline. My guess is that a standby's
+  read buffers are first touched at that moment.
+- One aggregator on 8 cores reached 1.3-1.9 GB/s. Its CPU time in a burst (7.2 s for 2.4 GB) had made me expect 2.7.
