@@ -28,3 +28,9 @@ The test rotates all 9 keys of all 4 members, interrupts each rotation, and then
   until the fourth rotation, because one unchanged validator is enough to learn the rest.
 - By reading: a storage node found its id by its public keys. After losing its key it would not have recognized its data
   directory or its earlier shards. It now uses its name.
+
+## A submission that spans the rotation of the submit key
+
+The history test under governance changes failed once with a final `unauthorized`: the key was rotated between a statement's
+signature and its commit. Nothing was lost, but the refusal was wrong, since the home had the new key. The client now signs the
+same fingerprint again. The window is under 100 ms, and only that test reaches it, by chance.

@@ -196,6 +196,10 @@ class _Submission:
             except (RefusedError, InvalidInputError, UnavailableError) as error:
                 if certificate := await self._check_ledger():
                     return certificate
+                key, consortium_id = _load_submit_key(self.session, self.ledger.head), upload.consortium_id
+                if key.sign(Tag.STATEMENT, consortium_id, signed.statement) != signed.signature:
+                    # The key was rotated meanwhile. Signing the same fingerprint again is not a conflict.
+                    return await self.run()
                 is_ledger_refusal = len(upload.receipts) == signed.statement.blob.header.code.shard_count
                 if is_ledger_refusal or error.code == "no_capacity":
                     raise
