@@ -190,7 +190,8 @@ class SyntheticHistory:
         start, end = build_key(Table.BLOB, first_round), build_key(Table.BLOB, 2**60)
 
         def create_relocation(entry):
-            signature = new_key.sign(Tag.RECEIPT, genesis.consortium_id, create_move_claim(entry, 1))
+            claim = create_move_claim(genesis.config, entry, 1)
+            signature = new_key.sign(Tag.RECEIPT, genesis.consortium_id, claim)
             return Relocation(entry, (Move(1, Receipt(new_id, signature)),))
 
         with closing(LedgerDatabase(self.database_path)) as database:

@@ -67,6 +67,8 @@ class Simulation:
         # Deletions that are decided and not yet executed.
         self.deletions = []
         self.deleted_counts = {Verdict.DELETE: 0, Verdict.DELETE_IF_COPIED: 0}
+        # Deletions of repaired shards whose generation the ledger has not reached.
+        self.voided_count = 0
         (model,) = self.list_entries()
         for index, node_id in enumerate(model.holders):
             self.nodes[node_id].store(model.blob, index, 0)
@@ -129,8 +131,8 @@ class Simulation:
         entry, index = self.random.choice(shards)
         node_id = repair.select_new_holder(config, entry.holders, index, self.shuffle_active_nodes())
         if node_id is not None:
-            self.nodes[node_id].store(entry.blob, index, entry.generations[index] + 1)
-            move = create_move(self.consortium, head, entry, index, node_id)
+            self.nodes[node_id].store(entry.blob, index, repair.compute_next_generation(config, entry, index))
+            move = create_move(self.consortium, repairer.replica, entry, index, node_id)
             self.records.append(create_relocation_record(self.consortium, head, entry, move))
 
     def follow_ledger(self):
@@ -157,11 +159,12 @@ class Simulation:
             if entry is None:
                 entry = get_entry(self.ledger, key.round_number, node.files[key].header.member)
                 entry = entry if entry and entry.ledger_index < state.record_count else None
-            verdict = self.decide(key, node.node_id, entry, state.round.number)
+            verdict = self.decide(key, node.node_id, entry, node.replica.config, state.round.number)
             if verdict is Verdict.DELETE or (
                 verdict is Verdict.DELETE_IF_COPIED and self.is_copied(key, entry)
             ):
                 self.deletions.append((node, key, verdict))
+                self.voided_count += entry is not None and key.generation > entry.generations[key.shard_index]
 
     def is_copied(self, key, entry):
         holder = self.nodes[entry.holders[key.shard_index]]
@@ -211,13 +214,20 @@ class Simulation:
             assignments = node.database.list_assignments(FIRST_POSITION, 10_000)
             assert {item.key for item in assignments if not item.is_damaged} == keys
             assert node.database.get_totals().assigned_count == len(keys)
-            current_round = self.ledger.head.state.round.number
+            config, current_round = self.ledger.head.config, self.ledger.head.state.round.number
             for key in node.files.keys() - keys:
                 entry = get_entry(self.ledger, key.round_number, node.files[key].header.member)
-                if decide_collection(key, node.node_id, entry, current_round) is Verdict.KEEP:
-                    assert key.round_number == current_round or (
-                        key.generation == entry.generations[key.shard_index] + 1
-                    )
+                if decide_collection(key, node.node_id, entry, config, current_round) is Verdict.KEEP:
+                    assert key.round_number == current_round or self.can_commit_move(node, key, entry)
+
+    def can_commit_move(self, node, key, entry):
+        """Return whether the shard has to move, and the ledger would then assign the file `key`."""
+        config = self.ledger.head.config
+        move = create_move(self.consortium, self.ledger.head, entry, key.shard_index, node.node_id)
+        return (
+            key.shard_index in repair.find_movable_shards(config, entry)
+            and repair.apply_moves(config, entry, [move]).generations[key.shard_index] == key.generation
+        )
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -228,26 +238,50 @@ def test_no_certified_shard_is_deleted(seed):
     assert all(simulation.deleted_counts.values())
 
 
-def decide_in_open_round(key, node_id, entry, current_round):
-    return decide_collection(key, node_id, entry, current_round + 1)
+def test_voided_moves_are_collected():
+    simulation = Simulation(0, decide_collection)
+    simulation.run()
+    assert simulation.voided_count > 0
 
 
-def decide_without_pending_receipts(key, node_id, entry, current_round):
+def decide_in_open_round(key, node_id, entry, config, current_round):
+    return decide_collection(key, node_id, entry, config, current_round + 1)
+
+
+def decide_without_pending_receipts(key, node_id, entry, config, current_round):
     if entry and key.generation > entry.generations[key.shard_index]:
         return Verdict.DELETE
-    return decide_collection(key, node_id, entry, current_round)
+    return decide_collection(key, node_id, entry, config, current_round)
 
 
-def decide_by_holder_only(key, node_id, entry, current_round):
+def decide_by_holder_only(key, node_id, entry, config, current_round):
     if entry and entry.holders[key.shard_index] != node_id and key.round_number < current_round:
         return Verdict.DELETE_IF_COPIED
-    return decide_collection(key, node_id, entry, current_round)
+    return decide_collection(key, node_id, entry, config, current_round)
+
+
+def decide_by_holder_state(key, node_id, entry, config, current_round):
+    is_pending = entry and key.generation > entry.generations[key.shard_index]
+    if is_pending and config.nodes[entry.holders[key.shard_index]].state == "active":
+        return Verdict.DELETE_IF_COPIED
+    return decide_collection(key, node_id, entry, config, current_round)
 
 
 @pytest.mark.parametrize(
-    "decide", [decide_in_open_round, decide_without_pending_receipts, decide_by_holder_only]
+    "decide",
+    [decide_in_open_round, decide_without_pending_receipts, decide_by_holder_only, decide_by_holder_state],
 )
 def test_planted_bug_is_caught(decide):
     with pytest.raises(CertifiedShardDeleted):
         for seed in range(40):
             Simulation(seed, decide).run()
+
+
+def test_ledger_that_accepts_a_voided_receipt_is_caught(monkeypatch):
+    """The collector keeps its rule, and the ledger ignores reinstatements."""
+    monkeypatch.setattr(
+        repair, "compute_next_generation", lambda config, entry, index: entry.generations[index] + 1
+    )
+    with pytest.raises(CertifiedShardDeleted):
+        for seed in range(40):
+            Simulation(seed, decide_collection).run()

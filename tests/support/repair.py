@@ -33,7 +33,8 @@ def create_loss_record(consortium, snapshot, node_id, signers=None):
 
 
 def create_move(consortium, snapshot, entry, shard_index, node_id):
-    key, claim = snapshot.config.nodes[node_id].endpoint.public_key, create_move_claim(entry, shard_index)
+    key = snapshot.config.nodes[node_id].endpoint.public_key
+    claim = create_move_claim(snapshot.config, entry, shard_index)
     return Move(shard_index, Receipt(node_id, consortium.sign(key, Tag.RECEIPT, claim)))
 
 

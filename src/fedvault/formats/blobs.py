@@ -50,7 +50,7 @@ class Receipt(Struct, frozen=True):
 
 
 class ReceiptClaim(Struct, frozen=True):
-    """`generation` is 0 for an upload, and grows by 1 with each relocation of the shard."""
+    """`generation` is 0 for an upload, and grows with each relocation of the shard."""
 
     blob: Blob
     shard_index: Unsigned

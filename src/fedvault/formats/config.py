@@ -30,12 +30,16 @@ class Endpoint(Document, frozen=True):
 
 
 class StorageNode(Document, frozen=True):
-    """`node_id` is never reused. Only an active node takes new shards."""
+    """`node_id` is never reused. Only an active node takes new shards.
+
+    `reinstatement_count` counts its returns to `active`. Each one voids the pending moves of its shards.
+    """
 
     node_id: Unsigned
     name: Name
     endpoint: Endpoint
     state: Literal["active", "draining", "lost"] = "active"
+    reinstatement_count: Unsigned = 0
 
 
 class Aggregator(Document, frozen=True):

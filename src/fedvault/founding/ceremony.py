@@ -58,7 +58,9 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
                 raise InvalidInputError(
                     f"members[{index}].{key} is {value!r}, expected {expected!r} as in its public file"
                 )
-        nodes = tuple(replace(node, node_id=next(node_ids)) for node in member.storage_nodes)
+        nodes = tuple(
+            replace(node, node_id=next(node_ids), reinstatement_count=0) for node in member.storage_nodes
+        )
         members.append(replace(member, weight=entry.weight, storage_nodes=nodes))
     return tuple(members)
 

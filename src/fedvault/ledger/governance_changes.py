@@ -128,7 +128,7 @@ def _add_organization(config: Config, organization: Organization) -> Config:
     if isinstance(organization, Auditor):
         return replace(config, auditors=(*config.auditors, organization))
     nodes = tuple(
-        replace(node, node_id=node_id, state="active")
+        replace(node, node_id=node_id, state="active", reinstatement_count=0)
         for node_id, node in enumerate(organization.storage_nodes, _get_next_node_id(config))
     )
     member = _check_node_count(replace(organization, storage_nodes=nodes))

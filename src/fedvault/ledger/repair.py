@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import ReceiptClaim
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
@@ -34,10 +34,10 @@ def get_node_owner(config: Config, node_id: int) -> Member:
 
 
 def _replace_node_state(config: Config, node_id: int, state: NodeState, sequence: int) -> Config:
-    owner = config.node_owners[node_id]
-    nodes = tuple(
-        replace(node, state=state) if node.node_id == node_id else node for node in owner.storage_nodes
-    )
+    owner, node = config.node_owners[node_id], config.nodes[node_id]
+    is_reinstated = state == "active" and node.state != "active"
+    node = replace(node, state=state, reinstatement_count=node.reinstatement_count + is_reinstated)
+    nodes = tuple(node if item.node_id == node_id else item for item in owner.storage_nodes)
     changed = replace(owner, storage_nodes=nodes, sequence=sequence)
     return replace(config, members=tuple(changed if item is owner else item for item in config.members))
 
@@ -100,15 +100,21 @@ def select_new_holder(
     return next(iter(select_nodes(config, config.storage, others, candidates, 1)), None)
 
 
-def create_move_claim(entry: BlobEntry, shard_index: int) -> ReceiptClaim:
-    return ReceiptClaim(entry.blob, shard_index, entry.generations[shard_index] + 1)
+def compute_next_generation(config: Config, entry: BlobEntry, shard_index: int) -> int:
+    """Return the generation that a move of the shard creates. No later move creates a lower one."""
+    holder = config.nodes[entry.holders[shard_index]]
+    return entry.generations[shard_index] + 1 + holder.reinstatement_count
 
 
-def apply_moves(entry: BlobEntry, moves: Sequence[Move]) -> BlobEntry:
+def create_move_claim(config: Config, entry: BlobEntry, shard_index: int) -> ReceiptClaim:
+    return ReceiptClaim(entry.blob, shard_index, compute_next_generation(config, entry, shard_index))
+
+
+def apply_moves(config: Config, entry: BlobEntry, moves: Sequence[Move]) -> BlobEntry:
     holders, generations = list(entry.holders), list(entry.generations)
     for move in moves:
         holders[move.shard_index] = move.receipt.node_id
-        generations[move.shard_index] += 1
+        generations[move.shard_index] = compute_next_generation(config, entry, move.shard_index)
     return replace(entry, holders=tuple(holders), generations=tuple(generations))
 
 
@@ -118,10 +124,15 @@ def check_relocation(consortium_id: bytes, config: Config, relocation: Relocatio
     for move in relocation.moves:
         if move.shard_index not in find_movable_shards(config, entry):
             raise RefusedError(f"shard {move.shard_index} is not on a lost or draining node", "replay")
-        check_receipt(consortium_id, config, create_move_claim(entry, move.shard_index), move.receipt)
+        claim = create_move_claim(config, entry, move.shard_index)
+        try:
+            check_receipt(consortium_id, config, claim, move.receipt)
+        except UnavailableError as error:
+            # The repairer would submit the same record forever after a retryable error.
+            raise RefusedError(str(error), "replay") from None
         if select_new_holder(config, entry.holders, move.shard_index, [move.receipt.node_id]) is None:
             raise InvalidInputError(f"moving shard {move.shard_index} repeats a node or exceeds a cap")
-        entry = apply_moves(entry, [move])
+        entry = apply_moves(config, entry, [move])
 
 
 def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
@@ -141,4 +152,4 @@ def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
                 raise RefusedError(f"the relocation for {subject} is outdated", "replay")
             if transition.verify_signatures:
                 check_relocation(transition.genesis.consortium_id, config, relocation)
-        transition.tables.put(key, apply_moves(entry, relocation.moves))
+        transition.tables.put(key, apply_moves(config, entry, relocation.moves))

@@ -114,6 +114,30 @@ def test_invalid_moves_are_refused(store, targets):
         store.ledger.check_record(store.create_relocation(*targets))
 
 
+def test_reinstatement_voids_a_pending_move(store):
+    store.set_state(0, "draining")
+    pending = store.create_relocation((0, 6))
+    store.set_state(0, "lost")
+    store.set_state(1, "lost")
+    store.set_state(1, "active")
+    store.ledger.check_record(pending)
+    store.set_state(0, "active")
+    store.set_state(0, "lost")
+    with pytest.raises(RefusedError, match="receipt"):
+        store.ledger.check_record(pending)
+    store.commit(store.create_relocation((0, 6)))
+    assert store.entry.generations == (2, 0, 0)
+
+
+def test_move_to_a_node_that_is_lost_meanwhile_gets_a_final_refusal(store):
+    """A client retries a record for as long as the validators answer UnavailableError."""
+    store.set_state(0, "lost")
+    pending = store.create_relocation((0, 6))
+    store.set_state(6, "lost")
+    with pytest.raises(RefusedError, match="not active"):
+        store.ledger.check_record(pending)
+
+
 def test_receipt_of_an_earlier_generation_cannot_be_reused(store):
     store.set_state(0, "lost")
     outdated = store.create_relocation((0, 8))

@@ -9,8 +9,10 @@ from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.disk.shard_files import DamagedShardError, ShardKey
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.config import Config
 from fedvault.formats.requests import BlobQuery
 from fedvault.formats.state import BlobEntry
+from fedvault.ledger.repair import compute_next_generation, find_movable_shards
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.tasks import run_with_timeout
@@ -29,8 +31,10 @@ class Verdict(Enum):
     DELETE_IF_COPIED = auto()
 
 
-def decide_collection(key: ShardKey, node_id: int, entry: BlobEntry | None, current_round: int) -> Verdict:
-    """Decide about the file `key`, given its blob's `entry` at a time when `current_round` had opened.
+def decide_collection(
+    key: ShardKey, node_id: int, entry: BlobEntry | None, config: Config, current_round: int
+) -> Verdict:
+    """Decide about the file `key`. Its blob's `entry` must be no older than `config` and `current_round`.
 
     Each reason to delete stays true in every later state of the ledger, so a stale node is safe.
     DELETE_IF_COPIED also needs a verified read of the shard from its holder in `entry`.
@@ -40,10 +44,22 @@ def decide_collection(key: ShardKey, node_id: int, entry: BlobEntry | None, curr
     if entry is None or entry.blob.shard_root != key.shard_root or key.shard_index >= len(entry.holders):
         return Verdict.DELETE
     holder, generation = entry.holders[key.shard_index], entry.generations[key.shard_index]
-    # The receipt for a generation that the ledger has not reached may still commit.
-    if key.generation > generation or (holder, generation) == (node_id, key.generation):
+    if (holder, generation) == (node_id, key.generation) or holder not in config.nodes:
         return Verdict.KEEP
-    return Verdict.DELETE if generation == 0 else Verdict.DELETE_IF_COPIED
+    # The receipt may still commit, unless the holder's reinstatement has made the ledger skip its generation.
+    if key.generation >= compute_next_generation(config, entry, key.shard_index):
+        return Verdict.KEEP
+    return Verdict.DELETE if key.generation == generation == 0 else Verdict.DELETE_IF_COPIED
+
+
+def _is_pending_move(key: ShardKey, entry: BlobEntry | None, config: Config) -> bool:
+    """Return whether a relocation could assign the file `key` under `config`."""
+    return (
+        entry is not None
+        and config.nodes.keys() >= set(entry.holders)
+        and key.shard_index in find_movable_shards(config, entry)
+        and key.generation == compute_next_generation(config, entry, key.shard_index)
+    )
 
 
 class Collector:
@@ -68,7 +84,7 @@ class Collector:
     async def _apply_verdict(self, key: ShardKey, entry: BlobEntry | None, verdict: Verdict) -> None:
         if verdict is Verdict.KEEP:
             # A relocation that a correct repairer could have sent stops counting against its sender.
-            is_plausible = entry is not None and key.generation <= entry.generations[key.shard_index] + 1
+            is_plausible = _is_pending_move(key, entry, self._node.replica.config)
             check_at = time.time() + PENDING_RETRY_SECONDS
             self._database.postpone_unassigned(key, check_at, clear_sender=is_plausible)
         elif verdict is Verdict.DELETE or (entry is not None and await self._is_copied(key, entry)):
@@ -91,13 +107,14 @@ class Collector:
             answer = await run_with_timeout(query, QUERY_TIMEOUT_SECONDS)
             if answer is not None and answer.blob.shard_root == key.shard_root:
                 entry = answer
-        verdict = decide_collection(key, node.node_id, entry, head.state.round.number)
+        verdict = decide_collection(key, node.node_id, entry, head.config, head.state.round.number)
         await self._apply_verdict(key, entry, verdict)
 
     async def collect_garbage(self) -> None:
         """Check the unassigned files that are due, or pause if there are none."""
         node = self._node
-        current_round = node.replica.state.round.number
+        # The loop awaits, and a later config would be newer than the entries in `queue`.
+        config, current_round = node.replica.config, node.replica.state.round.number
         queue = self._database.list_collection_queue(time.time(), current_round)
         shards = [shard for shard in queue if shard.key not in node.incoming]
         unknown = []
@@ -107,7 +124,7 @@ class Collector:
                 if key not in node.incoming:
                     self._database.delete_unassigned(key)
                 continue
-            verdict = decide_collection(key, node.node_id, entry, current_round)
+            verdict = decide_collection(key, node.node_id, entry, config, current_round)
             if entry is None or verdict is Verdict.KEEP:
                 unknown.append(key)
             else:

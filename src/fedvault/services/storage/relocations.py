@@ -47,7 +47,7 @@ class Relocator:
         ranking = rank_nodes(config, self._node.consortium_id, header.round_number, header.member)
         ranking = [node_id for node_id in ranking if node_id not in failed_nodes]
         ranking.sort(key=lambda node_id: self._health.is_suspect(config.nodes[node_id].endpoint))
-        entry = repair.apply_moves(entry, done)
+        entry = repair.apply_moves(config, entry, done)
         holders, targets = list(entry.holders), {}
         for index in repair.find_movable_shards(config, entry):
             if (node_id := repair.select_new_holder(config, holders, index, ranking)) is not None:
@@ -55,7 +55,8 @@ class Relocator:
         return targets
 
     async def _send_shard(self, entry: BlobEntry, image: ShardImage, node_id: int) -> Receipt | None:
-        node, claim = self._node, repair.create_move_claim(entry, image.shard_index)
+        node = self._node
+        claim = repair.create_move_claim(node.replica.config, entry, image.shard_index)
         endpoint = node.replica.config.nodes[node_id].endpoint
         request, timeout = StoreRepairedShard(claim, image.table), compute_transfer_timeout(len(image.data))
         try:
