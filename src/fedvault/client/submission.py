@@ -72,13 +72,17 @@ class _Submission:
                 f"the update may have been certified, but the validators now refuse {self.member!r}: {error}"
             ) from error
 
+    def _check_permission(self, head: Head) -> None:
+        """Raise RefusedError unless the member may submit in the round at `head`."""
+        authorization.check_round_open(head.state.round, self.round_number)
+        head.round_config.get_active_member(self.member)
+        _load_submit_key(self.session, head)
+
     async def _check_ledger(self) -> results.Certificate | None:
         """After a read barrier: return the existing certificate, raise a final refusal, or return None."""
         (head, entry), round_number = await self._read_own_entry(), self.round_number
         if entry is None:
-            authorization.check_round_open(head.state.round, round_number)
-            head.round_config.get_active_member(self.member)
-            _load_submit_key(self.session, head)
+            self._check_permission(head)
             return None
         if entry.fingerprint == self.fingerprint:
             return results.Certificate(round_number, self.member, entry.fingerprint.hex(), entry.ledger_index)
@@ -168,14 +172,11 @@ class _Submission:
 
     def _is_ready(self, head: Head) -> bool:
         """Return whether `head`, which may be stale, gives no reason for a refusal."""
-        round_state = head.state.round
         try:
-            authorization.check_round_open(round_state, self.round_number)
-            head.round_config.get_active_member(self.member)
-            _load_submit_key(self.session, head)
+            self._check_permission(head)
         except RefusedError:
             return False
-        return round_state.find_update(self.member) is None
+        return head.state.round.find_update(self.member) is None
 
     async def run(self) -> results.Certificate:
         set_stage("waiting for a validator")
@@ -196,14 +197,14 @@ class _Submission:
             except (RefusedError, InvalidInputError, UnavailableError) as error:
                 if certificate := await self._check_ledger():
                     return certificate
-                key, consortium_id = _load_submit_key(self.session, self.ledger.head), upload.consortium_id
-                if key.sign(Tag.STATEMENT, consortium_id, signed.statement) != signed.signature:
+                try:
+                    authorization.check_sender(self.session.genesis, self.ledger.head.config, signed)
+                except RefusedError:
                     # The key was rotated meanwhile. Signing the same fingerprint again is not a conflict.
                     return await self.run()
                 is_ledger_refusal = len(upload.receipts) == signed.statement.blob.header.code.shard_count
                 if is_ledger_refusal or error.code == "no_capacity":
                     raise
-                authorization.check_sender(self.session.genesis, self.ledger.head.config, signed)
                 set_stage(f"retrying: {error}", "unavailable")
                 await asyncio.sleep(UPLOAD_RETRY_SECONDS)
 
@@ -242,18 +243,30 @@ async def find_round_of_parent(session: Session, payload: memoryview, parent: by
     )
 
 
+def _load_revocation_key(session: Session, head: Head) -> SigningKey:
+    try:
+        return _load_submit_key(session, head)
+    except RefusedError:
+        admin_key = head.config.get_active_member(session.home.name).admin_key
+        return session.home.load_signing_key("admin", admin_key)
+
+
 async def revoke_update(session: Session, round_number: int, reason: str) -> results.Revocation:
     """Revoke the member's certified update, with the admin key if the submit key is disabled."""
     _check_member_home(session)
-    member, home = session.home.name, session.home
+    member = session.home.name
     found = await find_certified(session.ledger, round_number, member)
     assert isinstance(found.proof.record, UpdateRecord)
     revocation = Revocation(round_number, member, found.proof.record.signed.statement.fingerprint, reason)
     head = await session.ledger.wait_for_head(found.proof.anchor.commit.header.height)
-    try:
-        key = _load_submit_key(session, head)
-    except RefusedError:
-        key = home.load_signing_key("admin", head.config.get_active_member(member).admin_key)
-    signature = key.sign(Tag.REVOCATION, session.genesis.consortium_id, revocation)
-    proof = await session.ledger.submit_record(RevocationRecord(revocation, signature))
-    return results.Revocation(round_number, member, proof.ledger_index)
+    while True:
+        key = _load_revocation_key(session, head)
+        signature = key.sign(Tag.REVOCATION, session.genesis.consortium_id, revocation)
+        try:
+            proof = await session.ledger.submit_record(RevocationRecord(revocation, signature))
+            return results.Revocation(round_number, member, proof.ledger_index)
+        except RefusedError:
+            # The key may have been rotated or disabled since `head`.
+            head = await session.ledger.read_barrier()
+            if _load_revocation_key(session, head).public_key == key.public_key:
+                raise

@@ -1,0 +1,81 @@
+"""Requests that overlap a key rotation at a known point."""
+
+import asyncio
+
+import pytest
+
+from fedvault.client import submission
+from fedvault.errors import RefusedError
+from fedvault.formats.round_records import RevocationRecord, UpdateRecord
+from tests.cluster.harness import TIMEOUT
+
+ROTATE, DISABLE = ("keys", "rotate", "submit"), ("keys", "disable-submit")
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    """Each test has its own member, and round 1 stays open."""
+    return create_module_cluster(7, storage_nodes=1)
+
+
+@pytest.fixture
+def run_before_call(cluster, monkeypatch):
+    """Return a function that runs a command of `member` before the first call of `owner.name`."""
+
+    def install(member, command, owner, name, is_selected=lambda *arguments: True):
+        original, results = getattr(owner, name), []
+
+        async def call(*arguments):
+            if not results and is_selected(*arguments):
+                results.append(await asyncio.to_thread(cluster.run_cli, *command, home=member))
+            return await original(*arguments)
+
+        monkeypatch.setattr(owner, name, call)
+        return results
+
+    return install
+
+
+def run_before_commit(run_before_call, client, command, record_type):
+    def is_selected(record):
+        return isinstance(record, record_type)
+
+    return run_before_call(client.home.name, command, client.session.ledger, "submit_record", is_selected)
+
+
+def submit_update(cluster, member):
+    return cluster.get_client(member).submit_update(cluster.create_update(member, 1), 1, timeout=TIMEOUT)
+
+
+def find_update(cluster, member):
+    assert cluster.get_client().list_evidence() == []
+    return next((item for item in cluster.get_client().get_round(1).updates if item.member == member), None)
+
+
+def test_submit_key_is_rotated_between_the_signature_and_the_upload(cluster, run_before_call):
+    results = run_before_call("member-00", ROTATE, submission, "certify_blob")
+    certificate = submit_update(cluster, "member-00")
+    assert results[0]["ledger_index"] < certificate.ledger_index
+    assert find_update(cluster, "member-00").fingerprint == certificate.fingerprint
+
+
+def test_submit_key_is_rotated_between_the_upload_and_the_commit(cluster, run_before_call):
+    results = run_before_commit(run_before_call, cluster.get_client("member-01"), ROTATE, UpdateRecord)
+    certificate = submit_update(cluster, "member-01")
+    assert results[0]["ledger_index"] < certificate.ledger_index
+    assert find_update(cluster, "member-01").fingerprint == certificate.fingerprint
+
+
+def test_submit_key_is_disabled_between_the_upload_and_the_commit(cluster, run_before_call):
+    run_before_commit(run_before_call, cluster.get_client("member-02"), DISABLE, UpdateRecord)
+    with pytest.raises(RefusedError, match="disabled"):
+        submit_update(cluster, "member-02")
+    assert find_update(cluster, "member-02") is None
+
+
+@pytest.mark.parametrize(("member", "command"), [("member-03", ROTATE), ("member-04", DISABLE)])
+def test_submit_key_changes_before_a_revocation_commits(cluster, run_before_call, member, command):
+    submit_update(cluster, member)
+    results = run_before_commit(run_before_call, cluster.get_client(member), command, RevocationRecord)
+    revocation = cluster.get_client(member).revoke_update(1, "test", timeout=TIMEOUT)
+    assert results[0]["ledger_index"] < revocation.ledger_index == find_update(cluster, member).revoked_index
