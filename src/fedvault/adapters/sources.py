@@ -170,6 +170,8 @@ def wrap_tensors(tensors: Mapping[str, Any]) -> dict[str, TensorSource]:
     """Return a source for each numpy array or torch tensor in `tensors`."""
     sources: dict[str, TensorSource] = {}
     for key, value in tensors.items():
+        if not isinstance(key, str):
+            raise InvalidInputError(f"the tensor name {key!r} has type {type(key).__name__}, expected str")
         array = convert_tensor(key, value)
         dtype = array.dtype if array.dtype.isnative else array.dtype.newbyteorder()
         if dtype.name not in SAFETENSORS_DTYPES:

@@ -1,40 +1,30 @@
 """The blocking Python API."""
 
 import asyncio
-import operator
 import os
 import threading
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import Annotated, Any, Self, TypeVar
 
 from blake3 import blake3
+from msgspec import Meta
 from msgspec.structs import replace
 
+from fedvault.arguments import Adapter, RoundNumber, check_arguments
 from fedvault.client import blob_reads, ledger_reads, results, submission
 from fedvault.client.session import Session
 from fedvault.disk.home import Home
 from fedvault.errors import InvalidInputError
+from fedvault.formats.encoding import Unsigned
 from fedvault.network.loop import create_event_loop
 from fedvault.tasks import cancel_tasks, run_with_timeout
-
-if TYPE_CHECKING:
-    from fedvault.adapters.reader import Adapter
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 300.0
-MAX_ROUND_NUMBER = 2**48
 MAX_NAME_BYTES = 96
 MAX_REASON_BYTES = 1000
-
-
-def _check_round_number(round_number: int) -> int:
-    if not hasattr(round_number, "__index__") or not 0 <= round_number <= MAX_ROUND_NUMBER:
-        raise InvalidInputError(
-            f"round_number={round_number!r} is not an integer from 0 to {MAX_ROUND_NUMBER}"
-        )
-    return operator.index(round_number)
 
 
 def check_text(name: str, text: str, max_bytes: int) -> None:
@@ -50,6 +40,7 @@ class Client:
     None waits without limit. `on_progress` is called, on another thread, with a description of each stage.
     """
 
+    @check_arguments
     def __init__(
         self, home: str | os.PathLike[str], on_progress: Callable[[str], None] | None = None
     ) -> None:
@@ -105,12 +96,13 @@ class Client:
         finally:
             future.cancel()
 
+    @check_arguments
     def submit_update(
         self,
-        adapter: "Adapter",
-        round_number: int | None = None,
+        adapter: Adapter,
+        round_number: RoundNumber | None = None,
         *,
-        parent: "Adapter | results.Model | None" = None,
+        parent: Adapter | results.Model | None = None,
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
         skip_checks: bool = False,
     ) -> results.Certificate:
@@ -133,69 +125,64 @@ class Client:
         payload = build_payload(adapter, genesis.spec, skip_checks=skip_checks, output=buffer)
 
         async def submit() -> results.Certificate:
-            if round_number is None:
+            if (number := round_number) is None:
                 number = await submission.find_round_of_parent(session, payload, parent_fingerprint)
-            else:
-                number = _check_round_number(round_number)
             return await submission.submit_update(session, payload, number, skip_checks)
 
         return self.run(submit(), timeout)
 
+    @check_arguments
     def revoke_update(
-        self, round_number: int, reason: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+        self, round_number: RoundNumber, reason: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Revocation:
         """Withdraw this member's update. After the round's close, this changes no model."""
         check_text("reason", reason, MAX_REASON_BYTES)
-        return self.run(
-            submission.revoke_update(self.session, _check_round_number(round_number), reason), timeout
-        )
+        return self.run(submission.revoke_update(self.session, round_number, reason), timeout)
 
+    @check_arguments
     def get_model(
-        self, round_number: int | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+        self, round_number: RoundNumber | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Model:
         """Return that round's model; by default the latest, which the current round starts from."""
-        number = None if round_number is None else _check_round_number(round_number)
-        return self.run(blob_reads.get_model(self.session, number), timeout)
+        return self.run(blob_reads.get_model(self.session, round_number), timeout)
 
-    def wait_for_model(self, round_number: int, timeout: float | None = None) -> results.Model:
+    @check_arguments
+    def wait_for_model(self, round_number: RoundNumber, timeout: float | None = None) -> results.Model:
         """Wait until the round ends, and return its model. Raise RefusedError if it ends without one."""
-        return self.run(
-            blob_reads.get_model(self.session, _check_round_number(round_number), wait=True), timeout
-        )
+        return self.run(blob_reads.get_model(self.session, round_number, wait=True), timeout)
 
+    @check_arguments
     def get_update(
-        self, round_number: int, member: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+        self, round_number: RoundNumber, member: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Update:
         """Return a certified update. Auditors may read any, and a member its own."""
         check_text("member", member, MAX_NAME_BYTES)
-        return self.run(
-            blob_reads.get_update(self.session, _check_round_number(round_number), member), timeout
-        )
+        return self.run(blob_reads.get_update(self.session, round_number, member), timeout)
 
+    @check_arguments
     def get_round(
-        self, round_number: int | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+        self, round_number: RoundNumber | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Round:
         """Return that round; by default the current one."""
-        number = None if round_number is None else _check_round_number(round_number)
-        return self.run(ledger_reads.get_round(self.session.ledger, number), timeout)
+        return self.run(ledger_reads.get_round(self.session.ledger, round_number), timeout)
 
+    @check_arguments
     def list_evidence(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> list[results.Evidence]:
         return self.run(ledger_reads.list_evidence(self.session.ledger), timeout)
 
+    @check_arguments
     def list_records(
         self,
         validator: str | None = None,
         *,
-        first_index: int = 0,
-        limit: int | None = None,
+        first_index: Unsigned = 0,
+        limit: Annotated[int, Meta(ge=1)] | None = None,
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> list[results.LogEntry]:
         """Return the ledger's records; with `validator`, the prefix that this member's validator has.
 
         A year has millions of records: read them in pages, with `first_index` and `limit`.
         """
-        if first_index < 0 or (limit is not None and limit < 1):
-            raise InvalidInputError(f"first_index={first_index} must be >= 0, and limit={limit} >= 1")
         return self.run(
             ledger_reads.list_records(self.session.ledger, validator, first_index, limit), timeout
         )

@@ -6,6 +6,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from fedvault.arguments import check_arguments
 from fedvault.disk.files import write_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats import statements
@@ -145,6 +146,7 @@ class Model:
     tensors: "dict[str, Array]" = field(repr=False)
     spec: AdapterSpec = field(repr=False)
 
+    @check_arguments
     def save(self, directory: str | os.PathLike[str]) -> None:
         """Write a PEFT adapter directory."""
         from fedvault.adapters.writer import save_adapter
@@ -178,6 +180,7 @@ class Update:
             )
         return layout.get_tensors(self.payload)
 
+    @check_arguments
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the payload, a safetensors file that only its owner can read."""
         try:

@@ -14,6 +14,7 @@ from flwr.common import Code, FitIns, ndarrays_to_parameters, parameters_to_ndar
 from flwr.compat.common.recorddict_compat import fitins_to_recorddict, recorddict_to_fitres
 
 from fedvault.adapters.names import normalize_name, normalize_names
+from fedvault.arguments import check_arguments
 from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
@@ -86,6 +87,7 @@ def _check_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> None:
         )
 
 
+@check_arguments
 def run_flower_client(
     flower_client: Any,
     home: str | os.PathLike[str],

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.arguments import RoundNumber, check_arguments
 from fedvault.client.api import Client
 from fedvault.client.results import Model
 from fedvault.disk.files import create_directory
@@ -33,6 +34,7 @@ class Participant:
     `timeout` bounds each request with its retries, in seconds; None retries without a limit.
     """
 
+    @check_arguments
     def __init__(
         self,
         home: str | os.PathLike[str],
@@ -59,7 +61,8 @@ class Participant:
             _logger.info("round %d: submitting the update of an earlier process", model.next_round)
             self._finish_round(model.next_round)
 
-    def complete_round(self, round_number: int, tensors: Mapping[str, Any]) -> Model:
+    @check_arguments
+    def complete_round(self, round_number: RoundNumber, tensors: Mapping[str, Any]) -> Model:
         """Submit `tensors`, wait for the round to end and return the model to train from next.
 
         A late update is discarded: it derives from an outdated model, so no later round may use it.

@@ -9,6 +9,7 @@ import torch.distributed
 from transformers import TrainerCallback
 
 from fedvault.adapters.payload import Array
+from fedvault.arguments import check_arguments
 from fedvault.client.results import Model
 from fedvault.errors import FedvaultError, InvalidInputError, create_error
 from fedvault.integrations.participant import Participant
@@ -44,6 +45,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     `timeout` bounds each wait for the consortium, in seconds. Only rank 0 reads `home`.
     """
 
+    @check_arguments
     def __init__(
         self,
         home: str | os.PathLike[str],
