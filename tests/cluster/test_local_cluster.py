@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -12,8 +13,10 @@ from pathlib import Path
 
 import pytest
 
+from fedvault.cluster.creation import create_local_member
 from fedvault.cluster.ports import reserve_ports
 from fedvault.cluster.temporary import guard_cluster
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import SMALL_MODEL, run_cli, wait_until, write_small_layout
 
 
@@ -52,7 +55,8 @@ def test_cluster_life_cycle(tmp_path):
 
         os.kill(before[name]["pid"], signal.SIGKILL)
         wait_until(lambda: get_processes(directory)[name]["state"] == "down")
-        run_cli("cluster", "start", directory)
+        result = run_cli("cluster", "start", directory, "--json").json
+        assert result == {"started": [name], "already_running": [key for key in before if key != name]}
         after = get_processes(directory)
         assert [key for key in before if before[key]["pid"] != after[key]["pid"]] == [name]
 
@@ -75,6 +79,43 @@ def test_cluster_life_cycle(tmp_path):
         secrets = [bytes.fromhex(path.read_text()) for path in directory.glob("members/*/keys/*")]
         stored = b"".join(path.read_bytes() for path in directory.glob("data/**/*") if path.is_file())
         assert not any(secret in stored or secret.hex().encode() in stored for secret in secrets)
+
+
+def test_start_follows_governance(create_cluster):
+    cluster = create_cluster(5)
+    addresses = [f"127.0.0.1:{port}" for port in cluster.spare_ports]
+
+    def start_cluster(*names):
+        return set(run_cli("cluster", "start", cluster.directory, *names, "--json").json["started"])
+
+    added = cluster.run_cli("governance", "add-node", addresses[0], home="member-00")["node"]
+    assert start_cluster(added) == {added}
+
+    replaced = cluster.select_processes(["member-01-storage-1"])[0]
+    cluster.kill(replaced.name)
+    cluster.run_cli("node", "declare-lost", replaced.name, home="member-01")
+    replacement = cluster.run_cli("governance", "add-node", replaced.address, home="member-01")["node"]
+    assert start_cluster() == {replacement}
+
+    # The cluster is stopped before it has started these, so only the servers' caches name them.
+    create_local_member(cluster, "member-05", "region-f", 1, cluster.spare_ports[2])
+    shutil.copy(cluster.genesis_path, cluster.get_home("member-05"))
+    cluster.run_cli("governance", "set-address", "storage-0", addresses[1], home="member-02")
+    retired = cluster.genesis.config.aggregators[0]
+    public_file = cluster.get_home("member-05") / "public.json"
+    execute_proposal(
+        cluster, "--add", public_file, "--remove-aggregator", retired, "--add-aggregator", "member-05"
+    )
+    wait_until(lambda: "member-05" in (cluster.get_data_directory(added) / "head").read_text("latin-1"))
+    running = set(cluster.list_names())
+    cluster.stop()
+    shutil.rmtree(cluster.get_home() / "cache")
+    joined = {f"member-05-{role}" for role in ("validator", "storage-0", "aggregator")}
+    assert start_cluster() == running - {f"{retired}-aggregator"} | joined
+    processes = get_processes(cluster.directory)
+    assert {item["state"] for item in processes.values()} == {"ready"}
+    assert processes["member-02-storage-0"]["address"] == addresses[1]
+    assert cluster.run_round().round_number == 1
 
 
 def test_start_names_a_port_that_is_in_use(create_cluster):

@@ -40,8 +40,8 @@ def _read_last_log_message(cluster: ClusterDirectory, name: str) -> str:
 
 def spawn_processes(
     cluster: ClusterDirectory, processes: Sequence[Process], environment: Mapping[str, str] | None = None
-) -> None:
-    """Start those of `processes` that are not running, detached from the caller."""
+) -> list[str]:
+    """Start those of `processes` that are not running, detached from the caller, and return their names."""
     names_by_role: dict[str, list[str]] = {}
     for process in processes:
         if cluster.get_pid(process.name) is None:
@@ -71,6 +71,7 @@ def spawn_processes(
 
     with cluster.lock_launching(fcntl.LOCK_SH) as lock, ThreadPoolExecutor() as executor:
         list(executor.map(run_launcher, names_by_role))
+    return [name for names in names_by_role.values() for name in names]
 
 
 class StatusProbe:
@@ -178,16 +179,17 @@ def start_processes(
     timeout: float = 300.0,
     environment: Mapping[str, str] | None = None,
     report_progress: Callable[[int, int], None] = lambda ready_count, total_count: None,
-) -> None:
-    """Start all or the named processes, if they are not running.
+) -> list[str]:
+    """Start all or the named processes, and return the names of those that were not running.
 
     With `wait`, return once they are ready and, for the whole cluster, know model 0's certificate. Raises
     UnavailableError if one exits or `timeout` seconds pass; the others keep running.
     """
     processes = cluster.select_processes(names)
-    spawn_processes(cluster, processes, environment)
+    started = spawn_processes(cluster, processes, environment)
     if wait:
         run_event_loop(_wait_until_ready(cluster, processes, 0 if names else 1, timeout, report_progress))
+    return started
 
 
 def signal_processes(cluster: ClusterDirectory, names: Sequence[str], signal_number: int) -> None:

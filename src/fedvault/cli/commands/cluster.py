@@ -74,12 +74,20 @@ def start_cluster(directory: Path, names: tuple[str, ...], no_wait: bool, timeou
     """Start all or the named processes, and wait until they are ready."""
     from fedvault.cluster.control import start_processes
     from fedvault.cluster.directory import ClusterDirectory
+    from fedvault.cluster.membership import update_processes
 
     local_cluster = ClusterDirectory(directory)
+    update_processes(local_cluster)
     with show_progress("Ready processes") as report:
-        start_processes(local_cluster, names, wait=not no_wait, timeout=timeout, report_progress=report)
-    started = [process.name for process in local_cluster.select_processes(names)]
-    print_result({"started": started}, f"{'Started' if no_wait else 'Ready'}: {len(started)} process(es)")
+        started = start_processes(
+            local_cluster, names, wait=not no_wait, timeout=timeout, report_progress=report
+        )
+    running = [item.name for item in local_cluster.select_processes(names) if item.name not in started]
+    text = f"{'Started' if no_wait else 'Ready'}: {len(started)} process(es)"
+    print_result(
+        {"started": started, "already_running": running},
+        f"{text}, and {len(running)} already running" if running else text,
+    )
 
 
 @cluster.command(
