@@ -2,8 +2,8 @@
 
 year:      a synthetic year against an empty cluster: restarts, reads, commands, rounds and relocations
 catch-up:  one empty validator fetches the synthetic year from one other, so --members 40 fits on a disk
-relocate:  the validators alone commit every relocation, as fast as they can
-soak:      latency, CPU time, memory, open files and file sizes over 1,000 small rounds
+relocate:  rounds against an empty cluster's while every relocation commits: paced, then without a pause
+soak:      latency, CPU time, memory, open files and file sizes over 1,000 small rounds, then a new cluster
 """
 
 import argparse
@@ -41,6 +41,8 @@ MOVES_PER_SECOND = 400
 MOVES_PER_RECORD = 4
 MAX_RECORDS_IN_FLIGHT = 16
 MAX_ROUND_PAUSE_SECONDS = 0.5
+# Longer than the validators postpone relocations after a round, so that each round meets them in progress.
+RELOCATION_ROUND_PAUSE_SECONDS = 1.0
 STEP_COUNT = 5
 
 
@@ -87,10 +89,11 @@ def time_round(cluster, max_pause_seconds=MAX_ROUND_PAUSE_SECONDS):
         return time.monotonic() - start
 
 
-def compare_rounds(label, cluster, control, should_continue):
+def compare_rounds(label, cluster, control, should_continue, pause_seconds=0):
     """Alternate rounds between the clusters while `should_continue(completed_count)`."""
     pairs = []
     while should_continue(len(pairs)):
+        time.sleep(pause_seconds)
         pairs.append((time_round(cluster), time_round(control)))
     for name, durations in zip((label, "  empty cluster"), zip(*pairs, strict=True), strict=True):
         print_durations(name, durations)
@@ -186,9 +189,10 @@ def time_catch_up_and_commands(cluster, history, head):
 
 def time_relocations(cluster, control, history, head, arguments):
     set_node_states(cluster, [cluster.genesis.config.nodes[history.holders[1]].name], "lost")
+    paced_count = min(arguments.rounds * MOVES_PER_SECOND, arguments.relocations // 2)
     phases = [
-        (f"{MOVES_PER_SECOND}/s", min(arguments.rounds * MOVES_PER_SECOND, arguments.relocations), True),
-        ("the highest rate", arguments.relocations, False),
+        (f"{MOVES_PER_SECOND}/s", paced_count, True),
+        ("the highest rate", arguments.relocations - paced_count, False),
     ]
     with ProcessPoolExecutor(1, get_context("spawn")) as executor:
         first_round = head.state.round.number
@@ -197,7 +201,11 @@ def time_relocations(cluster, control, history, head, arguments):
             parameters = (history, first_round, move_count, arguments.relocation_seconds, is_paced)
             load = executor.submit(submit_relocations, *parameters)
             compare_rounds(
-                f"rounds with relocations at {label}", cluster, control, lambda _, load=load: not load.done()
+                f"rounds with relocations at {label}",
+                cluster,
+                control,
+                lambda _, load=load: not load.done(),
+                0 if is_paced else RELOCATION_ROUND_PAUSE_SECONDS,
             )
             committed_count, seconds = load.result()
             print_figures("  relocations", count=committed_count, per_second=committed_count / seconds)
@@ -248,23 +256,24 @@ def run_catch_up(cluster, arguments):
     print_figures("empty validator catches up", seconds=seconds, **describe_process(cluster.get_pid(empty)))
 
 
-def run_relocate(cluster, arguments):
-    history, validators = SyntheticHistory(cluster, arguments.relocations, 0), cluster.list_names("validator")
+def run_relocate(cluster, control, arguments):
+    history = SyntheticHistory(cluster, arguments.relocations + 2 * MAX_RECORD_MOVES, 0)
     cluster.start(*history.running_names)
-    cluster.get_client().get_model()
-    create_history(cluster, history)
+    time_round(cluster)
+    head = create_history(cluster, history)
+    for name in set(cluster.list_names("storage")) & set(history.running_names):
+        history.advance_storage_node(name, head)
     start_validators(cluster, history)
-    set_node_states(cluster, [cluster.genesis.config.nodes[history.holders[1]].name], "lost")
-    # Whole records and whole rounds, so that the steps do not overlap.
-    unit = MAX_RECORD_MOVES * len(validators)
-    step_size = -(-arguments.relocations // STEP_COUNT // unit) * unit
-    for start in range(0, arguments.relocations, step_size):
-        count, seconds = submit_relocations(history, 1 + start // len(validators), step_size, TIMEOUT, False)
-        figures = describe_process(cluster.get_pid(validators[0]))
-        print_figures("relocations", count=count, seconds=seconds, **figures, load=os.getloadavg()[0])
+    for item in (cluster, control):
+        item.start(*history.running_names, timeout=TIMEOUT)
+    compare_rounds("warm-up rounds", cluster, control, lambda count: count < 3)
+    names = [cluster.list_names("validator")[0], history.measured.name]
+    print_processes("before relocations", cluster, names)
+    time_relocations(cluster, control, history, head, arguments)
+    print_processes("after relocations", cluster, names)
 
 
-def run_soak(cluster, arguments):
+def run_soak(cluster, control, arguments):
     cluster.start()
     names = [cluster.list_names(role)[0] for role in ("validator", "storage", "aggregator")]
     step_size = arguments.soak_rounds // STEP_COUNT
@@ -278,6 +287,10 @@ def run_soak(cluster, arguments):
         )
         directory = cluster.get_data_directory(names[0])
         print_figures("  validator files", **{path.name: path.stat().st_size for path in directory.iterdir()})
+    # A new cluster in the same minute separates the age of the cluster from the state of the machine.
+    control.start()
+    compare_rounds("warm-up rounds", cluster, control, lambda count: count < 3)
+    compare_rounds("rounds after the soak", cluster, control, lambda count: count < arguments.rounds)
 
 
 def main():
@@ -297,12 +310,12 @@ def main():
     node_count = {"year": 8, "catch-up": 2, "relocate": 8, "soak": 4}[arguments.scenario]
     options = {"storage_nodes": node_count, "start": False, "storage": {"lost_after_seconds": 10**6}}
     with run_cluster(arguments.directory, arguments.members, **options) as cluster:
-        if arguments.scenario == "year":
-            with run_cluster(arguments.directory / "control", arguments.members, **options) as control:
-                run_year(cluster, control, arguments)
+        if arguments.scenario == "catch-up":
+            run_catch_up(cluster, arguments)
         else:
-            scenarios = {"catch-up": run_catch_up, "relocate": run_relocate, "soak": run_soak}
-            scenarios[arguments.scenario](cluster, arguments)
+            with run_cluster(arguments.directory / "control", arguments.members, **options) as control:
+                scenarios = {"year": run_year, "relocate": run_relocate, "soak": run_soak}
+                scenarios[arguments.scenario](cluster, control, arguments)
 
 
 if __name__ == "__main__":
