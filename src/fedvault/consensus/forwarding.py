@@ -1,4 +1,4 @@
-"""Gets pending records to a leader without sending each one to every validator."""
+"""Gets pending records to a leader, and a round's records to every validator."""
 
 from collections.abc import Iterable
 
@@ -19,6 +19,8 @@ class RecordForwarder:
         """Send each local record to the next two leaders, and to all if no block has it after a short wait.
 
         Only then do the other validators start their view timers, so the wait adds to a silent leader's cost.
+        A round's record from a client goes to all at once, so that they check its signatures while the leader
+        does, and not after it (journal/14).
         """
         context = self._context
         entries = [
@@ -28,9 +30,14 @@ class RecordForwarder:
             return
         proposed_digests, delay_ms = simplex.collect_proposed_records(), context.timeout.duration_ms * 2 // 5
         entries = [entry for entry in entries if entry.digest not in proposed_digests]
-        overdue_entries = [entry for entry in entries if context.is_due(entry.received_ms + delay_ms)]
-        self._send_records(context.validators.peers, overdue_entries)
-        for entry in overdue_entries:
+        broadcast_entries = [
+            entry
+            for entry in entries
+            if (entry.is_submitted and not entry.is_background)
+            or context.is_due(entry.received_ms + delay_ms)
+        ]
+        self._send_records(context.validators.peers, broadcast_entries)
+        for entry in broadcast_entries:
             entry.is_broadcast = True
         for leader in simplex.get_next_leaders() if entries else ():
             unsent = [entry for entry in entries if not entry.is_broadcast and leader not in entry.recipients]
