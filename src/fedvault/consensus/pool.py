@@ -8,6 +8,7 @@ from itertools import accumulate
 
 from fedvault.consensus.context import Context
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
+from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BACKGROUND_BYTES_PER_BLOCK,
     BACKGROUND_BYTES_PER_ROUND_BLOCK,
@@ -17,6 +18,7 @@ from fedvault.consensus.settings import (
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import encode
 from fedvault.formats.records import Record, compute_record_digest
+from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.round_records import (
     CloseRecord,
     EvidenceRecord,
@@ -41,6 +43,8 @@ ROUND_RECORD_TYPES = (
     ExclusionRecord,
     ModelRecord,
 )
+# A round has a bounded number of these, so a member cannot use them to keep relocations postponed.
+ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, ModelRecord)
 
 
 @dataclass(slots=True)
@@ -57,6 +61,7 @@ class PendingRecord:
     received_ms: int
     sender_height: int
     is_deferred: bool = False
+    is_checked: bool = False
     is_local: bool = False
     is_submitted: bool = False
     is_broadcast: bool = False
@@ -72,11 +77,16 @@ class RecordPool:
     """Of a backlog of background records only the front, one block's budget, is known to be valid.
 
     Checking the rest on arrival would stall a round, and at each commit it would take quadratic time.
+
+    While a round is active, relocations are not in `entries`, so they are not checked, forwarded or proposed,
+    and do not start the view timer.
     """
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self.entries: dict[bytes, PendingRecord] = {}
+        self._postponed_entries: dict[bytes, PendingRecord] = {}
+        self._activity = RoundActivity(context.now_ms)
         self._record_counts: Counter[bytes] = Counter()
         self._byte_counts: Counter[bytes] = Counter()
         # By (round, member): the first statement seen, and the digest of the evidence against it.
@@ -86,6 +96,32 @@ class RecordPool:
     @property
     def has_pending_records(self) -> bool:
         return any(not entry.is_deferred for entry in self.entries.values())
+
+    @property
+    def record_count(self) -> int:
+        return len(self.entries) + len(self._postponed_entries)
+
+    def _find_entry(self, digest: bytes) -> PendingRecord | None:
+        return self.entries.get(digest) or self._postponed_entries.get(digest)
+
+    def _is_postponing(self) -> bool:
+        return self._activity.get_resume_time_ms(self._context.now_ms) > self._context.now_ms
+
+    def _postpone_relocations(self) -> None:
+        for entry in [entry for entry in self.entries.values() if isinstance(entry.record, RelocationRecord)]:
+            self._postponed_entries[entry.digest] = self.entries.pop(entry.digest)
+
+    def update_postponed_records(self) -> None:
+        """Postpone or resume the relocations. Call it after a call's commits, and before its proposal."""
+        context = self._context
+        if self._is_postponing():
+            self._postpone_relocations()
+            if self._postponed_entries:
+                context.set_timer(self._activity.get_resume_time_ms(context.now_ms))
+        elif self._postponed_entries:
+            self.entries |= self._postponed_entries
+            self._postponed_entries = {}
+            self._check_entries()
 
     def add_submitted_record(self, sender: bytes, record: Record) -> None:
         self._add_record(sender, record, is_local=True, is_submitted=True)
@@ -106,7 +142,7 @@ class RecordPool:
         is_submitted: bool = False,
     ) -> PendingRecord | None:
         context, digest = self._context, compute_record_digest(record)
-        entry = self.entries.get(digest)
+        entry = self._find_entry(digest)
         if entry and not (entry.is_deferred and (is_local or sender != entry.sender)):
             entry.is_local |= is_local
             entry.is_submitted |= is_submitted
@@ -126,16 +162,27 @@ class RecordPool:
                 )
                 context.effects.append(RecordRefused(digest, UnavailableError(message)))
             return None
-        is_check_postponed = (
-            not is_local and not isinstance(record, ROUND_RECORD_TYPES) and self._has_backlog()
-        )
-        entry = self.entries[digest] = PendingRecord(
-            record, digest, sender, byte_count, context.now_ms, sender_height, False, is_local, is_submitted
+        entry = PendingRecord(
+            record,
+            digest,
+            sender,
+            byte_count,
+            context.now_ms,
+            sender_height,
+            is_local=is_local,
+            is_submitted=is_submitted,
         )
         self._record_counts[sender] += 1
         self._byte_counts[sender] += byte_count
-        if not is_check_postponed:
+        if isinstance(record, RelocationRecord) and self._is_postponing():
+            self._postponed_entries[digest] = entry
+            return entry
+        is_behind_backlog = not is_local and entry.is_background and self._has_backlog()
+        self.entries[digest] = entry
+        if not is_behind_backlog:
             self._check_entry(entry)
+        if isinstance(record, ROUND_PROGRESS_TYPES) and digest in self.entries and not entry.is_deferred:
+            self._activity.record_activity(context.now_ms)
         self.detect_conflict(record)
         return self.entries.get(digest)
 
@@ -144,7 +191,7 @@ class RecordPool:
         return any(byte_count >= BACKGROUND_BYTES_PER_BLOCK for byte_count in byte_counts)
 
     def _remove_entry(self, entry: PendingRecord) -> None:
-        del self.entries[entry.digest]
+        del (self.entries if entry.digest in self.entries else self._postponed_entries)[entry.digest]
         self._record_counts[entry.sender] -= 1
         self._byte_counts[entry.sender] -= entry.byte_count
         if not self._record_counts[entry.sender]:
@@ -157,7 +204,7 @@ class RecordPool:
 
     def _check_entry(self, entry: PendingRecord) -> None:
         context = self._context
-        entry.is_deferred = False
+        entry.is_deferred, entry.is_checked = False, True
         try:
             context.ledger.check_record(entry.record)
         except DuplicateRecordError as duplicate:
@@ -207,20 +254,32 @@ class RecordPool:
             if first.statement.fingerprint != statement.fingerprint:
                 self._add_evidence(first, record.signed)
 
-    def apply_commit(self, snapshots: Sequence[Snapshot]) -> None:
-        for snapshot in snapshots if self.entries else ():
-            for ledger_index, record in enumerate(snapshot.block.records, snapshot.header.first_index):
-                if entry := self.entries.get(compute_record_digest(record)):
-                    self._resolve_entry(entry, RecordCommitted(entry.digest, ledger_index))
+    def _check_entries(self) -> None:
+        """Check each entry after the head, except those behind the front of the backlog.
+
+        A local record is checked at least once, because the validator forwards it under its own quota.
+        """
         checked_bytes = 0
         for entry in list(self.entries.values()):
+            is_behind_front = entry.is_background and checked_bytes >= BACKGROUND_BYTES_PER_BLOCK
             if self.entries.get(entry.digest) is not entry or (
-                entry.is_background and checked_bytes >= BACKGROUND_BYTES_PER_BLOCK
+                is_behind_front and (entry.is_checked or not entry.is_local)
             ):
                 continue
             self._check_entry(entry)
             if entry.is_background and entry.digest in self.entries:
                 checked_bytes += entry.byte_count
+
+    def apply_commit(self, snapshots: Sequence[Snapshot]) -> None:
+        for snapshot in snapshots:
+            for ledger_index, record in enumerate(snapshot.block.records, snapshot.header.first_index):
+                if isinstance(record, ROUND_PROGRESS_TYPES):
+                    self._activity.record_activity(self._context.now_ms)
+                if self.record_count and (entry := self._find_entry(compute_record_digest(record))):
+                    self._resolve_entry(entry, RecordCommitted(entry.digest, ledger_index))
+        if self._is_postponing():
+            self._postpone_relocations()
+        self._check_entries()
         first_round = self._context.ledger.head.state.round.number - 1
         self._statements = {slot: item for slot, item in self._statements.items() if slot[0] >= first_round}
         self._evidence_digests = {

@@ -120,7 +120,7 @@ class Replica:
             "view": self.view,
             "view_timeout_seconds": self._context.timeout.duration_ms / 1000,
             "slowdown": self._context.slowdown.factor,
-            "pending_records": len(self._pool.entries),
+            "pending_records": self._pool.record_count,
             "down_validators": sum(map(self._context.is_down, self.validators.peers)),
             "has_vote_log": int(self._voter.has_log),
         }
@@ -154,6 +154,7 @@ class Replica:
             if not (snapshots := tree.commit_finalized()):
                 break
             self._apply_commit(snapshots)
+        self._pool.update_postponed_records()
         simplex, was_voting = self._simplex, voter.is_voting
         self._restart.apply_rules(simplex)
         simplex.apply_voting_rules()
