@@ -9,7 +9,7 @@ from fedvault.formats.round_records import CloseRecord, RevocationRecord, Update
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger.chain import Snapshot
-from fedvault.ledger.rounds import is_round_complete
+from fedvault.ledger.rounds import find_missing_members, is_round_complete
 
 
 class RoundCloser:
@@ -73,6 +73,16 @@ class RoundCloser:
         ):
             self._cutoffs_ms[True] = self._context.now_ms
 
+    def _observe_burst(self) -> None:
+        head, entries = self._context.ledger.head, self._pool.list_burst_updates()
+        if True in self._cutoffs_ms or not entries or not head.round_config.rounds.close_early:
+            return
+        missing_members = find_missing_members(head.state.round, head.round_config, head.config)
+        if len(entries) >= len(missing_members) and missing_members <= {
+            get_record_subject(entry.record)[1] for entry in entries
+        }:
+            self._cutoffs_ms[True] = self._context.now_ms
+
     def cast_due_votes(self, proposed: Snapshot | None) -> None:
         context = self._context
         own_index = context.validators.own_index
@@ -80,6 +90,7 @@ class RoundCloser:
             return
         if proposed:
             self._observe_snapshot(proposed)
+        self._observe_burst()
         for is_complete, cutoff_ms in self._cutoffs_ms.items():
             if is_complete in self._own_votes or not context.is_due(cutoff_ms):
                 continue

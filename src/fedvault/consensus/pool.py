@@ -12,8 +12,11 @@ from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BACKGROUND_BYTES_PER_BLOCK,
     BACKGROUND_BYTES_PER_ROUND_BLOCK,
+    BURST_IDLE_MS,
+    MAX_BURST_MS,
     MAX_PENDING_BYTES_PER_SENDER,
     MAX_PENDING_RECORDS_PER_SENDER,
+    MIN_BURST_UPDATES,
 )
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import encode
@@ -122,6 +125,25 @@ class RecordPool:
             self.entries |= self._postponed_entries
             self._postponed_entries = {}
             self._check_entries()
+
+    def list_burst_updates(self) -> list[PendingRecord]:
+        """Return the pending updates, oldest first, if they are a burst and nothing else is pending."""
+        entries = [entry for entry in self.entries.values() if not entry.is_deferred]
+        is_burst = len(entries) >= MIN_BURST_UPDATES and all(
+            isinstance(entry.record, UpdateRecord) for entry in entries
+        )
+        return entries if is_burst else []
+
+    def is_collecting_burst(self) -> bool:
+        """Return whether the next block should wait, because more updates are likely to follow at once.
+
+        A block costs as much CPU time as a dozen updates. The wait ends BURST_IDLE_MS after the newest update,
+        or MAX_BURST_MS after the oldest.
+        """
+        entries = self.list_burst_updates()
+        return bool(entries) and not self._context.is_due(
+            min(entries[-1].received_ms + BURST_IDLE_MS, entries[0].received_ms + MAX_BURST_MS)
+        )
 
     def add_submitted_record(self, sender: bytes, record: Record) -> None:
         self._add_record(sender, record, is_local=True, is_submitted=True)

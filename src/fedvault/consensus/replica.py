@@ -162,7 +162,7 @@ class Replica:
             self._closer.cast_due_votes(None)
             simplex.apply_leader_rule(self._get_candidates)
             self._closer.cast_due_votes(simplex.get_proposed_snapshot())
-        has_timed_out = simplex.apply_timeout_rule(self._pool.has_pending_records)
+        has_timed_out = simplex.apply_timeout_rule(self._pool.has_pending_records and not self._is_collecting())
         self._forwarder.forward_new_records(simplex)
         heartbeat = self._create_heartbeat()
         self._synchronizer.request_missing(tree, heartbeat, has_timed_out)
@@ -173,7 +173,12 @@ class Replica:
         if context.is_due(self._next_heartbeat_ms) or voter.is_voting != was_voting:
             self._send_heartbeat(heartbeat)
 
+    def _is_collecting(self) -> bool:
+        return not self._closer.get_close_records() and self._pool.is_collecting_burst()
+
     def _get_candidates(self, excluded_digests: set[bytes]) -> list[Record]:
+        if self._is_collecting():
+            return []
         return self._pool.select_candidates(excluded_digests, self._closer.get_close_records())
 
     def _apply_commit(self, snapshots: list[Snapshot]) -> None:

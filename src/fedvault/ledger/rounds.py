@@ -101,10 +101,14 @@ def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
     revoke_update(transition, revocation.round_number, revocation.member, revocation.fingerprint)
 
 
-def is_round_complete(round_state: RoundState, round_config: Config, config: Config) -> bool:
-    """Return whether every member that can still submit in this round has a certificate."""
+def find_missing_members(round_state: RoundState, round_config: Config, config: Config) -> set[str]:
+    """Return the members that can still submit in this round and have no certificate."""
     expected = round_config.active_members.keys() & config.active_members.keys()
-    return expected <= {entry.member for entry in round_state.updates}
+    return expected - {entry.member for entry in round_state.updates}
+
+
+def is_round_complete(round_state: RoundState, round_config: Config, config: Config) -> bool:
+    return not find_missing_members(round_state, round_config, config)
 
 
 def apply_close(transition: Transition, record: CloseRecord) -> None:
