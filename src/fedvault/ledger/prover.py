@@ -1,8 +1,12 @@
 """Proofs of committed facts, anchored at a ledger's head. `epoch` is the reader's epoch."""
 
+from collections.abc import Callable
+from functools import lru_cache, partial
+from typing import Any
+
 from fedvault.errors import UnavailableError
 from fedvault.formats import merkle
-from fedvault.formats.blocks import Anchor, Block, BlockBatch, Header, RecordProof
+from fedvault.formats.blocks import Anchor, Block, BlockBatch, RecordProof
 from fedvault.formats.encoding import decode
 from fedvault.formats.records import compute_record_digest
 from fedvault.formats.requests import MAX_BATCH_BYTES, HeadProof
@@ -19,31 +23,40 @@ def create_head_proof(ledger: Ledger, epoch: int) -> HeadProof:
     return HeadProof(create_anchor(ledger, epoch), ledger.head.state)
 
 
-def _create_history_path(ledger: Ledger, header: Header) -> tuple[bytes, ...]:
+def _create_history_path(ledger: Ledger, height: int) -> tuple[bytes, ...]:
     head_height = ledger.head.header.height
-    if header.height == head_height:
+    if height == head_height:
         return ()
-    return merkle.create_path(ledger.read_history_node, header.height, head_height)
+    return merkle.create_path(ledger.read_history_node, height, head_height)
+
+
+@lru_cache(maxsize=2)
+def _load_block(ledger: Ledger, height: int) -> tuple[Block, merkle.NodeGetter]:
+    """Return a committed block and the tree of its records. Each aggregator asks for every record's proof."""
+    block = ledger.head.block if height == ledger.head.header.height else ledger.read_block(height)
+    return block, merkle.create_node_getter([compute_record_digest(record) for record in block.records])
+
+
+def _find_height(ledger: Ledger, ledger_index: int) -> int:
+    header = ledger.head.header
+    return header.height if ledger_index >= header.first_index else ledger.store.find_height(ledger_index)
 
 
 def read_record_block(ledger: Ledger, ledger_index: int) -> Block:
     """Return the block that holds the committed record `ledger_index`."""
-    if ledger_index >= ledger.head.header.first_index:
-        return ledger.head.block
-    return ledger.read_block(ledger.store.find_height(ledger_index))
+    return _load_block(ledger, _find_height(ledger, ledger_index))[0]
 
 
 def create_record_proof(ledger: Ledger, ledger_index: int, epoch: int) -> RecordProof:
     """`ledger_index` must be below the head's record count."""
-    block = read_record_block(ledger, ledger_index)
+    block, get_node = _load_block(ledger, _find_height(ledger, ledger_index))
     position = ledger_index - block.header.first_index
-    get_node = merkle.create_node_getter([compute_record_digest(record) for record in block.records])
     return RecordProof(
         block.records[position],
         ledger_index,
         merkle.create_path(get_node, position, len(block.records)),
         block.header,
-        _create_history_path(ledger, block.header),
+        _create_history_path(ledger, block.header.height),
         create_anchor(ledger, epoch),
     )
 
@@ -54,14 +67,16 @@ def create_batch(
     epoch: int,
     max_bytes: int = MAX_BATCH_BYTES,
     last_height: int | None = None,
+    decode_block: Callable[[bytes], Any] = partial(decode, value_type=Block),
 ) -> BlockBatch | None:
-    """Return the blocks from `first_height` up to `max_bytes` or `last_height`; None if there is none."""
+    """Return the blocks from `first_height` up to `max_bytes` or `last_height`; None if there is none.
+
+    A caller that only encodes the batch passes `msgspec.Raw` as `decode_block`.
+    """
     anchor, blocks, byte_count = create_anchor(ledger, epoch), [], 0
-    for data in ledger.store.read_blocks(first_height):
-        blocks.append(decode(data, Block))
+    for height, data in enumerate(ledger.store.read_blocks(first_height), first_height):
+        blocks.append(decode_block(data))
         byte_count += len(data)
-        if byte_count >= max_bytes or blocks[-1].header.height == last_height:
+        if byte_count >= max_bytes or height == last_height:
             break
-    return (
-        BlockBatch(tuple(blocks), _create_history_path(ledger, blocks[-1].header), anchor) if blocks else None
-    )
+    return BlockBatch(tuple(blocks), _create_history_path(ledger, height), anchor) if blocks else None

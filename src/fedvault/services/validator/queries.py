@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from msgspec import Raw
 from msgspec.structs import replace
 
 from fedvault.errors import UnavailableError
@@ -59,7 +60,7 @@ class LedgerQueries:
                 return prover.create_record_proof(ledger, ledger_index, epoch) if is_committed else None
             case requests.GetBlocks(first_height, epoch, wait_ms, last_height, max_bytes):
                 await self.wait_until(lambda: ledger.head.header.height >= first_height, wait_ms)
-                return prover.create_batch(ledger, first_height, epoch, max_bytes, last_height)
+                return prover.create_batch(ledger, first_height, epoch, max_bytes, last_height, Raw)
             case requests.GetOpeningState(round_number):
                 return ledger.tables.get(build_key(Table.OPENING, round_number), State)
             case requests.RunQuery(query, record_count):
