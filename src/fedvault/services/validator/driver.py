@@ -3,18 +3,11 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
 
 from fedvault.consensus import effects
-from fedvault.consensus.events import (
-    BarrierRequested,
-    Event,
-    MessageReceived,
-    PeerDisconnected,
-    RecordSubmitted,
-)
-from fedvault.consensus.messages import PendingRecords
+from fedvault.consensus.events import BarrierRequested, Event, PeerDisconnected, RecordSubmitted
 from fedvault.consensus.replica import Replica
 from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import FedvaultError
@@ -25,27 +18,11 @@ from fedvault.services.validator.peers import Peers
 K = TypeVar("K", bound=Hashable)
 V = TypeVar("V")
 
-MAX_FORWARDED_RECORDS_PER_CALL = 4
-
 logger = logging.getLogger(__name__)
 
 
 def get_time_ms() -> int:
     return time.monotonic_ns() // 1_000_000
-
-
-def _split_events(events: list[Event]) -> Iterator[list[Event]]:
-    """Yield `events` in order, in at least one part. A part ends once it has enough records to verify."""
-    part: list[Event] = []
-    record_count = 0
-    for event in events:
-        if isinstance(event, MessageReceived) and isinstance(event.message, PendingRecords):
-            if record_count >= MAX_FORWARDED_RECORDS_PER_CALL:
-                yield part
-                part, record_count = [], 0
-            record_count += len(event.message.records)
-        part.append(event)
-    yield part
 
 
 class _Waiters(Generic[K, V]):
@@ -75,7 +52,6 @@ class ReplicaDriver:
     def __init__(self, replica: Replica, log: VoteLog, peers: Peers, on_commit: Callable[[], None]) -> None:
         self._replica, self._log, self._peers, self._on_commit = replica, log, peers, on_commit
         self._events: list[Event] = []
-        self._submitted: list[Event] = []
         self._wakeup = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_ms = 0
@@ -89,8 +65,7 @@ class ReplicaDriver:
 
     async def submit_record(self, sender: bytes, record: Record) -> int:
         """Return the ledger index of `record` or an equivalent one; raise FedvaultError if it is refused."""
-        self._submitted.append(RecordSubmitted(sender, record))
-        self._wakeup.set()
+        self.add_event(RecordSubmitted(sender, record))
         outcome = await self._submissions.wait_for_value(compute_record_digest(record))
         if isinstance(outcome, FedvaultError):
             raise outcome
@@ -108,12 +83,8 @@ class ReplicaDriver:
                 self._wakeup.clear()
                 # Disconnections come first, so that a message in the same batch overrides them.
                 events = [*map(PeerDisconnected, self._peers.get_disconnected_keys()), *self._events]
-                self._events, now_ms = [], get_time_ms()
-                for index, part in enumerate(_split_events(events)):
-                    if index:
-                        await asyncio.sleep(0)
-                    submitted, self._submitted = self._submitted, []
-                    await self._execute_effects(self._replica.handle_events([*submitted, *part], now_ms))
+                self._events = []
+                await self._execute_effects(self._replica.handle_events(events, get_time_ms()))
                 if was_ready != self._replica.is_ready:
                     was_ready, height = self._replica.is_ready, self._replica.ledger.head.header.height
                     logger.info("%s at height %d", "ready" if was_ready else "recovering", height)
