@@ -7,13 +7,22 @@ from collections.abc import Callable, Sequence
 
 from fedvault.client.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.formats.blocks import Block, BlockBatch
+from fedvault.formats.repair import RelocationRecord
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.tasks import ConditionWaiters, start_tasks, wait_at_most
 
 LAZY_INTERVAL_SECONDS = 1.0
+# A second of relocations at the ledger's full rate takes 0.1 s to apply, which a round's reader would await.
+BULK_RELOCATION_COUNT = 128
+BULK_INTERVAL_SECONDS = 0.1
 # An idle poll asks two validators and then starts again, so the node keeps two connections, not one to each.
 LAZY_HEDGE_SECONDS = 20.0
 LAZY_POLL_SECONDS = 28.0
+
+
+def _count_relocations(blocks: Sequence[Block]) -> int:
+    records = (record for block in blocks for record in block.records)
+    return sum(len(record.relocations) for record in records if isinstance(record, RelocationRecord))
 
 
 class LedgerFollower:
@@ -66,4 +75,7 @@ class LedgerFollower:
             return
         if self._replica.state.config_digest != self._ledger.head.state.config_digest:
             await self._ledger.wait_for_head(self._replica.header.height)
-        await wait_at_most(self._has_waiters.wait(), LAZY_INTERVAL_SECONDS)
+        is_bulk = _count_relocations(batch.blocks) >= BULK_RELOCATION_COUNT
+        await wait_at_most(
+            self._has_waiters.wait(), BULK_INTERVAL_SECONDS if is_bulk else LAZY_INTERVAL_SECONDS
+        )
