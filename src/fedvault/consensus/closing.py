@@ -17,6 +17,7 @@ class RoundCloser:
 
     The ledger accepts the second kind only once every member has a certificate. A validator may therefore
     sign it as soon as a valid proposal gets there, and the close record can be in the very next block.
+    If a burst of pending updates completes the round, it signs even earlier, and they can share one block.
     """
 
     def __init__(self, context: Context, pool: RecordPool) -> None:

@@ -48,6 +48,7 @@ ROUND_RECORD_TYPES = (
 )
 # A round has a bounded number of these, so a member cannot use them to keep relocations postponed.
 ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, ModelRecord)
+POSTPONED_TYPES = (RelocationRecord,)
 
 
 @dataclass(slots=True)
@@ -77,7 +78,7 @@ class PendingRecord:
 
 
 class RecordPool:
-    """Of a backlog of background records only the front, one block's budget, is known to be valid.
+    """Of a backlog of background records only the first is known to be valid.
 
     Checking the rest on arrival would stall a round, and at each commit it would take quadratic time.
 
@@ -111,7 +112,7 @@ class RecordPool:
         return self._activity.get_resume_time_ms(self._context.now_ms) > self._context.now_ms
 
     def _postpone_relocations(self) -> None:
-        for entry in [entry for entry in self.entries.values() if isinstance(entry.record, RelocationRecord)]:
+        for entry in [entry for entry in self.entries.values() if isinstance(entry.record, POSTPONED_TYPES)]:
             self._postponed_entries[entry.digest] = self.entries.pop(entry.digest)
 
     def update_postponed_records(self) -> None:
@@ -137,8 +138,7 @@ class RecordPool:
     def is_collecting_burst(self) -> bool:
         """Return whether the next block should wait, because more updates are likely to follow at once.
 
-        A block costs as much CPU time as a dozen updates. The wait ends BURST_IDLE_MS after the newest update,
-        or MAX_BURST_MS after the oldest.
+        At 40 validators, a block costs as much CPU time as a dozen updates (journal/14).
         """
         entries = self.list_burst_updates()
         return bool(entries) and not self._context.is_due(
@@ -196,7 +196,7 @@ class RecordPool:
         )
         self._record_counts[sender] += 1
         self._byte_counts[sender] += byte_count
-        if isinstance(record, RelocationRecord) and self._is_postponing():
+        if isinstance(record, POSTPONED_TYPES) and self._is_postponing():
             self._postponed_entries[digest] = entry
             return entry
         is_behind_backlog = not is_local and entry.is_background and self._has_backlog()
@@ -277,20 +277,22 @@ class RecordPool:
                 self._add_evidence(first, record.signed)
 
     def _check_entries(self) -> None:
-        """Check each entry after the head, except those behind the front of the backlog.
+        """Check the entries after a new head. Of the background records, only the first valid one must be.
 
-        A local record is checked at least once, because the validator forwards it under its own quota.
+        The front of the backlog is checked once, so that its signatures are in the cache when a proposal has
+        them. So is each local record, because the validator forwards it under its own quota.
         """
-        checked_bytes = 0
+        front_bytes = 0
         for entry in list(self.entries.values()):
-            is_behind_front = entry.is_background and checked_bytes >= BACKGROUND_BYTES_PER_BLOCK
-            if self.entries.get(entry.digest) is not entry or (
-                is_behind_front and (entry.is_checked or not entry.is_local)
-            ):
+            if self.entries.get(entry.digest) is not entry:
                 continue
-            self._check_entry(entry)
+            is_first_check_due = not entry.is_checked and (
+                entry.is_local or front_bytes < BACKGROUND_BYTES_PER_BLOCK
+            )
+            if is_first_check_due or not (entry.is_background and front_bytes):
+                self._check_entry(entry)
             if entry.is_background and entry.digest in self.entries:
-                checked_bytes += entry.byte_count
+                front_bytes += entry.byte_count
 
     def apply_commit(self, snapshots: Sequence[Snapshot]) -> None:
         for snapshot in snapshots:

@@ -162,7 +162,9 @@ class Replica:
             self._closer.cast_due_votes(None)
             simplex.apply_leader_rule(self._get_candidates)
             self._closer.cast_due_votes(simplex.get_proposed_snapshot())
-        has_timed_out = simplex.apply_timeout_rule(self._pool.has_pending_records and not self._is_collecting())
+        has_timed_out = simplex.apply_timeout_rule(
+            self._pool.has_pending_records and not self._is_collecting()
+        )
         self._forwarder.forward_new_records(simplex)
         heartbeat = self._create_heartbeat()
         self._synchronizer.request_missing(tree, heartbeat, has_timed_out)

@@ -1,7 +1,7 @@
 """Proofs of committed facts, anchored at a ledger's head. `epoch` is the reader's epoch."""
 
 from collections.abc import Callable
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import Any
 
 from fedvault.errors import UnavailableError
@@ -61,13 +61,17 @@ def create_record_proof(ledger: Ledger, ledger_index: int, epoch: int) -> Record
     )
 
 
+def _decode_block(data: bytes) -> Block:
+    return decode(data, Block)
+
+
 def create_batch(
     ledger: Ledger,
     first_height: int,
     epoch: int,
     max_bytes: int = MAX_BATCH_BYTES,
     last_height: int | None = None,
-    decode_block: Callable[[bytes], Any] = partial(decode, value_type=Block),
+    decode_block: Callable[[bytes], Any] = _decode_block,
 ) -> BlockBatch | None:
     """Return the blocks from `first_height` up to `max_bytes` or `last_height`; None if there is none.
 

@@ -46,9 +46,17 @@ def create_restart_records(harness, count):
     ]
 
 
-def test_record_goes_to_two_leaders_and_to_all_only_if_it_waits():
+def test_submitted_update_goes_to_all_validators_once():
     harness = create_harness(10)
     submit_records(harness, harness.create_update(1))
+    harness.receive(2, PendingRecords(0, (harness.create_update(2),)))
+    harness.advance_time(300)
+    assert [send.recipients for send in harness.get_sends(PendingRecords)] == [harness.keys[1:]]
+
+
+def test_background_record_goes_to_two_leaders_and_to_all_only_if_it_waits():
+    harness = create_harness(10)
+    submit_records(harness, *create_restart_records(harness, 1))
     harness.advance_time(199)
     expected = [(harness.keys[harness.get_leader(view)],) for view in (3, 4)]
     assert [send.recipients for send in harness.get_sends(PendingRecords)] == expected

@@ -1,0 +1,197 @@
+"""When a leader proposes: bursts of updates share a block, and relocations wait for an active round."""
+
+import pytest
+
+from fedvault.consensus.effects import RecordCommitted, RecordRefused
+from fedvault.consensus.events import RecordSubmitted
+from fedvault.consensus.messages import CloseVote, PendingRecords, Proposal, VoteKind
+from fedvault.consensus.round_activity import RoundActivity
+from fedvault.consensus.settings import (
+    BURST_IDLE_MS,
+    MAX_BURST_MS,
+    MAX_POSTPONEMENT_MS,
+    MIN_BURST_UPDATES,
+    POSTPONEMENT_CYCLE_MS,
+    ROUND_IDLE_MS,
+    Settings,
+)
+from fedvault.formats.encoding import Tag
+from fedvault.formats.round_records import CloseRecord
+from fedvault.ledger.repair import select_new_holder
+from tests.support.repair import create_move, create_relocation_record, create_state_record, get_entry
+from tests.support.replica_harness import ReplicaHarness
+
+VIEW_TIMEOUT_MS = Settings().min_view_timeout_ms
+
+
+def create_harness(member_count=10):
+    harness = ReplicaHarness(member_count)
+    harness.commit()
+    harness.effects.clear()
+    return harness
+
+
+def forward_records(harness, *records):
+    harness.receive(1, PendingRecords(0, records))
+
+
+def become_leader(harness):
+    while harness.get_leader(harness.replica.view) != 0:
+        harness.receive(1, harness.create_certificate(VoteKind.NULLIFY, harness.replica.view))
+
+
+def get_proposed_records(harness):
+    return [record for proposal in harness.get_sent(Proposal) for record in proposal.block.records]
+
+
+def create_relocation(harness):
+    """Commit an update and the loss of one of its holders, and return the record that moves that shard."""
+    harness.commit(harness.create_update(0))
+    entry = get_entry(harness.ledger, 1, "member-00")
+    harness.commit(create_state_record(harness.consortium, harness.ledger.head, entry.holders[0], "lost"))
+    head = harness.ledger.head
+    candidates = [node_id for node_id in head.config.nodes if node_id not in entry.holders]
+    node_id = select_new_holder(head.config, entry.holders, 0, candidates)
+    move = create_move(harness.consortium, head, entry, 0, node_id)
+    harness.effects.clear()
+    return create_relocation_record(harness.consortium, head, entry, move)
+
+
+@pytest.mark.parametrize("update_count", range(1, MIN_BURST_UPDATES))
+def test_few_updates_are_proposed_at_once(update_count):
+    harness = create_harness()
+    become_leader(harness)
+    updates = [harness.create_update(index) for index in range(update_count)]
+    forward_records(harness, *updates)
+    assert get_proposed_records(harness) == updates
+
+
+def test_burst_is_proposed_once_no_update_follows():
+    harness = create_harness()
+    become_leader(harness)
+    updates = [harness.create_update(index) for index in range(MIN_BURST_UPDATES + 1)]
+    forward_records(harness, *updates[:-1])
+    harness.advance_time(BURST_IDLE_MS - 1)
+    forward_records(harness, updates[-1])
+    harness.advance_time(BURST_IDLE_MS - 1)
+    assert not get_proposed_records(harness)
+    harness.advance_time(1)
+    assert get_proposed_records(harness) == updates
+    assert not harness.get_sent(CloseVote)
+
+
+def test_continuing_burst_is_proposed_at_the_limit():
+    harness = create_harness(16)
+    become_leader(harness)
+    forward_records(harness, *map(harness.create_update, range(MIN_BURST_UPDATES)))
+    for step in range(10):
+        assert not get_proposed_records(harness)
+        forward_records(harness, harness.create_update(MIN_BURST_UPDATES + step))
+        harness.advance_time(MAX_BURST_MS // 10)
+    assert len(get_proposed_records(harness)) == MIN_BURST_UPDATES + 10
+
+
+def test_view_timer_starts_when_the_burst_ends():
+    harness = create_harness()
+    forward_records(harness, *map(harness.create_update, range(MIN_BURST_UPDATES)))
+    view = harness.replica.view
+    harness.advance_time(BURST_IDLE_MS + VIEW_TIMEOUT_MS - 1)
+    assert not harness.get_vote_kinds(view)
+    harness.advance_time(1)
+    assert harness.get_vote_kinds(view) == {VoteKind.NULLIFY}
+
+
+def test_complete_burst_and_its_close_share_a_block():
+    harness = create_harness(4)
+    become_leader(harness)
+    updates = [harness.create_update(index) for index in range(4)]
+    forward_records(harness, *updates)
+    assert [vote.is_complete for vote in harness.get_sent(CloseVote)] == [True]
+    for signer in (1, 2):
+        signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True))
+        harness.receive(signer, CloseVote(0, 1, True, signature))
+    *proposed_updates, close = get_proposed_records(harness)
+    assert proposed_updates == updates
+    assert isinstance(close, CloseRecord)
+
+
+def test_revocation_ends_a_burst_and_precedes_the_close_vote():
+    harness = create_harness()
+    updates = [harness.create_update(index) for index in range(10)]
+    harness.commit(updates[0])
+    become_leader(harness)
+    revocation = harness.consortium.create_revocation(harness.ledger.head, updates[0])
+    forward_records(harness, revocation, *updates[1:])
+    assert get_proposed_records(harness) == [revocation, *updates[1:]]
+    assert not harness.get_sent(CloseVote)
+
+
+def test_relocation_is_proposed_once_the_round_is_idle():
+    harness = create_harness()
+    relocation = create_relocation(harness)
+    become_leader(harness)
+    harness.handle_events(RecordSubmitted(b"repairer", relocation))
+    harness.advance_time(ROUND_IDLE_MS - 1)
+    assert not harness.get_sent(Proposal) and not harness.get_sent(PendingRecords)
+    assert harness.replica.get_gauges()["pending_records"] == 1
+    harness.advance_time(1)
+    assert get_proposed_records(harness) == [relocation]
+
+
+def test_pending_relocation_stays_out_of_a_block_with_an_update():
+    harness = create_harness()
+    relocation, update = create_relocation(harness), harness.create_update(1)
+    harness.advance_time(ROUND_IDLE_MS)
+    forward_records(harness, relocation, update)
+    become_leader(harness)
+    assert get_proposed_records(harness) == [update]
+
+
+def test_postponed_relocation_does_not_start_the_view_timer():
+    harness = create_harness()
+    forward_records(harness, create_relocation(harness))
+    view = harness.replica.view
+    harness.advance_time(ROUND_IDLE_MS + VIEW_TIMEOUT_MS - 1)
+    assert not harness.get_vote_kinds(view)
+    harness.advance_time(1)
+    assert harness.get_vote_kinds(view) == {VoteKind.NULLIFY}
+
+
+def test_postponed_relocation_is_answered_when_another_leader_commits_it():
+    harness = create_harness()
+    relocation = create_relocation(harness)
+    harness.handle_events(RecordSubmitted(b"repairer", relocation))
+    ledger_index = harness.commit(relocation).header.first_index
+    (outcome,) = [effect for effect in harness.effects if isinstance(effect, RecordCommitted)]
+    assert outcome.ledger_index == ledger_index
+    assert harness.replica.get_gauges()["pending_records"] == 0
+
+
+def test_postponed_relocation_that_became_invalid_is_refused():
+    harness = create_harness()
+    relocation = create_relocation(harness)
+    harness.handle_events(RecordSubmitted(b"repairer", relocation))
+    new_holder = relocation.relocations[0].moves[0].receipt.node_id
+    harness.commit(create_state_record(harness.consortium, harness.ledger.head, new_holder, "lost"))
+    harness.advance_time(ROUND_IDLE_MS)
+    assert [effect.error.code for effect in harness.effects if isinstance(effect, RecordRefused)] == [
+        "replay"
+    ]
+
+
+def test_invalid_update_does_not_postpone_relocations():
+    harness = create_harness()
+    relocation = create_relocation(harness)
+    harness.advance_time(ROUND_IDLE_MS)
+    become_leader(harness)
+    update = harness.create_update(1)
+    forward_records(harness, type(update)(update.signed, ()), relocation)
+    assert get_proposed_records(harness) == [relocation]
+
+
+def test_uninterrupted_activity_leaves_part_of_each_cycle_to_relocations():
+    activity, postponed_ms = RoundActivity(0), 0
+    for now_ms in range(3 * POSTPONEMENT_CYCLE_MS):
+        activity.record_activity(now_ms)
+        postponed_ms += activity.get_resume_time_ms(now_ms) > now_ms
+    assert postponed_ms == 3 * MAX_POSTPONEMENT_MS
