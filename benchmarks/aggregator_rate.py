@@ -4,23 +4,37 @@ import argparse
 import os
 import signal
 import time
+from contextlib import suppress
 
 from fedvault import Client
 from fedvault.cli.bench import usage
-from fedvault.cli.bench.scenario import run_benchmark_cluster
+from fedvault.cli.bench.scenario import SETTLE_SECONDS, run_benchmark_cluster
 from fedvault.cluster import control
 from fedvault.cluster.creation import create_default_settings
 
 CORE_COUNT = 8
 
 
+def assign_cores(cluster, aggregator_name):
+    """Start the aggregator again on its own cores, and move every other server to the remaining ones."""
+    cores = sorted(os.sched_getaffinity(0))
+    control.stop_processes(cluster, [aggregator_name])
+    for process in cluster.select_processes():
+        if process.name != aggregator_name:
+            for pid in usage.list_process_tree(cluster.get_pid(process.name)):
+                for thread_id in os.listdir(f"/proc/{pid}/task"):
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread_id), cores[CORE_COUNT:])
+    os.sched_setaffinity(0, cores[:CORE_COUNT])
+    control.start_processes(cluster, [aggregator_name])
+    os.sched_setaffinity(0, cores)
+    time.sleep(SETTLE_SECONDS)
+
+
 def measure_round(benchmark, auditor):
     cluster, genesis = benchmark.cluster, benchmark.genesis
     names = [f"{member}-aggregator" for member in genesis.config.aggregators]
     log_path, round_number = cluster.get_log_path(names[0]), benchmark.next_round
-    for pid in usage.list_process_tree(cluster.get_pid(names[0])):
-        for thread_id in os.listdir(f"/proc/{pid}/task"):
-            os.sched_setaffinity(int(thread_id), sorted(os.sched_getaffinity(0))[:CORE_COUNT])
 
     def resume_after_close(_):
         while auditor.get_round(round_number).state == "open":
@@ -51,6 +65,7 @@ def main():
         run_benchmark_cluster(settings, None, None, arguments.rounds, 120) as benchmark,
         Client(benchmark.cluster.auditor_home) as auditor,
     ):
+        assign_cores(benchmark.cluster, f"{benchmark.genesis.config.aggregators[0]}-aggregator")
         for _ in range(arguments.rounds):
             measure_round(benchmark, auditor)
 

@@ -1,11 +1,12 @@
 """Which aggregators work at once, and when the others catch up.
 
-The first `aggregator_threshold` reachable aggregators are active. A standby processes the same inputs, but
-yields while every active one reports that it is busy. Nothing depends on detecting a failure: a correct
+The first `aggregator_threshold` responsive aggregators are active. A standby processes the same inputs, but
+yields while every active one reports that it is busy. Detecting a failure only saves time: a correct
 active aggregator stops reporting when it is done, and the standbys then proceed whatever the others claim.
 """
 
 import asyncio
+import math
 import os
 import time
 from collections.abc import Iterator, Sequence
@@ -21,6 +22,7 @@ from fedvault.services.aggregator.messages import ReportBusy
 ALL_ACTIVE_VARIABLE = "FEDVAULT_ALL_AGGREGATORS_ACTIVE"
 
 REPORT_INTERVAL_SECONDS = 0.1
+REPORT_TIMEOUT_SECONDS = 0.5
 OPEN_SILENCE_SECONDS = 3.0
 CLOSED_SILENCE_SECONDS = 0.6
 
@@ -30,9 +32,10 @@ class Duty:
 
     def __init__(self, context: Context, closed: asyncio.Event) -> None:
         self._context, self._closed = context, closed
-        self._start_time = time.monotonic()
+        self._announcement_time = time.monotonic()
         self._close_time: float | None = None
         self._busy_times: dict[str, float] = {}
+        self._report_deadlines: dict[str, float] = {}
         self._job_count = 0
         self._is_reporting = False
 
@@ -41,29 +44,41 @@ class Duty:
         return {name: aggregator.endpoint for name, aggregator in aggregators.items()}
 
     def _list_active(self) -> list[str]:
-        context = self._context
-        reachable = [
+        context, now = self._context, time.monotonic()
+        responsive = [
             name
             for name, endpoint in self._get_endpoints().items()
-            if name == context.home.name or not context.pool.is_down(endpoint)
+            if name == context.home.name
+            or (not context.pool.is_down(endpoint) and now < self._report_deadlines.get(name, math.inf))
         ]
-        return reachable[: context.ledger.head.config.aggregator_threshold]
+        return responsive[: context.ledger.head.config.aggregator_threshold]
 
     @property
     def is_active(self) -> bool:
         return os.environ.get(ALL_ACTIVE_VARIABLE) == "1" or self._context.home.name in self._list_active()
 
-    def handle_report(self, sender: str) -> None:
-        self._busy_times[sender] = time.monotonic()
+    def handle_report(self, sender: str, is_busy: bool) -> None:
+        if is_busy:
+            self._busy_times[sender] = time.monotonic()
+            self._report_deadlines[sender] = time.monotonic() + REPORT_TIMEOUT_SECONDS
+        else:
+            self._report_deadlines.pop(sender, None)
+
+    def expect_reports(self) -> None:
+        """Call when an update is announced: the active aggregators have that announcement too."""
+        now = time.monotonic()
+        self._announcement_time = now
+        for name in self._list_active():
+            self._report_deadlines.setdefault(name, now + REPORT_TIMEOUT_SECONDS)
 
     def _send_reports(self) -> None:
         self._is_reporting = self._job_count > 0
+        is_later = False
+        for name, endpoint in self._get_endpoints().items():
+            if is_later:
+                self._context.pool.notify(endpoint, ReportBusy(self._is_reporting))
+            is_later = is_later or name == self._context.home.name
         if self._is_reporting:
-            is_later = False
-            for name, endpoint in self._get_endpoints().items():
-                if is_later:
-                    self._context.pool.notify(endpoint, ReportBusy())
-                is_later = is_later or name == self._context.home.name
             asyncio.get_running_loop().call_later(REPORT_INTERVAL_SECONDS, self._send_reports)
 
     @contextmanager
@@ -85,7 +100,8 @@ class Duty:
 
     async def wait_for_turn(self) -> None:
         while not self.is_active:
-            busy_time = min(self._busy_times.get(name, self._start_time) for name in self._list_active())
+            report_time = min(self._busy_times.get(name, 0.0) for name in self._list_active())
+            busy_time = max(report_time, self._announcement_time)
             now = time.monotonic()
             if self._closed.is_set():
                 self._close_time = self._close_time or now

@@ -50,11 +50,12 @@ class Inputs:
         found = await self._context.ledger.find_record(self._round_number, member)
         return BlobLoader.from_record(self._context, self._workers, found)
 
+    def has_started(self, member: str) -> bool:
+        return member in self._prefetches or member in self._assessments
+
     def start_prefetch(self, announcement: AnnounceUpdate) -> None:
-        """Only a member's first announcement in a round has an effect."""
+        """Call only before `has_started`, so that only a member's first announcement has an effect."""
         statement = announcement.statement
-        if statement.member in self._prefetches or statement.member in self._assessments:
-            return
         loader = BlobLoader.from_statement(self._context, self._workers, statement, announcement.holders)
         task = self._tasks.create_task(self._prefetch(loader))
         timer = asyncio.get_running_loop().call_later(PREFETCH_SECONDS, task.cancel)

@@ -30,7 +30,9 @@ class RelayShard(Struct, frozen=True, tag="relay_shard"):
 
 
 class ReportBusy(Struct, frozen=True, tag="report_busy"):
-    """The sender is working on the current round."""
+    """The sender is working on the current round, and repeats this until a last report without `is_busy`."""
+
+    is_busy: bool = True
 
 
 class StoreModelShard(Struct, frozen=True, tag="store_model_shard"):

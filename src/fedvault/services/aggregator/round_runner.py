@@ -82,9 +82,10 @@ class RoundRunner:
         if (
             head.state.round.number == self._round_number
             and not self._conclusion_inputs
-            and self.duty.is_active
+            and not self._inputs.has_started(statement.member)
         ):
             check_statement(self._workers.genesis, head.state.round, self._config, statement)
+            self.duty.expect_reports()
             self._inputs.start_prefetch(announcement)
 
     def handle_head(self, head: Head) -> None:

@@ -84,7 +84,7 @@ class Aggregator:
             case ReportUnreadable() if self._runner:
                 self._runner.exclusions.handle_report(identity.organization, request)
             case ReportBusy() if self._runner:
-                self._runner.duty.handle_report(identity.organization)
+                self._runner.duty.handle_report(identity.organization, request.is_busy)
             case StoreModelShard():
                 if self._runner is None:
                     raise UnavailableError("the aggregator is between rounds")
