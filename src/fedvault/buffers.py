@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import gc
 import mmap
 import threading
 import weakref
@@ -10,6 +11,7 @@ from fedvault.formats.sizes import round_up
 
 HUGE_PAGE_BYTES = 2**21
 MIN_POOLED_BYTES = HUGE_PAGE_BYTES // 2
+MIN_COLLECTION_BYTES = 2**26
 
 
 class BufferPool:
@@ -23,6 +25,8 @@ class BufferPool:
         self._max_idle_bytes = max_idle_bytes
         self.uses_huge_pages = True
         self._idle: list[mmap.mmap] = []
+        self.used_bytes = 0
+        self._collection_threshold = max(max_idle_bytes, MIN_COLLECTION_BYTES)
         # Reentrant, because the garbage collector can run `_release` inside `allocate`.
         self._lock = threading.RLock()
 
@@ -31,7 +35,10 @@ class BufferPool:
         if size < MIN_POOLED_BYTES:
             return memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
         capacity = round_up(size, HUGE_PAGE_BYTES)
+        if self.used_bytes + capacity > self._collection_threshold:
+            self._collect_cycles(capacity)
         with self._lock:
+            self.used_bytes += capacity
             memory = next((memory for memory in self._idle if len(memory) == capacity), None)
             if memory is not None:
                 self._idle.remove(memory)
@@ -45,6 +52,14 @@ class BufferPool:
         weakref.finalize(exporter, self._release, memory).atexit = False
         return memoryview(exporter).cast("B")[:size]
 
+    def _collect_cycles(self, capacity: int) -> None:
+        """Release the buffers that only garbage references, such as the traceback of a failed transfer.
+
+        The collector counts objects, not bytes, and would leave them for hours in a process with many objects.
+        """
+        gc.collect()
+        self._collection_threshold = max(self._collection_threshold, (self.used_bytes + capacity) * 3 // 2)
+
     def prepare_spare(self, size: int) -> None:
         """Make sure that the next `allocate(size)` finds an idle buffer whose pages are already mapped."""
         buffer = self.allocate(size)
@@ -52,6 +67,7 @@ class BufferPool:
 
     def _release(self, memory: mmap.mmap) -> None:
         with self._lock:
+            self.used_bytes -= len(memory)
             self._idle.insert(0, memory)
             self.trim_idle_buffers(self._max_idle_bytes)
 

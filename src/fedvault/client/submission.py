@@ -152,11 +152,13 @@ class _Submission:
         self.signed = signed = SignedStatement(statement, key.sign(Tag.STATEMENT, consortium_id, statement))
 
         sent_indexes: set[int] = set()
+        # Not read through the Upload: that reference cycle would keep `buffer` from being reused.
+        targets: dict[int, int] = {}
 
         def record_sent(index: int) -> None:
             # The aggregators read the shards from the nodes' memory while those are made durable.
             if index not in sent_indexes and len(sent_indexes) + 1 == geometry.data_shards:
-                holders = tuple(upload.targets.get(index, 0) for index in range(geometry.shard_count))
+                holders = tuple(targets.get(index, 0) for index in range(geometry.shard_count))
                 for aggregator in head.config.active_aggregators.values():
                     session.pool.notify(aggregator.endpoint, requests.AnnounceUpdate(statement, holders))
             sent_indexes.add(index)
@@ -167,8 +169,7 @@ class _Submission:
                 session.pool, endpoint, request, shards[index], partial(record_sent, index)
             )
 
-        upload = Upload(consortium_id, blob, round_config.storage, session.reader.health, send)
-        return upload
+        return Upload(consortium_id, blob, round_config.storage, session.reader.health, send, targets=targets)
 
     def _is_ready(self, head: Head) -> bool:
         """Return whether `head`, which may be stale, gives no reason for a refusal."""

@@ -8,7 +8,7 @@ import stat
 import pytest
 from blake3 import blake3
 
-from fedvault.buffers import BufferPool
+from fedvault.buffers import MIN_COLLECTION_BYTES, BufferPool
 from fedvault.disk.shard_files import DamagedShardError, ShardFiles, ShardKey
 from fedvault.errors import DurabilityError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
@@ -183,3 +183,16 @@ def test_buffer_is_reused_only_after_its_last_view_is_gone():
     assert other[5] == 0
     del view
     assert pool.allocate(2**21)[5] == 7
+
+
+def test_buffers_that_only_cycles_reference_are_reclaimed():
+    pool, buffer_bytes = BufferPool(0), MIN_COLLECTION_BYTES // 4
+    gc.disable()
+    try:
+        for _ in range(20):
+            cycle = [pool.allocate(buffer_bytes)]
+            cycle.append(cycle)
+            del cycle
+            assert 0 < pool.used_bytes <= MIN_COLLECTION_BYTES
+    finally:
+        gc.enable()
