@@ -4,10 +4,14 @@ import asyncio
 
 import pytest
 
+from fedvault import Client
 from fedvault.client import submission
 from fedvault.errors import RefusedError
 from fedvault.formats.round_records import RevocationRecord, UpdateRecord
-from tests.cluster.harness import TIMEOUT
+from fedvault.operations.probes import list_servers, probe_servers
+from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.faulty_servers import count_faults, run_faulty
+from tests.support.faulty_storage import delay_blocks
 
 ROTATE, DISABLE = ("keys", "rotate", "submit"), ("keys", "disable-submit")
 
@@ -79,3 +83,17 @@ def test_submit_key_changes_before_a_revocation_commits(cluster, run_before_call
     results = run_before_commit(run_before_call, cluster.get_client(member), command, RevocationRecord)
     revocation = cluster.get_client(member).revoke_update(1, "test", timeout=TIMEOUT)
     assert results[0]["ledger_index"] < revocation.ledger_index == find_update(cluster, member).revoked_index
+
+
+def test_node_that_has_not_seen_the_new_client_key_answers_the_first_call(cluster, tmp_path):
+    name, trigger_path = "member-06-storage-0", tmp_path / "trigger"
+    servers = [server for server in list_servers(cluster.genesis.config) if server.name == name]
+    with run_faulty(cluster, delay_blocks, [name], trigger_path):
+        trigger_path.touch()
+        cluster.run_cli("keys", "rotate", "client")
+        wait_until(lambda: count_faults(cluster, name))
+        assert cluster.get_status(name).state == "ready"
+        with Client(cluster.get_home()) as client:
+            (probe,) = client.run(probe_servers(client.session.pool, servers, TIMEOUT))
+        assert probe.state == "ready"
+        trigger_path.unlink()

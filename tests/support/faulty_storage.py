@@ -5,6 +5,7 @@ import errno
 import os
 from pathlib import Path
 
+from fedvault.client.ledger_client import LedgerClient
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.blobs import Receipt
 from fedvault.network.server import Reply, Server
@@ -83,6 +84,18 @@ def refuse_uploads():
         raise RefusedError("a false refusal", "round_closed")
 
     Uploads.admit = admit
+
+
+def delay_blocks(trigger_path):
+    """Learn of no new block while `trigger_path` exists."""
+
+    @wrap_method(LedgerClient, "fetch_batch")
+    async def fetch_batch(original, *arguments, **options):
+        batch = await original(*arguments, **options)
+        while Path(trigger_path).exists():
+            record_fault()
+            await asyncio.sleep(0.2)
+        return batch
 
 
 def fail_system_call(function_name, error_name, trigger_path):

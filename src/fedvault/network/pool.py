@@ -28,6 +28,10 @@ class UnexpectedServerKeyError(UnavailableError):
     """The server at the endpoint's address has another key, which may be newer than the caller's config."""
 
 
+class _KeyRefusedError(UnavailableError):
+    """The server refused one of the identity's keys, and the next call uses another."""
+
+
 class Endpoint(Protocol):
     @property
     def address(self) -> str: ...
@@ -105,7 +109,7 @@ class _ClientConnection(Connection):
         peer.backoff = min(max(2 * peer.backoff, limits.min_reconnect_backoff), limits.max_reconnect_backoff)
         peer.connection, peer.is_down, peer.reconnect_time = None, True, now + peer.backoff
         if error.code == "unauthorized" and self._switch_key(peer):
-            error, peer.reconnect_time = UnavailableError(f"{error}; the next call uses another key"), now
+            error, peer.reconnect_time = _KeyRefusedError(f"{error}; the next call uses another key"), now
         self.close_error = error
         self.connect_task.cancel()
         self.handshake_ended.set()
@@ -300,12 +304,34 @@ class ConnectionPool:
 
         Once the call has ended or its task's `cancel` has been called, `body` and `into` are not touched
         again. Raise the handler's FedvaultError, or UnavailableError for a transport failure, a malformed
-        reply or (with code `timeout`) after `timeout` seconds. A call is never retried.
+        reply or (with code `timeout`) after `timeout` seconds. A call is repeated only if it has no `body`
+        and the server refuses the key while another is untried.
         """
         payload = frames.encode_message(request)
+        deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout
+        while True:
+            try:
+                reply = await self._send_call(endpoint, payload, body, into, timeout, deadline, on_sent)
+                break
+            except _KeyRefusedError:
+                if len(body):
+                    raise
+        try:
+            return decode_union(reply, response_type)
+        except InvalidInputError as error:
+            raise UnavailableError(f"{endpoint.address}: {error}") from error
+
+    async def _send_call(
+        self,
+        endpoint: Endpoint,
+        payload: bytes,
+        body: Buffer,
+        into: memoryview | None,
+        timeout: float | None,
+        deadline: float | None,
+        on_sent: Callable[[], object] | None,
+    ) -> bytes:
         connection = self._get_connection(self._get_peer(endpoint))
-        loop = connection.loop
-        deadline = None if timeout is None else loop.time() + timeout
         if connection.call_slots.locked():
             try:
                 async with asyncio.timeout_at(deadline):
@@ -318,8 +344,8 @@ class ConnectionPool:
         try:
             call = connection.start_call(payload, body, into, on_sent)
             if deadline is not None:
-                timer = loop.call_at(deadline, connection.expire_call, call, timeout or 0.0)
-            reply = await call
+                timer = connection.loop.call_at(deadline, connection.expire_call, call, timeout or 0.0)
+            return await call
         finally:
             # A failed future references this frame through its traceback. The cycle would keep the caller's
             # buffers alive until the next garbage collection.
@@ -327,10 +353,6 @@ class ConnectionPool:
             connection.call_slots.release()
             if timer is not None:
                 timer.cancel()
-        try:
-            return decode_union(reply, response_type)
-        except InvalidInputError as error:
-            raise UnavailableError(f"{endpoint.address}: {error}") from error
 
     def notify(self, endpoint: Endpoint, message: object) -> None:
         """Queue a one-way `message`, or its encoding if it is `bytes`. Notifications keep their order.
