@@ -30,5 +30,5 @@ certified shard, and are kept as planted bugs:
   two repairers cannot both succeed.
 - Entries are recorded for each record, not each batch. Otherwise a shard certified here and moved within one batch would look like
   an abandoned upload, and be deleted without the verified read.
-- A repaired shard whose relocation never commits is kept, because its receipt has no expiry. That leaks at most the repairs in
-  flight when a node is reinstated.
+- A repaired shard whose relocation never commits was at first kept, because its receipt has no expiry.
+  [46](46-voided-relocations.md) collects it.

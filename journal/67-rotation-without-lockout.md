@@ -33,4 +33,5 @@ The test rotates all 9 keys of all 4 members, interrupts each rotation, and then
 
 The history test under governance changes failed once with a final `unauthorized`: the key was rotated between a statement's
 signature and its commit. Nothing was lost, but the refusal was wrong, since the home had the new key. The client now signs the
-same fingerprint again. The window is under 100 ms, and only that test reaches it, by chance.
+same fingerprint again. The window is under 100 ms, and that test reaches it only by chance; [47](47-lagging-servers-after-a-rotation.md)
+forces it.

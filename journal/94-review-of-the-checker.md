@@ -41,6 +41,21 @@ approvals, withdrawals, edits, node states and relocations were read for this: a
 
 So in journal 72, "all checks passed" says nothing about `progress` and `repair`.
 
+## A second reading of 142e3bc and a81b5d4
+
+By a reader who wrote neither. **No check became weaker, so nothing had to be restored.**
+
+| Change | Finding |
+| --- | --- |
+| Calls without an end | Stricter. An ended call has the same limit and the same error test. An unended one was skipped, and now has a lower bound. One that is its process's last call still passes. |
+| Exclusion reasons | Stricter: one more violation, and the old comparison is unchanged |
+| The waits moved to `recovery.py` | Equal: the same 240 s, homes, poll intervals and callbacks. An error from `storage status` still ends as a failed event. |
+| "not exercised" | Only the report's word. The exit status is 0 for it, as before, so read the report. On separate machines, `await-recovery` does not require every process to be ready, as the local run does. |
+| A loss of nodes in every second phase | No check changed, and the pytest scenario keeps its workload. In a long run, such a phase spends the storage damage budget, so it wipes, rolls back or corrupts no storage disk. The other phases still do, and so do all once the spare nodes are used up. |
+
+Two consequences of the last: a seed from before a81b5d4 needs `--loss-phase-interval 0` for the same draws, and a run with the
+default durations has one phase, so no forced loss.
+
 ## Promises that no check holds
 
 `docs/promises.md` lists the nine promises, and now those of the other pages, each with its tests. These have none:
