@@ -9,6 +9,7 @@ from fedvault.client.ledger_client import LedgerClient
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.blobs import Receipt
 from fedvault.network.server import Reply, Server
+from fedvault.services.storage.mirror import Mirror
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.uploads import Uploads
@@ -30,6 +31,14 @@ def _replace_replies(create_reply):
 
 def send_wrong_bytes():
     _replace_replies(lambda table, chunks: Reply(table, chunks[:-1] + bytes([chunks[-1] ^ 1])))
+
+
+def mirror_wrong_bytes():
+    @wrap_method(Mirror, "read_piece")
+    async def read_piece(original, mirror, peer, message):
+        reply = await original(mirror, peer, message)
+        record_fault()
+        return Reply(reply.value, bytes(reply.body)[::-1])
 
 
 def send_wrong_table():

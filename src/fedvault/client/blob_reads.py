@@ -13,9 +13,12 @@ from fedvault.client.shard_reader import BlobSource, get_endpoints
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
+from fedvault.formats.config import Endpoint
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import Statement, StoredModel
+from fedvault.ledger.mirrors import READ_WINDOW_BYTES, assign_pieces
+from fedvault.network.sockets import get_remote_host
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
@@ -23,7 +26,9 @@ from fedvault.tasks import set_stage, start_tasks
 
 ABSENCE_CHECK_SECONDS = 0.2
 READ_RETRY_SECONDS = 0.5
-READ_WINDOW_BYTES = 11 * 10**6
+# Below either, the holders send a model to every member in less time than a mirror's extra hop takes.
+MIN_MIRRORED_BYTES_PER_HOLDER = 30 * 10**6
+MIN_MIRRORED_MODELS_PER_HOLDER = 1.5
 
 
 async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> tuple[Head, BlobEntry]:
@@ -86,8 +91,28 @@ async def _read_once(
     return payload
 
 
+def _select_mirrors(
+    session: Session, blob: Blob, holders: Sequence[int]
+) -> dict[requests.ReadShard, Endpoint]:
+    """Return the mirrors for a model that every member reads now, if the holders' links would limit that."""
+    config, header = session.ledger.head.config, blob.header
+    member = config.active_members.get(session.home.name)
+    model_count = len(config.active_members) / header.code.shard_count
+    is_limited = (
+        model_count >= MIN_MIRRORED_MODELS_PER_HOLDER
+        and model_count * header.length >= MIN_MIRRORED_BYTES_PER_HOLDER
+        and any(get_remote_host(holder.address) for holder in get_endpoints(config, holders) if holder)
+    )
+    return assign_pieces(config, member.region, blob) if member and is_limited else {}
+
+
 async def read_payload(
-    session: Session, blob: Blob, holders: Sequence[int], content_key: bytes, fingerprint: bytes
+    session: Session,
+    blob: Blob,
+    holders: Sequence[int],
+    content_key: bytes,
+    fingerprint: bytes,
+    is_new_model: bool = False,
 ) -> memoryview:
     """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again and retried."""
     header = blob.header
@@ -98,9 +123,9 @@ async def read_payload(
     if header.is_model:
         # The fingerprint alone proves a model, and the chunk hashes are needed only to find a lying holder.
         with suppress(IntegrityError, UnavailableError):
-            source = BlobSource(
-                blob, get_endpoints(session.ledger.head.config, holders), first_shard, verify_chunks=False
-            )
+            endpoints = get_endpoints(session.ledger.head.config, holders)
+            mirrors = _select_mirrors(session, blob, holders) if is_new_model else {}
+            source = BlobSource(blob, endpoints, first_shard, verify_chunks=False, mirrors=mirrors)
             return await _read_once(session, source, content_key, fingerprint)
     is_located = False
     while True:
@@ -138,7 +163,10 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
             "not_found",
         )
     content_key = await _get_model_key(session, model)
-    payload = await read_payload(session, model.blob, found.holders, content_key, model.fingerprint)
+    is_new_model = wait and session.ledger.head.state.round.number <= round_number + 1
+    payload = await read_payload(
+        session, model.blob, found.holders, content_key, model.fingerprint, is_new_model
+    )
     if wait:
         session.keep_connections()
     if not session.model_layout.matches(payload):

@@ -1,8 +1,9 @@
 """Hedged reads of a blob from its holders, with every chunk checked against the shard root."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from fedvault.buffers import BufferPool
 from fedvault.client.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
@@ -10,6 +11,7 @@ from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
+from fedvault.formats.storage_requests import ReadMirror
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.codec import decode_stripes
 from fedvault.shards.errors import describe_blob
@@ -32,13 +34,21 @@ class BlobSource:
     """`holders` is in shard order. Shards are preferred from `first_shard` on, cyclically.
 
     Without `verify_chunks`, a wrong byte shows only as a failed decryption or a wrong fingerprint, and the
-    caller must then read again with it to find the holder at fault.
+    caller must then read again with it to find the holder at fault. Only such a read uses `mirrors`, which
+    names the node to ask before the holder.
     """
 
     blob: Blob
     holders: Sequence[Endpoint | None]
     first_shard: int = 0
     verify_chunks: bool = True
+    mirrors: Mapping[ReadShard, Endpoint] = field(default_factory=dict)
+
+
+class _Candidate(NamedTuple):
+    endpoint: Endpoint
+    request: ReadShard
+    is_mirror: bool
 
 
 class ShardReader:
@@ -66,6 +76,35 @@ class ShardReader:
             verify_chunks(blob.header, table, shard_index, stripes, data)
         return table
 
+    async def _read_candidate(
+        self, source: BlobSource, candidate: _Candidate, stripes: range, data: memoryview
+    ) -> bytes:
+        endpoint, request, is_mirror = candidate
+        if not is_mirror:
+            return await self._read_shard(source, endpoint, request.shard_index, stripes, data)
+        timeout = compute_transfer_timeout(len(data))
+        return await self._pool.call(endpoint, ReadMirror(request), bytes, into=data, timeout=timeout)
+
+    def _rank_candidates(self, source: BlobSource, stripes: range) -> list[_Candidate]:
+        """Mirrors come first. A mirror may have failed because of its holder, so other holders follow."""
+        shard_count = source.blob.header.code.shard_count
+        candidates = []
+        for index, holder in enumerate(source.holders[:shard_count]):
+            request = ReadShard(source.blob, index, stripes.start, len(stripes), source.verify_chunks)
+            if holder:
+                candidates.append(_Candidate(holder, request, is_mirror=False))
+            if not source.verify_chunks and (mirror := source.mirrors.get(request)):
+                candidates.append(_Candidate(mirror, request, is_mirror=True))
+        return sorted(
+            candidates,
+            key=lambda item: (
+                self.health.is_suspect(item.endpoint),
+                not item.is_mirror,
+                item.request in source.mirrors,
+                (item.request.shard_index - source.first_shard) % shard_count,
+            ),
+        )
+
     async def read_stripes(self, source: BlobSource, stripes: range) -> tuple[bytes, dict[int, memoryview]]:
         """Return the hash table and `data_shards` verified shards for `stripes`.
 
@@ -73,51 +112,46 @@ class ShardReader:
         """
         blob, geometry = source.blob, Geometry(source.blob.header)
         required_count, size = geometry.data_shards, len(stripes) * geometry.chunk_bytes
-        holders = {
-            index: holder for index, holder in enumerate(source.holders[: geometry.shard_count]) if holder
-        }
-        candidates = sorted(
-            holders,
-            key=lambda index: (
-                self.health.is_suspect(holders[index]),
-                (index - source.first_shard) % geometry.shard_count,
-            ),
-        )
+        candidates = self._rank_candidates(source, stripes)
         first_buffer = self._buffers.allocate(required_count * size)
         buffers = [first_buffer[index * size : (index + 1) * size] for index in range(required_count)]
-        pending: dict[asyncio.Task[bytes], tuple[int, memoryview]] = {}
+        pending: dict[asyncio.Task[bytes], tuple[_Candidate, memoryview]] = {}
         shards: dict[int, memoryview] = {}
         errors: list[FedvaultError] = []
-        late_indexes: set[int] = set()
+        late: set[_Candidate] = set()
         timer, table = HedgeTimer(required_count, size, HEDGE_SLACK_SECONDS), b""
         try:
             while len(shards) < required_count:
-                timely_count = sum(index not in late_indexes for index, _ in pending.values())
-                for _ in range(min(required_count - len(shards) - timely_count, len(candidates))):
-                    index, data = (
-                        candidates.pop(0),
-                        buffers.pop() if buffers else self._buffers.allocate(size),
-                    )
-                    read = self._read_shard(source, holders[index], index, stripes, data)
-                    pending[asyncio.create_task(read)] = (index, data)
+                expected_indexes = shards.keys() | {
+                    item.request.shard_index for item, _ in pending.values() if item not in late
+                }
+                for item in list(candidates):
+                    index = item.request.shard_index
+                    if len(expected_indexes) < required_count and index not in expected_indexes:
+                        candidates.remove(item)
+                        expected_indexes.add(index)
+                        data = buffers.pop() if buffers else self._buffers.allocate(size)
+                        read = self._read_candidate(source, item, stripes, data)
+                        pending[asyncio.create_task(read)] = (item, data)
                 if not pending:
                     raise _create_read_error(blob, len(shards), errors)
                 done, _ = await asyncio.wait(
                     pending, timeout=timer.get_timeout(), return_when=asyncio.FIRST_COMPLETED
                 )
                 if not done:
-                    late_indexes.update(index for index, _ in pending.values())
+                    late.update(item for item, _ in pending.values())
                     timer.restart()
                 for task in done:
-                    index, data = pending.pop(task)
+                    item, data = pending.pop(task)
                     try:
-                        table, shards[index] = task.result(), data
+                        table, shards[item.request.shard_index] = task.result(), data
                         timer.record_completion()
                     except FedvaultError as error:
                         errors.append(error)
-                        self.health.record_failure(holders[index])
-            for index in late_indexes - shards.keys():
-                self.health.record_failure(holders[index])
+                        self.health.record_failure(item.endpoint)
+            for item, _ in pending.values():
+                if item in late:
+                    self.health.record_failure(item.endpoint)
             return table, shards
         finally:
             await cancel_tasks(pending)
@@ -139,9 +173,9 @@ class ShardReader:
         Also raises InvalidBlobError, if the sender's encoding is invalid.
         """
         header = source.blob.header
-        stripe_bytes = Geometry(header).plaintext_stripe_bytes
-        step = max(1, window_bytes // stripe_bytes)
-        windows = (stripes[start : start + step] for start in range(0, len(stripes), step))
+        geometry = Geometry(header)
+        stripe_bytes = geometry.plaintext_stripe_bytes
+        windows = iter(geometry.split_stripes(stripes, window_bytes))
         completed: dict[int, int] = {}
         next_stripe = stripes.start
 

@@ -19,6 +19,12 @@ class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
     table: bytes
 
 
+class ReadMirror(Struct, frozen=True, tag="read_mirror"):
+    """From a member to the node that relays this piece of the newest model. Same reply as for `request`."""
+
+    request: ReadShard
+
+
 class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
     """To a storage node: a ReadShard of one stripe, with the table, that is served from disk.
 
@@ -80,7 +86,14 @@ class ScrubReport(Struct, frozen=True):
 
 
 StorageRequest: TypeAlias = (
-    GetStatus | StoreShard | ReadShard | StoreRepairedShard | ChallengeShard | GetNodeReport | RunScrub
+    GetStatus
+    | StoreShard
+    | ReadShard
+    | ReadMirror
+    | StoreRepairedShard
+    | ChallengeShard
+    | GetNodeReport
+    | RunScrub
 )
 
 

@@ -25,6 +25,12 @@ def is_loopback(host: str) -> bool:
     return host.startswith("127.") or host in ("::1", "localhost")
 
 
+def get_remote_host(address: str) -> str | None:
+    """Return the host of `address`, or None for loopback, which has no link to share."""
+    host = parse_address(address)[0]
+    return None if is_loopback(host) else host
+
+
 async def _resolve_address(address: str) -> list[Any]:
     host, port = parse_address(address)
     # A host given as bytes skips the IDNA codec, which takes longer to import than a handshake takes.

@@ -38,6 +38,11 @@ class Geometry:
     def is_valid_range(self, stripes: range) -> bool:
         return stripes.step == 1 and 0 <= stripes.start <= stripes.stop <= self.stripe_count
 
+    def split_stripes(self, stripes: range, window_bytes: int) -> list[range]:
+        """Return consecutive windows with at most `window_bytes` of plaintext, or with one stripe."""
+        step = max(1, window_bytes // self.plaintext_stripe_bytes)
+        return [stripes[start : start + step] for start in range(0, len(stripes), step)]
+
     def get_chunk(self, data: memoryview, position: int) -> memoryview:
         """Return chunk number `position` of a buffer of consecutive chunks."""
         return data[position * self.chunk_bytes : (position + 1) * self.chunk_bytes]

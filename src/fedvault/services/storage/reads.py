@@ -112,7 +112,9 @@ class Reads:
             node.counters["read_bytes"] += end - start
             return Reply(shard.table if request.include_table else b"", shard.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
-        is_round_traffic = peer.role != "storage" and is_in_use(blob, node.replica.state.round)
+        # Another node reads the current model as a mirror, and its whole region waits for that.
+        is_repair = peer.role == "storage" and not blob.header.is_model
+        is_round_traffic = not is_repair and is_in_use(blob, node.replica.state.round)
         if is_round_traffic:
             node.pacer.record_round_traffic()
         elif peer.role == "storage":

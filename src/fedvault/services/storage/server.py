@@ -16,6 +16,7 @@ from fedvault.network.server import Call, Server
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.follower import LAZY_INTERVAL_SECONDS
+from fedvault.services.storage.mirror import Mirror
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer import Repairer
@@ -48,7 +49,7 @@ class StorageServer:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._is_ready = asyncio.Event()
-        self._uploads, self._reads = Uploads(node), Reads(node)
+        self._uploads, self._reads, self._mirror = Uploads(node), Reads(node), Mirror(node)
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
         self._collector = Collector(node, self._repairer.rebuilder)
         self._last_round_state = node.replica.state.round
@@ -118,6 +119,8 @@ class StorageServer:
         match request:
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
+            case storage.ReadMirror():
+                return await self._mirror.read_piece(peer, request)
             case storage.ChallengeShard():
                 return await self._reads.answer_challenge(peer, request)
             case storage.GetNodeReport():
