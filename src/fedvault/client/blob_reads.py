@@ -1,18 +1,16 @@
 """Verified reads of updates and models."""
 
 import asyncio
-import os
 from collections.abc import Sequence
 from contextlib import suppress
 
 from blake3 import blake3
 
 from fedvault.client import results
-from fedvault.client.early_reads import read_early
 from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.session import Session
 from fedvault.client.shard_reader import BlobSource, get_endpoints
-from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.config import Endpoint
@@ -156,30 +154,19 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
         wait = current.parent is None
     else:
         next_round = round_number + 1
-    experiment = os.environ.get("FEDVAULT_EXPERIMENT", "").split("+")
-    certified: asyncio.Future[tuple[StoredModel, bytes]] = asyncio.Future()
-    early_reads = [read_early(session, round_number, certified)] if wait and "early" in experiment else []
-    async with start_tasks(*early_reads) as tasks:
-        found = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
-        assert isinstance(found.proof.record, ModelRecord)
-        manifest = found.proof.record.attested.manifest
-        if (model := manifest.model) is None:
-            raise RefusedError(
-                f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
-                "not_found",
-            )
-        content_key = await _get_model_key(session, model)
-        certified.set_result((model, content_key))
-        payload = None
-        for task in tasks:
-            set_stage("reading the model's sealed shards")
-            with suppress(FedvaultError):
-                payload = await task
-    if payload is None:
-        is_new_model = "mirror" in experiment
-        payload = await read_payload(
-            session, model.blob, found.holders, content_key, model.fingerprint, is_new_model
+    found = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
+    assert isinstance(found.proof.record, ModelRecord)
+    manifest = found.proof.record.attested.manifest
+    if (model := manifest.model) is None:
+        raise RefusedError(
+            f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
+            "not_found",
         )
+    content_key = await _get_model_key(session, model)
+    is_new_model = wait and session.ledger.head.state.round.number <= round_number + 1
+    payload = await read_payload(
+        session, model.blob, found.holders, content_key, model.fingerprint, is_new_model
+    )
     if wait:
         session.keep_connections()
     if not session.model_layout.matches(payload):

@@ -25,19 +25,6 @@ class ReadMirror(Struct, frozen=True, tag="read_mirror"):
     request: ReadShard
 
 
-class ReadSealedShard(Struct, frozen=True, tag="read_sealed_shard"):
-    """Like `request`, once the node has a shard with that header, but encrypted with the node's seal key."""
-
-    request: ReadShard
-
-
-class GetSealKey(Struct, frozen=True, tag="get_seal_key"):
-    """Reply: the seal key, once `blob` is certified."""
-
-    blob: Blob
-    shard_index: Unsigned
-
-
 class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
     """To a storage node: a ReadShard of one stripe, with the table, that is served from disk.
 
@@ -103,8 +90,6 @@ StorageRequest: TypeAlias = (
     | StoreShard
     | ReadShard
     | ReadMirror
-    | ReadSealedShard
-    | GetSealKey
     | StoreRepairedShard
     | ChallengeShard
     | GetNodeReport

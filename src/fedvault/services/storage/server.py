@@ -21,7 +21,6 @@ from fedvault.services.storage.node import Node
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer import Repairer
 from fedvault.services.storage.scrubber import Scrubber
-from fedvault.services.storage.sealed_reads import SealedReads
 from fedvault.services.storage.uploads import Uploads
 from fedvault.tasks import wait_at_most
 
@@ -53,7 +52,6 @@ class StorageServer:
         self._uploads, self._reads, self._mirror = Uploads(node), Reads(node), Mirror(node)
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
         self._collector = Collector(node, self._repairer.rebuilder)
-        self._sealed_reads = SealedReads(node, self._reads)
         self._last_round_state = node.replica.state.round
         node.follower.listeners.append(self._record_round_progress)
         self.server = Server(
@@ -123,10 +121,6 @@ class StorageServer:
                 return await self._reads.read_shard(peer, request)
             case storage.ReadMirror():
                 return await self._mirror.read_piece(peer, request)
-            case storage.ReadSealedShard():
-                return await self._sealed_reads.read_shard(peer, request)
-            case storage.GetSealKey():
-                return await self._sealed_reads.get_key(request)
             case storage.ChallengeShard():
                 return await self._reads.answer_challenge(peer, request)
             case storage.GetNodeReport():
