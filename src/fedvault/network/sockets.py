@@ -11,6 +11,8 @@ from fedvault.network.limits import Limits
 
 # Unsent bytes in the kernel, which a small message cannot overtake.
 MAX_UNSENT_BYTES = 512 << 10
+INITIAL_RECEIVE_WINDOW_BYTES = 4 << 20
+MAX_RECEIVE_WINDOW_BYTES = 1 << 30
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -41,6 +43,17 @@ async def _resolve_address(address: str) -> list[Any]:
         return await asyncio.get_running_loop().getaddrinfo(name, port, type=socket.SOCK_STREAM)
 
 
+def _enlarge_receive_buffer(stream: socket.socket) -> None:
+    """Call before the TCP handshake. A shard is over before autotuning has grown the buffer (journal/38).
+
+    SO_RCVBUF would end autotuning, and is limited by net.core.rmem_max. Linux instead grows the buffer to fit
+    a low watermark, and keeps it afterwards. It also sets the window clamp, which would limit the window scale.
+    """
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, INITIAL_RECEIVE_WINDOW_BYTES)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, MAX_RECEIVE_WINDOW_BYTES)
+
+
 def configure_socket(stream: socket.socket, peer_host: str, limits: Limits) -> None:
     """Set the options of `stream`, whose peer has the IP address `peer_host`."""
     stream.setblocking(False)
@@ -61,6 +74,8 @@ async def create_listener(address: str, limits: Limits) -> socket.socket:
     family, _, _, _, socket_address = (await _resolve_address(address))[0]
     listener = socket.create_server(socket_address, family=family, backlog=limits.max_connections)
     listener.setblocking(False)
+    if not is_loopback(socket_address[0]):
+        _enlarge_receive_buffer(listener)
     return listener
 
 
@@ -92,6 +107,8 @@ async def connect_socket(address: str, limits: Limits) -> socket.socket:
         stream = socket.socket(family, socket.SOCK_STREAM)
         try:
             configure_socket(stream, socket_address[0], limits)
+            if not is_loopback(socket_address[0]):
+                _enlarge_receive_buffer(stream)
             # Lets a restarting server bind its port although the kernel chose it as this socket's source.
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             await _connect_stream(stream, socket_address, limits.connect_timeout)
