@@ -6,17 +6,36 @@ from dataclasses import dataclass, field
 
 from fedvault.client.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Config, Endpoint, StorageParameters
 from fedvault.formats.requests import StoreShard
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.network.pool import ConnectionPool
+from fedvault.network.sockets import get_remote_host
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.tasks import cancel_tasks
 
 HEDGE_SLACK_SECONDS = 0.5
+# Avoiding the aggregators' hosts may put this much more data on the other nodes.
+MAX_ADDED_SHARE = 0.125
+
+
+def rank_upload_nodes(config: Config, consortium_id: bytes, round_number: int, member: str) -> list[int]:
+    """Like `rank_nodes`, but an update avoids the nodes that share a host with an active aggregator.
+
+    The aggregator's reads fill that link while updates arrive, and the upload waits for its slowest shard.
+    """
+    ranking = rank_nodes(config, consortium_id, round_number, member)
+    aggregators = list(config.active_aggregators.values())[: config.aggregator_threshold]
+    hosts = {get_remote_host(item.endpoint.address) for item in aggregators} - {None}
+    if member == MODEL_MEMBER or not hosts:
+        return ranking
+    avoided = {item for item in ranking if get_remote_host(config.nodes[item].endpoint.address) in hosts}
+    if len(avoided) <= MAX_ADDED_SHARE * (len(ranking) - len(avoided)):
+        ranking.sort(key=avoided.__contains__)
+    return ranking
 
 
 async def send_shard(
@@ -73,7 +92,7 @@ class Upload:
         self.discard_invalid_receipts(config)
         header, receipts = self.blob.header, self.receipts
         shard_indexes = range(header.code.shard_count)
-        ranking = rank_nodes(config, self.consortium_id, header.round_number, header.member)
+        ranking = rank_upload_nodes(config, self.consortium_id, header.round_number, header.member)
         ranking.sort(key=lambda node_id: self.health.is_suspect(config.nodes[node_id].endpoint))
         pending: dict[asyncio.Task[Receipt], tuple[int, int]] = {}
         late_nodes: set[int] = set()

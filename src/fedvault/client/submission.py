@@ -11,8 +11,9 @@ from fedvault.client.blob_reads import find_certified
 from fedvault.client.certification import certify_blob
 from fedvault.client.ledger_client import HEDGE_SECONDS, Head
 from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.send_queue import SendQueue
 from fedvault.client.session import Session
-from fedvault.client.shard_writer import Upload, send_shard
+from fedvault.client.shard_writer import Upload
 from fedvault.disk.signing_log import reserve_round
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -154,6 +155,7 @@ class _Submission:
         sent_indexes: set[int] = set()
         # Not read through the Upload: that reference cycle would keep `buffer` from being reused.
         targets: dict[int, int] = {}
+        queue = SendQueue(session.pool)
 
         def record_sent(index: int) -> None:
             # The aggregators read the shards from the nodes' memory while those are made durable.
@@ -165,9 +167,7 @@ class _Submission:
 
         async def send(endpoint: Endpoint, index: int) -> Receipt:
             request = requests.StoreShard(signed, index, table)
-            return await send_shard(
-                session.pool, endpoint, request, shards[index], partial(record_sent, index)
-            )
+            return await queue.send_shard(endpoint, request, shards[index], partial(record_sent, index))
 
         return Upload(consortium_id, blob, round_config.storage, session.reader.health, send, targets=targets)
 

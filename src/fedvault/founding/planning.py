@@ -6,13 +6,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import product, zip_longest
 
+from fedvault.client.shard_writer import rank_upload_nodes
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Code
 from fedvault.formats.config import Member, StorageParameters, compute_fault_limit
 from fedvault.formats.genesis import Genesis
 from fedvault.founding.settings import StorageSettings
 from fedvault.ledger.config_rules import count_slots
-from fedvault.ledger.placement import rank_nodes, select_nodes
+from fedvault.ledger.placement import select_nodes
 
 MAX_DEFAULT_DATA_SHARDS = 10
 SECONDS_PER_YEAR = 365 * 86400
@@ -145,7 +146,7 @@ def _estimate_fullest_node_share(genesis: Genesis, sample_count: int = 2000) -> 
     shard_count = config.storage.code.shard_count
     counts: Counter[int] = Counter()
     for round_number in range(sample_count):
-        ranking = rank_nodes(config, bytes(32), round_number, "")
+        ranking = rank_upload_nodes(config, bytes(32), round_number, config.members[0].name)
         counts.update(select_nodes(config, config.storage, (), ranking, shard_count))
     # Nodes of one member are interchangeable, so their mean has less sampling noise than any one of them.
     shares = [

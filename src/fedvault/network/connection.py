@@ -17,6 +17,7 @@ from fedvault.formats.encoding import Buffer
 from fedvault.network.frames import DATA, HEADER, FrameParser, IncomingBody, OutgoingBody
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
 from fedvault.network.loop import stop_process
+from fedvault.network.sockets import read_round_trip
 from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, TlsContext, TlsSession
 
 # Chunks that one connection moves before the event loop serves the others.
@@ -100,6 +101,9 @@ class Connection(ABC):
                 self._advance_handshake()
             except Exception as error:
                 self._fail(error)
+
+    def read_round_trip(self) -> float:
+        return read_round_trip(self._socket)
 
     def set_timer(self, delay: float, callback: Callable[[], object]) -> None:
         """Replace the connection's only timer."""

@@ -377,12 +377,20 @@ class ConnectionPool:
             self._reconnect_after_backoff(peer)
         return peer.is_down
 
-    async def connect(self, endpoint: Endpoint) -> None:
-        """Complete the handshake with `endpoint` ahead of a call; raise UnavailableError if it fails."""
+    async def _wait_for_handshake(self, endpoint: Endpoint) -> _ClientConnection:
         connection = self._get_connection(self._get_peer(endpoint))
         await connection.handshake_ended.wait()
         if connection.is_closed:
             raise connection.create_close_error()
+        return connection
+
+    async def connect(self, endpoint: Endpoint) -> None:
+        """Complete the handshake with `endpoint` ahead of a call; raise UnavailableError if it fails."""
+        await self._wait_for_handshake(endpoint)
+
+    async def measure_round_trip(self, endpoint: Endpoint) -> float:
+        """Like `connect`, and return the kernel's measurement of the round trip, in seconds."""
+        return (await self._wait_for_handshake(endpoint)).read_round_trip()
 
     async def connect_all(self, endpoints: Iterable[Endpoint]) -> None:
         """Connect to one endpoint after another, skipping those that fail or take over a second."""

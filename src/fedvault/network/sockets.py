@@ -3,6 +3,7 @@
 import asyncio
 import os
 import socket
+import struct
 from contextlib import suppress
 from typing import Any
 
@@ -13,6 +14,8 @@ from fedvault.network.limits import Limits
 MAX_UNSENT_BYTES = 512 << 10
 INITIAL_RECEIVE_WINDOW_BYTES = 4 << 20
 MAX_RECEIVE_WINDOW_BYTES = 1 << 30
+# `tcpi_min_rtt` of Linux's `struct tcp_info`, in microseconds.
+_MIN_ROUND_TRIP = struct.Struct("=148xI")
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -67,6 +70,12 @@ def configure_socket(stream: socket.socket, peer_host: str, limits: Limits) -> N
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, max(1, int(limits.dead_peer_timeout / 2)))
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(limits.dead_peer_timeout * 1000))
+
+
+def read_round_trip(stream: socket.socket) -> float:
+    """Return the shortest recent round trip of the connected `stream`, in seconds."""
+    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_ROUND_TRIP.size)
+    return float(_MIN_ROUND_TRIP.unpack(info)[0]) / 1e6
 
 
 async def create_listener(address: str, limits: Limits) -> socket.socket:
