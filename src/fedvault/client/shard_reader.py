@@ -119,6 +119,7 @@ class ShardReader:
         shards: dict[int, memoryview] = {}
         errors: list[FedvaultError] = []
         late: set[_Candidate] = set()
+        requested_count = required_count
         timer, table = HedgeTimer(required_count, size, HEDGE_SLACK_SECONDS), b""
         try:
             while len(shards) < required_count:
@@ -127,7 +128,7 @@ class ShardReader:
                 }
                 for item in list(candidates):
                     index = item.request.shard_index
-                    if len(expected_indexes) < required_count and index not in expected_indexes:
+                    if len(expected_indexes) < requested_count and index not in expected_indexes:
                         candidates.remove(item)
                         expected_indexes.add(index)
                         data = buffers.pop() if buffers else self._buffers.allocate(size)
@@ -139,6 +140,9 @@ class ShardReader:
                     pending, timeout=timer.get_timeout(), return_when=asyncio.FIRST_COMPLETED
                 )
                 if not done:
+                    if late:
+                        # A replacement is late too. Each further one would double the wait.
+                        requested_count = geometry.shard_count
                     late.update(item for item, _ in pending.values())
                     timer.restart()
                 for task in done:

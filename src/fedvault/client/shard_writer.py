@@ -1,7 +1,8 @@
 """Uploads of a blob's shards to the best nodes within the caps, replacing those that fail or are slow."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 
 from fedvault.client.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
@@ -20,6 +21,8 @@ from fedvault.tasks import cancel_tasks
 HEDGE_SLACK_SECONDS = 0.5
 # Avoiding the aggregators' hosts may put this much more data on the other nodes.
 MAX_ADDED_SHARE = 0.125
+# With this many late nodes and no receipt, later uploads avoid the whole region.
+MIN_SILENT_NODES = 2
 
 
 def rank_upload_nodes(config: Config, consortium_id: bytes, round_number: int, member: str) -> list[int]:
@@ -83,6 +86,18 @@ class Upload:
         self._check_receipt(config, shard_index, receipt)
         return receipt
 
+    def _get_answering_regions(self, config: Config) -> set[str]:
+        return {config.node_owners[receipt.node_id].region for receipt in self.receipts.values()}
+
+    def _record_silent_regions(self, config: Config, late_nodes: Iterable[int]) -> None:
+        """A region that is cut off sends no resets, so each of its nodes would cost another hedge."""
+        late_counts = Counter(config.node_owners[node_id].region for node_id in late_nodes)
+        silent_regions = {region for region, count in late_counts.items() if count >= MIN_SILENT_NODES}
+        silent_regions -= self._get_answering_regions(config)
+        for node_id, owner in config.node_owners.items():
+            if owner.region in silent_regions:
+                self.health.record_failure(config.nodes[node_id].endpoint)
+
     async def complete(self, config: Config) -> tuple[Receipt, ...]:
         """Return a valid receipt for every shard.
 
@@ -124,6 +139,8 @@ class Upload:
                 if not done:
                     late_nodes.update(node_id for _, node_id in pending.values())
                     timer.restart()
+                    regions = self._get_answering_regions(config)
+                    ranking.sort(key=lambda node_id: config.node_owners[node_id].region not in regions)
                 for task in done:
                     shard_index, node_id = pending.pop(task)
                     try:
@@ -141,6 +158,8 @@ class Upload:
                 refusals = [error for error in errors if isinstance(error, RefusedError | InvalidInputError)]
                 if len(refusals) > header.code.parity_shards:
                     raise refusals[-1]
+            if late_nodes:
+                self._record_silent_regions(config, late_nodes)
             return tuple(receipts[shard_index] for shard_index in shard_indexes)
         finally:
             await cancel_tasks(pending)

@@ -50,7 +50,7 @@ def _enlarge_receive_buffer(stream: socket.socket) -> None:
     """Call before the TCP handshake. A shard is over before autotuning has grown the buffer (journal/38).
 
     SO_RCVBUF would end autotuning, and is limited by net.core.rmem_max. Linux instead grows the buffer to fit
-    a low watermark, and keeps it afterwards. It also sets the window clamp, which would limit the window scale.
+    a low watermark, and keeps it afterwards. That also lowers the window clamp and so the window scale.
     """
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, INITIAL_RECEIVE_WINDOW_BYTES)
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
