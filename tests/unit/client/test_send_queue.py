@@ -7,7 +7,7 @@ import pytest
 from fedvault.client import send_queue
 from fedvault.formats.config import Endpoint
 
-NODE_COUNT = 14
+SHARD_COUNT = 14
 
 
 class RecordingPool:
@@ -36,7 +36,7 @@ def send_shards(pool, host="node.example", shard_bytes=send_queue.MIN_QUEUED_BYT
             port: asyncio.create_task(
                 queue.send_shard(Endpoint(f"{host}:{port}", bytes(32)), None, shard, list)
             )
-            for port in range(NODE_COUNT)
+            for port in range(SHARD_COUNT)
         }
         async with asyncio.timeout(60):
             await asyncio.gather(*(task for port, task in tasks.items() if port not in pool.silent_ports))
@@ -49,14 +49,14 @@ def test_few_shards_are_sent_at_a_time_and_the_most_distant_first(monkeypatch):
     monkeypatch.setattr(send_queue, "STALL_SECONDS", 600)
     pool = send_shards(RecordingPool())
     assert pool.max_active_count == send_queue.MAX_CONCURRENT_SENDS
-    assert pool.ports == list(reversed(range(NODE_COUNT)))
+    assert pool.ports == list(reversed(range(SHARD_COUNT)))
 
 
 def test_silent_nodes_do_not_block_the_others(monkeypatch):
     monkeypatch.setattr(send_queue, "STALL_SECONDS", 0.01)
-    assert sorted(send_shards(RecordingPool(range(3, NODE_COUNT))).ports) == list(range(NODE_COUNT))
+    assert sorted(send_shards(RecordingPool(range(3, SHARD_COUNT))).ports) == list(range(SHARD_COUNT))
 
 
 @pytest.mark.parametrize("options", [{"host": "127.0.0.1"}, {"shard_bytes": 1000}])
 def test_loopback_and_small_shards_are_not_queued(options):
-    assert send_shards(RecordingPool(), **options).max_active_count == NODE_COUNT
+    assert send_shards(RecordingPool(), **options).max_active_count == SHARD_COUNT
