@@ -6,6 +6,7 @@ import os
 import tempfile
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
@@ -21,39 +22,77 @@ from fedvault.formats.blobs import BlobHeader, Code
 from fedvault.formats.sizes import round_up
 from fedvault.shards.codec import decode_stripes, encode_stripes
 from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_chunks
 
 LENGTH, MEMBER_COUNT, ACTIVE_AGGREGATOR_COUNT = 60_000_000, 40, 3
 HEADER = BlobHeader(1, "member", LENGTH, Code(10, 4))
 GEOMETRY = Geometry(HEADER)
 KEY = bytes(32)
+# With --threads, one repetition can take a hundred times as long as in a process (journal/45).
+MAX_REPEAT_COUNT, MAX_STEP_SECONDS = 5, 0.5
 
 
-def measure_steps(barrier, results):
-    buffers = BufferPool(0)
+def create_steps(buffers, chunk_bytes):
+    header = BlobHeader(1, "member", LENGTH, Code(10, 4, chunk_bytes))
+    geometry = Geometry(header)
     payload, output = buffers.allocate(LENGTH), buffers.allocate(LENGTH)
     elements, parent = np.frombuffer(payload, np.float32), np.frombuffer(output, np.float32)
-    elements[:] = np.random.default_rng(0).random(len(elements), np.float32) / 1000
-    shards = [buffers.allocate(GEOMETRY.shard_bytes) for _ in range(14)]
+    np.random.default_rng(0).random(dtype=np.float32, out=elements)
+    elements /= 1000
+    shards = [buffers.allocate(geometry.shard_bytes) for _ in range(14)]
     sums = np.frombuffer(buffers.allocate(2 * LENGTH), np.int64)
-    table = encode_stripes(KEY, HEADER, KEY, payload, GEOMETRY.stripes, shards)
-    arguments = (KEY, HEADER, KEY, table, GEOMETRY.stripes, dict(enumerate(shards[:10])), output)
-    steps = {
+    # The first touch of a page must not be timed.
+    sums.fill(0)
+    parent.fill(0)
+    table = encode_stripes(KEY, header, KEY, payload, geometry.stripes, shards)
+    arguments = (KEY, header, KEY, table, geometry.stripes, dict(enumerate(shards[:10])), output)
+    return {
         "copy": lambda: np.copyto(parent, elements),
         "hash": lambda: blake3(payload).digest(),
-        "encode": lambda: encode_stripes(KEY, HEADER, KEY, payload, GEOMETRY.stripes, shards),
+        "encode": lambda: encode_stripes(KEY, header, KEY, payload, geometry.stripes, shards),
+        "verify": lambda: [verify_chunks(header, table, i, geometry.stripes, shards[i]) for i in range(10)],
         "decrypt": lambda: decode_stripes(*arguments, check_consistency=False),
         "decode": lambda: decode_stripes(*arguments, check_consistency=True),
         "add": lambda: accumulate_updates(sums, parent, [(elements, 2.0**49)]),
     }
-    seconds = {}
-    for name, step in steps.items():
-        step()
-        barrier.wait()
-        start = time.perf_counter()
-        for _ in range(5):
-            step()
-        seconds[name] = (time.perf_counter() - start) / 5
-    results.put(seconds)
+
+
+def measure_steps(barrier, results, chunk_bytes):
+    """Put (step name, seconds) into `results` after each step, or the exception that ends this worker."""
+    try:
+        for name, step in create_steps(BufferPool(0), chunk_bytes).items():
+            barrier.wait()
+            start, repeat_count = time.perf_counter(), 0
+            while repeat_count < MAX_REPEAT_COUNT and time.perf_counter() - start < MAX_STEP_SECONDS:
+                step()
+                repeat_count += 1
+            seconds = (time.perf_counter() - start) / repeat_count
+            barrier.wait()
+            results.put((name, seconds))
+        results.put(None)
+    except Exception as error:
+        results.put(error)
+
+
+def run_workers(worker_type, worker_count, chunk_bytes):
+    """Return each step's median seconds in one worker, and print it as soon as it is known."""
+    barrier, results = multiprocessing.Barrier(worker_count), multiprocessing.SimpleQueue()
+    for _ in range(worker_count):
+        worker_type(target=measure_steps, args=(barrier, results, chunk_bytes), daemon=True).start()
+    print("ms per 60 MB:", end="", flush=True)
+    samples, finished_count = defaultdict(list), 0
+    while finished_count < worker_count:
+        match results.get():
+            case None:
+                finished_count += 1
+            case (name, seconds):
+                samples[name].append(seconds)
+                if len(samples[name]) == worker_count:
+                    print(f" {name}={1000 * median(samples[name]):.1f}", end="", flush=True)
+            case error:
+                raise error
+    print()
+    return {name: median(values) for name, values in samples.items()}
 
 
 def measure_disk(directory, file_count=14 * MEMBER_COUNT):
@@ -78,17 +117,15 @@ def main():
     parser.add_argument("--directory", default="/var/tmp", help="on the disk to measure")
     parser.add_argument("--tls-seconds-per-gb", type=float, default=1.09, help="from transport.py")
     parser.add_argument("--threads", action="store_true", help="one process with a thread for each core")
+    parser.add_argument("--chunk-bytes", type=int, default=HEADER.code.max_chunk_bytes)
+    parser.add_argument("--steps-only", action="store_true", help="skip the disk and the totals")
     arguments = parser.parse_args()
     core_count = len(os.sched_getaffinity(0))
-    barrier, results = multiprocessing.Barrier(core_count), multiprocessing.Queue()
-    for _ in range(core_count):
-        (threading.Thread if arguments.threads else multiprocessing.Process)(
-            target=measure_steps, args=(barrier, results)
-        ).start()
-    samples = [results.get() for _ in range(core_count)]
-    step = {name: median(sample[name] for sample in samples) for name in samples[0]}
+    worker_type = threading.Thread if arguments.threads else multiprocessing.Process
+    step = run_workers(worker_type, core_count, arguments.chunk_bytes)
+    if arguments.steps_only:
+        return
     step["tls"] = arguments.tls_seconds_per_gb * LENGTH / 1e9
-    print("ms per 60 MB:", *(f"{name}={1000 * seconds:.1f}" for name, seconds in step.items()))
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         disk_seconds = [measure_disk(Path(tempfile.mkdtemp(dir=directory))) for _ in range(3)]
     save = step["copy"] + step["hash"] + step["encode"] + 1.4 * (step["tls"] + step["hash"])
