@@ -55,7 +55,7 @@ class BufferPool:
     def _collect_cycles(self, capacity: int) -> None:
         """Release the buffers that only garbage references, such as the traceback of a failed transfer.
 
-        The collector counts objects, not bytes, and would leave them for hours in a process with many objects.
+        The collector counts objects, not bytes, and can leave them for hours in a large process.
         """
         gc.collect()
         self._collection_threshold = max(self._collection_threshold, (self.used_bytes + capacity) * 3 // 2)
