@@ -66,4 +66,20 @@ The other `found`, `governance` and `keys` commands ran only with the small adap
 
 `--help` meets its target. `submit --round` adds 0.48 s in the median (its runs: 0.61-1.07 s), and `--parent` adds 0.53 s, a
 miss. What remains is imports, and new connections. A client's first API call took 1.70 and 2.28 s in two runs, probably
-because of huge pages again; it was not changed.
+because of huge pages again.
+
+## A client's first submission
+A member reads a model, trains for minutes, and then submits. So one second after `get_model()`, a member's client now maps the
+two buffers on a thread, with the function that `submit` already used, and connects to the storage nodes. Giving up huge pages
+would also have removed the cost, but might slow every later round; that was not tried.
+
+Each run was a new process that read the model, spent 3.5 s and submitted 60 MB to 4 members. Old and new alternated, with the
+machine otherwise idle:
+
+| | First `submit_update`, s |
+| --- | --- |
+| Before | 1.46, 2.41, 2.55, 2.80 |
+| After | 0.63, 0.70, 0.38, 0.68 |
+
+A member's client that only reads holds these buffers too: 144 MB with the 10+4 code. One that submits without reading first
+still pays for the pages.

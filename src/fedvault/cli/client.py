@@ -39,26 +39,3 @@ def open_client(home: Path) -> "Iterator[Client]":
         # host, which more than doubled the time of `submit` (journal/52-command-start-up.md).
         client.session.buffers.uses_huge_pages = False
         yield client
-
-
-def prefault_submission_buffers(client: "Client") -> None:
-    """Map a submission's two buffers on another thread, while this one imports numpy and reads the adapter.
-
-    This saves 0.1 s at 60 MB (journal/97-command-times.md).
-    """
-    import ctypes
-    import threading
-
-    from fedvault.formats.blobs import BlobHeader
-    from fedvault.shards.geometry import Geometry
-
-    session = client.session
-    length, code = session.genesis.update_length, session.ledger.head.round_config.storage.code
-    geometry = Geometry(BlobHeader(0, session.home.name, length, code))
-
-    def prefault() -> None:
-        for size in (length, geometry.shard_count * geometry.shard_bytes):
-            # memset releases the GIL. The buffer returns to the pool when the call ends.
-            ctypes.memset((ctypes.c_ubyte * size).from_buffer(session.buffers.allocate(size)), 0, size)
-
-    threading.Thread(target=prefault).start()

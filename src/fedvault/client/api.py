@@ -116,6 +116,7 @@ class Client:
         if (round_number is None) == (parent is None):
             raise InvalidInputError("expected exactly one of round_number and parent")
         session, genesis = self.session, self.session.genesis
+        session.needs_buffers = False
         buffer, parent_fingerprint = session.buffers.allocate(genesis.update_length), b""
         if isinstance(parent, results.Model):
             parent_fingerprint = bytes.fromhex(parent.fingerprint)
@@ -144,7 +145,10 @@ class Client:
         self, round_number: RoundNumber | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Model:
         """Return that round's model; by default the latest, which the current round starts from."""
-        return self.run(blob_reads.get_model(self.session, round_number), timeout)
+        model = self.run(blob_reads.get_model(self.session, round_number), timeout)
+        if round_number is None and self.session.needs_buffers:
+            self._loop.call_soon_threadsafe(self.session.keep_connections)
+        return model
 
     @check_arguments
     def wait_for_model(self, round_number: RoundNumber, timeout: float | None = None) -> results.Model:

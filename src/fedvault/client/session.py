@@ -1,6 +1,7 @@
 """The connections, keys and buffers that one home's operations share on one event loop."""
 
 import asyncio
+import ctypes
 from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
@@ -10,9 +11,11 @@ from fedvault.client.ledger_client import LedgerClient
 from fedvault.client.shard_reader import ShardReader
 from fedvault.disk.home import Home
 from fedvault.errors import RefusedError
+from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.config import Config, Group
 from fedvault.ledger.governance_keys import find_missing_readers
 from fedvault.network.pool import ConnectionPool
+from fedvault.shards.geometry import Geometry
 from fedvault.tasks import set_stage
 
 if TYPE_CHECKING:
@@ -35,6 +38,8 @@ class Session:
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
         self.reader = ShardReader(self.pool, self.genesis.consortium_id, self.buffers)
         self.keyring = Keyring(home, "decryption")
+        # True until a submission has used its buffers, or they have been mapped for it.
+        self.needs_buffers = home.identity.kind == "member"
         self._connector: asyncio.Task[None] | None = None
 
     @cached_property
@@ -65,13 +70,24 @@ class Session:
             set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
             head = await self.ledger.wait_for_head(head.header.height + 1)
 
+    def prefault_buffers(self) -> None:
+        """Map the pages of a submission's payload and shards. Call it on a thread of its own."""
+        length, code = self.genesis.update_length, self.ledger.head.round_config.storage.code
+        geometry = Geometry(BlobHeader(0, self.home.name, length, code))
+        for size in (length, geometry.shard_count * geometry.shard_bytes):
+            # memset releases the GIL. The buffer returns to the pool when the call ends.
+            ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
+
     def keep_connections(self) -> None:
-        """Connect to the storage nodes in the background, so that later rounds need no handshakes."""
+        """While the caller trains, connect to the storage nodes and map the first submission's buffers."""
         if self._connector is None or self._connector.done():
             self._connector = asyncio.create_task(self._connect_nodes())
 
     async def _connect_nodes(self) -> None:
         await asyncio.sleep(CONNECT_DELAY_SECONDS)
+        if self.needs_buffers:
+            self.needs_buffers = False
+            await asyncio.to_thread(self.prefault_buffers)
         nodes = [node for node in self.ledger.head.config.nodes.values() if node.state == "active"]
         await self.pool.connect_all(node.endpoint for node in nodes[:MAX_IDLE_CONNECTIONS])
 

@@ -1,10 +1,11 @@
 """`fedvault submit`, `revoke`, `update get` and `model get`."""
 
+import threading
 from pathlib import Path
 
 import click
 
-from fedvault.cli.client import open_client, prefault_submission_buffers
+from fedvault.cli.client import open_client
 from fedvault.cli.options import (
     DIRECTORY,
     OUTPUT_FILE,
@@ -54,7 +55,8 @@ def submit(
     if (round_number is None) == (parent is None):
         raise click.UsageError("expected exactly one of --round and --parent")
     with open_client(home) as client:
-        prefault_submission_buffers(client)
+        # This thread meanwhile imports numpy and reads the adapter: 0.1 s less at 60 MB (journal/97).
+        threading.Thread(target=client.session.prefault_buffers).start()
         certificate = client.submit_update(
             adapter, round_number, parent=parent, timeout=timeout, skip_checks=skip_checks
         )
