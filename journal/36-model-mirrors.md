@@ -66,7 +66,7 @@ The slow rounds had an aggregator that was still reading updates 1.3 and 2.2 s a
 | All 6 windows in flight | 1.21, 1.15, 1.08 |
 | Hedge slack 0.6 s | 1.43, 1.30, 1.48 |
 
-The hedges matter although few fire (7 to 13 a round, of 2,400 reads): they cut off the flow that lost packets.
+The hedges matter although few win: 7 to 13 nodes a round were marked late, in 2,400 reads.
 
 Regions with fewer than three members get no mirrors, so a consortium with one member in each region still has the old
 limit. Grouping small regions was not tried.
