@@ -2,7 +2,7 @@
 
 The method is that of journal 80: one shared virtual machine for each member, 1 Gbit/s links, six regions 20 to 80 ms
 apart and about 2 ms inside a region, traffic through tunnels, 60,000-byte packets, BBR. Updates of 60 MB arrived over
-30 s. Every model in the 40-member tables matched a float64 computation.
+30 s. Every model in the tables matched a float64 computation.
 
 ## Problem
 
@@ -67,6 +67,16 @@ The slow rounds had an aggregator that was still reading updates 1.3 and 2.2 s a
 | Hedge slack 0.6 s | 1.43, 1.30, 1.48 |
 
 The hedges matter although few win: 7 to 13 nodes a round were marked late, in 2,400 reads.
+
+At 100 members on 100 machines (e9eb34a), with arrivals over 75 s; the last four rounds alternated:
+
+| | Close-to-model, s | From certification to the last member, s |
+| --- | --- | --- |
+| From the holders | 5.80, 5.86 | 4.60, 4.98 |
+| **Mirrors** | 2.78 (new connections), **2.28, 2.84** | 1.52, 1.51, 1.81 |
+
+The median time to saved was 1.16 to 1.18 s in those four, and the maximum 2.6 s. On one host the storage nodes had 75 to
+100 MB. A region has 60 pieces, so beyond 60 members in one region some links stay idle and each mirror sends more.
 
 Regions with fewer than three members get no mirrors, so a consortium with one member in each region still has the old
 limit. Grouping small regions was not tried.
