@@ -1,11 +1,12 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger import health
+from fedvault.ledger.governance_limits import MAX_NODE_STATE_RECORDS_PER_ROUND
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium, get_key
 from tests.support.repair import (
@@ -74,6 +75,16 @@ def test_state_changes_and_loss_votes_cannot_be_replayed(store):
     for record in (withheld, votes):
         with pytest.raises(RefusedError):
             store.ledger.check_record(record)
+
+
+def test_state_changes_of_one_member_are_limited_in_a_round(store):
+    for index in range(MAX_NODE_STATE_RECORDS_PER_ROUND):
+        store.set_state(2 + index % 2, "active")
+    record = create_state_record(store.consortium, store.ledger.head, 2, "lost")
+    with pytest.raises(UnavailableError, match="next round"):
+        store.ledger.check_record(record)
+    store.set_state(4, "lost")
+    store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 2))
 
 
 def test_loss_needs_a_quorum_and_leaves_room_for_a_blob(store):
