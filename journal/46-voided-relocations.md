@@ -25,6 +25,10 @@ while it is 0, so existing ledgers without a reinstatement read as before.
 The rule needs an entry that is no older than the config. With an older entry, a shard that moved here just before the
 reinstatement would look skipped. The collector therefore reads the config together with its queue.
 
+The first version deleted such a file only after a verified read from the holder. A review found that an owner could then void
+moves again and again, refuse the reads, and so use up every correct repairer's limit of unassigned shards. The ledger never
+assigned the file, so it needs no read. The node asks the validators for the entry instead.
+
 A file that no move could assign under the current node states now keeps counting against its sender's limit. Such false copies
 are bounded, not deleted: nothing proves that their generation will never come.
 

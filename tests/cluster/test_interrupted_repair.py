@@ -71,6 +71,8 @@ def test_shard_is_collected_if_its_relocation_never_commits(create_cluster):
     wait_until(lambda: count_faults(cluster, *names))
     repaired_files = list_repaired_files()
     assert repaired_files and not list_repaired_files("trash")
+    # The collection must not depend on a read from the node whose owner voided the moves.
+    cluster.kill(reinstated)
     set_node_states(cluster, [reinstated], "active")
     wait_until(lambda: not list_repaired_files())
     assert list_repaired_files("trash") >= repaired_files

@@ -49,7 +49,8 @@ def decide_collection(
     # The receipt may still commit, unless the holder's reinstatement has made the ledger skip its generation.
     if key.generation >= compute_next_generation(config, entry, key.shard_index):
         return Verdict.KEEP
-    return Verdict.DELETE if key.generation == generation == 0 else Verdict.DELETE_IF_COPIED
+    # A file that was never assigned needs no read, which the reinstated holder could refuse.
+    return Verdict.DELETE if generation == 0 or key.generation > generation else Verdict.DELETE_IF_COPIED
 
 
 def _is_pending_move(key: ShardKey, entry: BlobEntry | None, config: Config) -> bool:
@@ -125,7 +126,8 @@ class Collector:
                     self._database.delete_unassigned(key)
                 continue
             verdict = decide_collection(key, node.node_id, entry, config, current_round)
-            if entry is None or verdict is Verdict.KEEP:
+            # Without a read from the holder, only the validators' entry can delete a repaired shard.
+            if entry is None or verdict is Verdict.KEEP or (verdict is Verdict.DELETE and key.generation):
                 unknown.append(key)
             else:
                 await self._apply_verdict(key, entry, verdict)
