@@ -34,3 +34,18 @@ inputs on one core took 0.42 to 0.43 s. The earlier figures had a load of about 
 
 The target is a ratio of 3. `replay` spends 9.4 CPU s, which is 1.2 s on 8 cores before any start-up. `export` also writes
 and syncs 2.5 GB.
+
+## More workers do not reach the target
+
+On an idle machine, three alternating runs each at 40 x 60 MB, with 0.50 s of hashing:
+
+| Workers | Wall, s | CPU s |
+| --- | --- | --- |
+| 8 (the default, kept) | 2.78, 2.69, 2.73 | 10.4 to 11.3 |
+| 14 | 2.43, 2.60, 2.30 | 12.4 to 14.6 |
+| 20 | 2.33, 2.36, 2.59 | 15.2 to 18.4 |
+
+One trace, of 16 members on a busy machine, shows why. Of its 2.17 s, 1.27 s do not depend on the number of updates: imports
+0.42 s, the fork and the ledger 0.18 s, the two models 0.34 s, the final pass 0.14 s and the exit 0.18 s. A worker's first update
+then takes 0.5 s, with new connections and new pages, and each later one 0.3 s. So even one worker for each update would need
+about 1.8 s, against a target of 1.5 s. Reading the models beside the first updates could save up to 0.3 s; it was not built.
