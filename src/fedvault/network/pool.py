@@ -167,8 +167,8 @@ class _ClientConnection(Connection):
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:
         call = self._calls.get(call_id)
         if kind == frames.REPLY:
-            self._peer.refused_keys.clear()
             if call is not None:
+                self._peer.refused_keys.clear()
                 self._handle_reply(call, payload, body_length)
         elif kind == frames.ACCEPT_BODY:
             self.accept_body(call_id)

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from fedvault.formats.encoding import encode
-from fedvault.network import frames, tls
+from fedvault.network import dispatch, frames, tls
 from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.network.sockets import parse_address
@@ -133,6 +133,25 @@ async def test_authorization_is_live():
         started.clear()
         await expect_error(pool.call(endpoint, Echo(), bytes), "unauthorized")
         assert not started.is_set()
+
+
+@run_async
+async def test_unsolicited_reply_before_each_refusal_does_not_repeat_a_call_forever(monkeypatch):
+    refuse, refusals = dispatch.ServerConnection.refuse, []
+
+    def reply_and_refuse(connection, error):
+        refusals.append(error)
+        connection.send_frame(frames.REPLY, 10**6, encode(b""))
+        refuse(connection, error)
+
+    monkeypatch.setattr(dispatch.ServerConnection, "refuse", reply_and_refuse)
+    async with start_pair(is_authorized=lambda key: False) as (_, endpoint, _):
+        pool = ConnectionPool(CLIENT_KEY, load_keys=lambda: [OTHER_KEY, CLIENT_KEY])
+        try:
+            await expect_error(pool.call(endpoint, Echo(), bytes, timeout=10), "unauthorized")
+        finally:
+            await pool.close()
+    assert len(refusals) == 2
 
 
 @run_async
