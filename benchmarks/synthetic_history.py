@@ -38,10 +38,10 @@ from fedvault.formats.statements import (
 from fedvault.ledger.chain import Checkpoint, Ledger, build_history_key
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.repair import create_move_claim, select_new_holder
-from fedvault.ledger.store import MemoryStore
 from fedvault.ledger.tables import Table, build_key
 from fedvault.services.storage.service import DATABASE_FILE_NAME
 from fedvault.services.validator.data_directory import DATABASE_NAME
+from tests.support.memory_store import MemoryStore
 
 RECORDS_PER_BLOCK = 6
 CERTIFICATES_PER_TASK = 5000

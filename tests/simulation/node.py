@@ -7,9 +7,9 @@ from fedvault.consensus.log_entries import compact_entries
 from fedvault.consensus.messages import Certificate, Vote
 from fedvault.consensus.replica import Replica
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.store import MemoryStore
 from tests.simulation.bootstrap import Bootstrap
 from tests.simulation.scenario import Crash
+from tests.support.memory_store import MemoryStore
 
 MAX_CALLS_PER_INSTANT = 1000
 

@@ -10,7 +10,6 @@ from unittest import mock
 
 from fedvault.formats import signatures
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.store import MemoryStore
 from tests.simulation import scenario as faults
 from tests.simulation.behaviors import BEHAVIORS
 from tests.simulation.checker import Checker, count_tolerated_faults
@@ -19,6 +18,7 @@ from tests.simulation.node import Node
 from tests.simulation.validator_changes import ValidatorChanger
 from tests.simulation.workload import Workload
 from tests.support.consortium import Consortium, get_key
+from tests.support.memory_store import MemoryStore
 
 MAX_CRASH_WAIT_MS = 700
 POLL_INTERVAL_MS = 50

@@ -19,10 +19,10 @@ from fedvault.formats.state import State
 from fedvault.formats.statements import Exclusion, ManifestInput, StoredModel
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.store import MemoryStore
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_config
 from tests.support.consortium import Consortium
+from tests.support.memory_store import MemoryStore
 
 
 def create_spec(element_count=24, dtype="float32"):

@@ -31,8 +31,8 @@ from fedvault.formats.statements import (
 )
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.placement import rank_nodes, select_nodes
-from fedvault.ledger.store import MemoryStore
 from fedvault.shards.keys import derive_encryption_public_key
+from tests.support.memory_store import MemoryStore
 
 _keys_by_public_key = {}
 

@@ -6,9 +6,9 @@ from fedvault.errors import UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blocks import BlockBatch, RecordProof
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.store import MemoryStore
 from fedvault.network.pool import ConnectionPool
 from tests.support.consortium import get_key
+from tests.support.memory_store import MemoryStore
 
 
 class ValidatorClient:

@@ -1,7 +1,4 @@
-"""The scalar part of the aggregation rules: multipliers, clip factors and the divisor.
-
-This module does not import numpy, so that a validator may use it.
-"""
+"""The scalar part of the aggregation rules: multipliers, clip factors and the divisor."""
 
 import math
 import statistics

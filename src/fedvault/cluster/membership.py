@@ -12,6 +12,7 @@ from fedvault.formats.config import Config, compute_quorum
 from fedvault.ledger.config_rules import list_endpoints
 from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
+from fedvault.network.sockets import parse_address
 from fedvault.operations.probes import fetch_head
 
 # A server rewrites its cached head whenever it sees a new config, so the latest config is in a recent file.
@@ -54,7 +55,7 @@ def _list_local_processes(cluster: ClusterDirectory, config: Config, hosts: set[
 
 
 def _get_host(process: Process) -> str:
-    return process.address.rpartition(":")[0]
+    return parse_address(process.address)[0]
 
 
 def update_processes(cluster: ClusterDirectory) -> None:

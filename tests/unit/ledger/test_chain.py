@@ -17,8 +17,8 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import EvidenceRecord
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.store import MemoryStore
 from tests.support.consortium import Consortium
+from tests.support.memory_store import MemoryStore
 
 
 def commit_random_records(consortium, ledger, seed, block_count=60):

@@ -10,9 +10,9 @@ from fedvault.formats.governance import SetKey
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.proofs import Verifier
-from fedvault.ledger.store import MemoryStore
 from tests.support.consortium import get_key
 from tests.support.governance import create_edit, create_key_rotation
+from tests.support.memory_store import MemoryStore
 
 
 def rotate_key(consortium, ledger, index):

@@ -9,8 +9,8 @@ from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger import proofs, prover
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.store import MemoryStore
 from tests.support.consortium import Consortium
+from tests.support.memory_store import MemoryStore
 
 
 def test_quorum_needs_27_distinct_valid_signatures_of_one_value():
