@@ -7,16 +7,20 @@ Every rebuilt shard file is compared with the lost one.
 """
 
 import argparse
+import asyncio
 import os
 import random
 import shutil
+import signal
 import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
+from itertools import accumulate
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
 from fedvault import Client
@@ -30,6 +34,8 @@ from fedvault.formats.repair import RelocationRecord
 from fedvault.founding.settings import MemberSettings, Settings
 
 TIMEOUT = 600
+# Above one takeover, so that a slow repair is timed and only a stalled one fails.
+STALL_SECONDS = 100
 SETTLE_SECONDS = 3.0
 # Long enough for every repairer to have reads in flight when the round starts, which is the worst case.
 REPAIR_START_SECONDS = 0.4
@@ -68,11 +74,20 @@ class Operator:
         self.connect_owners(names)
         list(self.executor.map(set_member_states, {self.owners[name].name for name in names}))
 
-    def get_status(self):
-        return self.auditor.run(storage_admin.get_storage_status(self.auditor.session), TIMEOUT)
+    def get_status(self, timeout=TIMEOUT):
+        return self.auditor.run(storage_admin.get_storage_status(self.auditor.session), timeout)
+
+    def count_shards(self, names):
+        """Return the shards that the running nodes hold. `missing_shard_count` after their loss would also
+        count those of any node that reports late, and no relocation ever restores these.
+        """
+        return sum(node.shard_count for node in self.get_status().nodes if node.name in names)
 
     def wait_until_healthy(self):
+        deadline = time.monotonic() + TIMEOUT
         while (status := self.get_status()).degraded_count or status.repair.pending_shard_count:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{status.degraded_count} blobs are degraded after {TIMEOUT} s")
             time.sleep(0.5)
         return status
 
@@ -132,14 +147,26 @@ class Operator:
         time.sleep(SETTLE_SECONDS)
 
     def start_watching(self, move_count):
-        """Return a future of (time, moves, blobs) for each block, until `move_count` moves have committed."""
+        """Return a future of (time, moves, blobs) for each block, until `move_count` moves have committed.
+
+        It fails after STALL_SECONDS without a move.
+        """
         ledger = self.auditor.session.ledger
         first_height = self.auditor.run(ledger.read_barrier()).header.height + 1
 
         async def watch_blocks():
             commits, height = [], first_height
-            while sum(commit[1] for commit in commits) < move_count:
-                for block in (await ledger.fetch_batch(height, hedge_seconds=10)).blocks:
+            start = time.time()
+            while (done_count := sum(commit[1] for commit in commits)) < move_count:
+                timeout = (commits[-1][0] if commits else start) + STALL_SECONDS - time.time()
+                try:
+                    async with asyncio.timeout(timeout):
+                        batch = await ledger.fetch_batch(height, hedge_seconds=10)
+                except TimeoutError:
+                    raise RuntimeError(
+                        f"the repair stalled after {done_count} of {move_count} moves"
+                    ) from None
+                for block in batch.blocks:
                     height += 1
                     records = [record for record in block.records if isinstance(record, RelocationRecord)]
                     moves = [len(item.moves) for record in records for item in record.relocations]
@@ -147,6 +174,21 @@ class Operator:
             return commits
 
         return self.executor.submit(self.auditor.run, watch_blocks(), TIMEOUT)
+
+
+@contextmanager
+def open_operator(benchmark):
+    """Yield an Operator. A failure or interrupt keeps the cluster's logs and its storage status."""
+    with ExitStack() as stack:
+        operator = Operator(benchmark, stack)
+        try:
+            yield operator
+        except BaseException:
+            directory = Path(tempfile.mkdtemp(prefix="fedvault-repair-logs-"))
+            shutil.copytree(operator.cluster.get_log_path("").parent, directory, dirs_exist_ok=True)
+            print(f"the logs are in {directory}", flush=True)
+            (directory / "status.json").write_bytes(msgspec.json.encode(operator.get_status(30)))
+            raise
 
 
 def hash_file(path):
@@ -198,25 +240,30 @@ def print_roofline(operator, read_bytes, lost_bytes, seconds):
 def time_repair(operator, names, update_bytes):
     """Leaves the nodes lost."""
     operator.connect_owners(names)
+    shard_count = operator.count_shards(names)
     hashes = operator.delete_nodes(names)
     status = operator.get_status()
-    watcher = operator.start_watching(status.missing_shard_count)
+    watcher = operator.start_watching(shard_count)
     start_cpu, start = operator.read_cpu_seconds(), time.time()
     operator.set_states(names, "lost")
     declared = time.time()
     commits = watcher.result()
     end, end_cpu = commits[-1][0], operator.read_cpu_seconds()
-    lost_bytes = status.missing_shard_count * update_bytes / operator.config.storage.code.data_shards
+    lost_bytes = shard_count * update_bytes / operator.config.storage.code.data_shards
+    progress = zip(
+        (commit[0] for commit in commits), accumulate(commit[1] for commit in commits), strict=True
+    )
     read_count = sum(commit[2] for commit in commits)
     print_figures(
         "repair",
         nodes=len(names),
         blobs=status.degraded_count,
         blob_reads=read_count,
-        shards=status.missing_shard_count,
+        shards=shard_count,
         seconds=end - start,
         declared_at=declared - start,
         first_commit_at=commits[0][0] - start,
+        ninety_percent_at=next(at for at, count in progress if count >= 0.9 * shard_count) - start,
         restored_mb_s=round(lost_bytes / (end - start) / 1e6),
         storage_cpu=end_cpu["storage"] - start_cpu["storage"],
         validator_cpu=end_cpu["validator"] - start_cpu["validator"],
@@ -228,8 +275,8 @@ def time_repair(operator, names, update_bytes):
 def run_loss(arguments):
     members = (MemberSettings(f"member-{i:02}", storage_nodes=int(i < 18)) for i in range(arguments.members))
     options = (arguments.layout, arguments.directory, 0, TIMEOUT)
-    with run_benchmark_cluster(Settings(tuple(members)), *options) as benchmark, ExitStack() as stack:
-        operator = Operator(benchmark, stack)
+    settings = Settings(tuple(members))
+    with run_benchmark_cluster(settings, *options) as benchmark, open_operator(benchmark) as operator:
         names = list(operator.owners)
         operator.set_states(names[-4:], "draining")
         operator.wait_until_healthy()
@@ -275,15 +322,18 @@ def check_further_loss(benchmark, operator, lost_names, blobs):
 
 def time_round(benchmark, operator, arrivals, spread_seconds, is_repairing):
     details = {}
+
+    def start_repair():
+        operator.set_states(names, "lost")
+        time.sleep(REPAIR_START_SECONDS)
+
     if is_repairing:
         names = select_worst_nodes(operator, operator.locate_blobs(benchmark.next_round))
         operator.connect_owners(names)
+        move_count = operator.count_shards(names)
         hashes = operator.delete_nodes(names)
-        move_count = operator.get_status().missing_shard_count
         watcher = operator.start_watching(move_count)
-        operator.set_states(names, "lost")
-        time.sleep(REPAIR_START_SECONDS)
-    figures = benchmark.run_round(spread_seconds)
+    figures = benchmark.run_round(spread_seconds, before_round=start_repair if is_repairing else None)
     if is_repairing:
         commits = watcher.result()
         for name, offset in (("start", 0.0), ("end", figures.round_seconds)):
@@ -306,8 +356,7 @@ def run_storm(arguments):
     round_count = arguments.history_rounds + 2 * len(spreads) * arguments.repeats
     options = (arguments.layout, arguments.directory, round_count, TIMEOUT)
     settings = create_default_settings(arguments.members)
-    with run_benchmark_cluster(settings, *options) as benchmark, ExitStack() as stack:
-        operator = Operator(benchmark, stack)
+    with run_benchmark_cluster(settings, *options) as benchmark, open_operator(benchmark) as operator:
         for _ in range(arguments.history_rounds):
             benchmark.run_round(0.0)
         for _ in range(arguments.repeats):
@@ -333,6 +382,8 @@ def main():
     parser.add_argument("--history-rounds", type=int, default=4)
     parser.add_argument("--spread", type=float, default=3.0, help="seconds over which uneven updates arrive")
     arguments = parser.parse_args()
+    # A run that `timeout` ends also keeps its logs.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     (run_loss if arguments.scenario == "loss" else run_storm)(arguments)
 
 

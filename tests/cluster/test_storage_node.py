@@ -214,6 +214,11 @@ def test_model_is_served_only_once_certified(create_cluster):
     holder = cluster.genesis.config.nodes[receipts[0].node_id].name
     loser.store(node=holder, caller=aggregator, authorization=loser.attest(2))
     client = cluster.get_client(SENDER)
+    # A repair read skips the verification only of an assigned shard, so a false header gets nothing.
+    false_blob = replace(loser.blob, header=replace(loser.blob.header, member=SENDER))
+    with pytest.raises(FedvaultError, match="wrong size, header or padding"):
+        request, output = ReadShard(false_blob, 0, 0, 1, False), memoryview(bytearray(len(loser.shards[0])))
+        call_node(cluster, (SENDER, "storage-0"), request, bytes, node=holder, into=output)
 
     async def read_shard(model):
         output = memoryview(bytearray(len(model.shards[0])))

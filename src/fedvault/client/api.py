@@ -117,6 +117,7 @@ class Client:
             raise InvalidInputError("expected exactly one of round_number and parent")
         session, genesis = self.session, self.session.genesis
         session.needs_buffers = False
+        self.run(session.announce_upload(round_number), timeout)
         buffer, parent_fingerprint = session.buffers.allocate(genesis.update_length), b""
         if isinstance(parent, results.Model):
             parent_fingerprint = bytes.fromhex(parent.fingerprint)

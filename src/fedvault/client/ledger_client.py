@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -71,6 +72,8 @@ class LedgerClient:
         self, genesis: Genesis, pool: ConnectionPool, organization: str, cache_path: Path | None = None
     ) -> None:
         self.genesis, self._cache_path = genesis, cache_path
+        # One thread keeps the writes in order. The interpreter waits for it at exit.
+        self._cache_writer = ThreadPoolExecutor(1)
         self.verifier = proofs.Verifier(genesis)
         config = genesis.config
         self.head = Head(
@@ -104,10 +107,9 @@ class LedgerClient:
         ]
         if header.height > self.head.header.height:
             if self._cache_path and proof.state.config_digest != self.head.state.config_digest:
-                # The cache only saves time, so a read-only home is not an error.
-                with suppress(OSError):
-                    create_directory(self._cache_path.parent)
-                    write_file(self._cache_path, encode((requests.HeadProof(anchor, proof.state), configs)))
+                # On a disk that repair keeps busy, the write's syncs would delay the caller.
+                contents = encode((requests.HeadProof(anchor, proof.state), configs))
+                self._cache_writer.submit(_write_cache, self._cache_path, contents)
             self._set_head(header, proof.state)
         return self.head
 
@@ -304,6 +306,13 @@ class LedgerClient:
             for block in (await self.fetch_batch(first_height, last_height)).blocks:
                 yield block
                 first_height += 1
+
+
+def _write_cache(path: Path, contents: bytes) -> None:
+    # The cache only saves time, so a read-only home is not an error.
+    with suppress(OSError):
+        create_directory(path.parent)
+        write_file(path, contents)
 
 
 def _require(condition: bool) -> None:

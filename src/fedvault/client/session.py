@@ -9,12 +9,16 @@ from fedvault.buffers import BufferPool
 from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import LedgerClient
 from fedvault.client.shard_reader import ShardReader
+from fedvault.client.shard_writer import rank_upload_nodes
 from fedvault.disk.home import Home
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.config import Config, Group
+from fedvault.formats.storage_requests import AnnounceUpload
 from fedvault.ledger.governance_keys import find_missing_readers
+from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
+from fedvault.network.sockets import get_remote_host
 from fedvault.shards.geometry import Geometry
 from fedvault.tasks import set_stage
 
@@ -26,6 +30,8 @@ IDLE_BUFFER_PAYLOADS = 5
 # Other members are still reading the model at first, and a one-shot command has ended by then.
 CONNECT_DELAY_SECONDS = 1.0
 MAX_IDLE_CONNECTIONS = 512
+# A smaller update is encoded before background work could yield to it.
+MIN_ANNOUNCED_BYTES = 2**22
 
 
 class Session:
@@ -77,6 +83,26 @@ class Session:
         for size in (length, geometry.shard_count * geometry.shard_bytes):
             # memset releases the GIL. The buffer returns to the pool when the call ends.
             ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
+
+    async def announce_upload(self, round_number: int | None) -> None:
+        """Notify the update's likely holders and the member's own nodes, so that their repairs yield.
+
+        While a repair may be running, a session that keeps connections adds all nodes on the same hosts.
+        """
+        head, member = self.ledger.head, self.home.name
+        config, storage = head.config, head.round_config.storage
+        if self.genesis.update_length < MIN_ANNOUNCED_BYTES or member not in config.active_members:
+            return
+        number = round_number or head.state.round.number
+        ranking = rank_upload_nodes(config, self.genesis.consortium_id, number, member)
+        node_ids = set(select_nodes(config, storage, (), ranking, storage.code.shard_count))
+        node_ids.update(node_id for node_id in ranking if config.node_owners[node_id].name == member)
+        if self._connector and len(ranking) < len(config.nodes):
+            hosts = {node_id: get_remote_host(config.nodes[node_id].endpoint.address) for node_id in ranking}
+            used_hosts = {hosts[node_id] for node_id in node_ids}
+            node_ids.update(node_id for node_id, host in hosts.items() if host in used_hosts)
+        for node_id in node_ids:
+            self.pool.notify(config.nodes[node_id].endpoint, AnnounceUpload())
 
     def keep_connections(self) -> None:
         """While the caller trains, connect to the storage nodes and map the first submission's buffers."""

@@ -181,7 +181,10 @@ class _Submission:
 
     async def run(self) -> results.Certificate:
         set_stage("waiting for a validator")
+        announced_config = self.ledger.head.config
         head = await self.ledger.wait_for_head(self.ledger.head.header.height)
+        if head.config is not announced_config:
+            await self.session.announce_upload(self.round_number)
         if not self._is_ready(head):
             if certificate := await self._check_ledger():
                 return certificate

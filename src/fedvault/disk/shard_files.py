@@ -172,7 +172,9 @@ class ShardFiles:
             code = "no_capacity" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unavailable"
             raise UnavailableError(f"cannot write {path.name}: {error.strerror}", code) from None
 
-    def _read_ranges(self, key: ShardKey, *ranges: tuple[int, int]) -> tuple[int, list[memoryview]]:
+    def _read_ranges(
+        self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int]
+    ) -> tuple[int, list[memoryview]]:
         """Return the file's size, and its bytes for each (start, end)."""
         parts = []
         try:
@@ -180,7 +182,7 @@ class ShardFiles:
             try:
                 for start, end in ranges:
                     offset = start - start % BLOCK_BYTES
-                    buffer = self.buffers.allocate(max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES))
+                    buffer = buffers.allocate(max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES))
                     read_bytes = 0
                     while offset + read_bytes < end:
                         count = self._transfer(
@@ -199,7 +201,7 @@ class ShardFiles:
 
     def read_blob(self, key: ShardKey) -> Blob:
         """Return the blob that `key.shard_root` commits to; raise DamagedShardError."""
-        size, (header,) = self._read_ranges(key, (0, HEADER_BYTES))
+        size, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES))
         metadata = header[_PREFIX.size :][: _PREFIX.unpack_from(header)[2]]
         with contextlib.suppress(InvalidInputError):
             blob: Blob = decode(metadata, tuple[Digest, Blob, Unsigned])[1]
@@ -218,7 +220,7 @@ class ShardFiles:
         data_offset, data_bytes = _get_data_offset(geometry), len(stripes) * geometry.chunk_bytes
         start = data_offset + stripes.start * geometry.chunk_bytes
         end = file_size if stripes.stop == geometry.stripe_count else start + data_bytes
-        size, (head, data) = self._read_ranges(key, (0, data_offset), (start, end))
+        size, (head, data) = self._read_ranges(key, self.buffers, (0, data_offset), (start, end))
         table = bytes(head[HEADER_BYTES : HEADER_BYTES + geometry.table_bytes])
         if (
             size != file_size
@@ -232,6 +234,13 @@ class ShardFiles:
         except ShardHashError as error:
             raise DamagedShardError(f"{key.file_name} is corrupt: {error}") from None
         return table, data[:data_bytes]
+
+    def read_unverified(self, blob: Blob, key: ShardKey, stripes: range, buffers: BufferPool) -> memoryview:
+        """Return the chunks of `stripes` for a reader that checks them. Raise DamagedShardError."""
+        geometry = Geometry(blob.header)
+        start = _get_data_offset(geometry) + stripes.start * geometry.chunk_bytes
+        _, (data,) = self._read_ranges(key, buffers, (start, start + len(stripes) * geometry.chunk_bytes))
+        return data
 
     def list_bucket(self, bucket: int) -> dict[ShardKey, int]:
         """Return the size of each shard file in `bucket`, and delete earlier processes' temporary files."""

@@ -36,6 +36,10 @@ class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
     stripe: Unsigned
 
 
+class AnnounceUpload(Struct, frozen=True, tag="announce_upload"):
+    """A member's notification to a storage node that its update is being encoded, so that repair yields."""
+
+
 class BlobName(Struct, frozen=True):
     round_number: Unsigned
     member: Name
@@ -87,6 +91,7 @@ class ScrubReport(Struct, frozen=True):
 
 StorageRequest: TypeAlias = (
     GetStatus
+    | AnnounceUpload
     | StoreShard
     | ReadShard
     | ReadMirror

@@ -1,11 +1,62 @@
+import asyncio
 from types import SimpleNamespace
 
+import pytest
+
+from fedvault.buffers import BufferPool
+from fedvault.disk.assignments import AssignmentDatabase
+from fedvault.disk.shard_files import ShardFiles
+from fedvault.formats.signatures import SigningKey
+from fedvault.formats.storage_requests import AnnounceUpload
 from fedvault.services.storage import pacer
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.server import StorageServer
+from tests.support.consortium import create_genesis
 
 
-def test_continuous_round_traffic_leaves_repair_a_share(monkeypatch):
+@pytest.fixture
+def clock(monkeypatch):
     clock = SimpleNamespace(now=1000.0)
     monkeypatch.setattr(pacer, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    return clock
+
+
+def test_next_phase_ends_the_previous_one_but_not_local_traffic(clock):
+    instance = pacer.Pacer()
+    instance.record_round_phase(20.0)
+    clock.now += 5
+    assert instance.is_busy
+    instance.record_round_traffic(2.0)
+    instance.record_round_phase(0.0)
+    clock.now += 2
+    assert instance.is_busy
+    clock.now += pacer.QUIET_SECONDS
+    assert not instance.is_busy
+
+
+def test_only_a_members_first_announcement_in_a_round_pauses_repair(clock, tmp_path):
+    genesis = create_genesis(4)
+    keys = {(peer.role, peer.organization): key for key, peer in genesis.config.identities.items()}
+
+    async def announce_uploads(*senders):
+        files = ShardFiles(tmp_path, genesis.consortium_id, BufferPool(0))
+        name = genesis.config.nodes[0].name
+        replica = LedgerReplica(genesis, name, AssignmentDatabase(":memory:"), files.get_size)
+        node = Node("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
+        server, busy = StorageServer(node), []
+        server._is_ready.set()
+        for sender in senders:
+            clock.now += 10
+            await server._handle_call(SimpleNamespace(request=AnnounceUpload(), peer_key=keys[sender]))
+            busy.append(node.pacer.is_busy)
+        return busy
+
+    first, second, other = ("member", "member-01"), ("member", "member-02"), ("storage", "member-03")
+    assert asyncio.run(announce_uploads(first, first, second, other)) == [True, False, True, False]
+
+
+def test_continuous_round_traffic_leaves_repair_a_share(clock):
     instance, busy = pacer.Pacer(), []
     assert not instance.is_busy
     for _ in range(320):

@@ -44,6 +44,7 @@ def rebuild_own_shard(directory, wrong_indexes, wrong_stripe):
         replica=SimpleNamespace(config=GENESIS.config),
         key=SimpleNamespace(public_key=b""),
         pacer=Pacer(),
+        window_buffers=BufferPool(0),
     )
     assignment = Assignment(BlobEntry(0, bytes(32), BLOB, (0, 2, 4, 6), (0,) * 4), 3, True, 1)
     return asyncio.run(Rebuilder(node).obtain_shards(assignment, [3]))[3].data

@@ -7,12 +7,13 @@ from types import SimpleNamespace
 import pytest
 
 from fedvault.buffers import BufferPool
-from fedvault.disk.assignments import Assignment, AssignmentDatabase
+from fedvault.disk.assignments import PAGE_SIZE, Assignment, AssignmentDatabase
 from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
+from fedvault.ledger.repair import _replace_node_state
 from fedvault.services.storage import repairer as repairer_module
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.replica import LedgerReplica
@@ -109,3 +110,39 @@ def test_new_config_ends_the_sleep_after_a_long_scan(setup, monkeypatch):
         update_queue.cancel()
 
     asyncio.run(change_config_after_scan())
+
+
+def set_node_state(setup, node_id, state):
+    """Apply a config with that state, and return whether it restarted the takeover timeout."""
+    replica, restarts = setup.node.replica, []
+    replica.config = _replace_node_state(replica.config, node_id, state, 0)
+    setup.repairer._turns.restart = lambda: restarts.append(None)
+    setup.repairer._handle_blocks()
+    return bool(restarts)
+
+
+def test_repeated_declarations_do_not_hold_up_a_queue(setup):
+    assert set_node_state(setup, 2, "lost")
+    setup.offset = 10.0
+    assert not any(set_node_state(setup, 2, state) for state in ("lost", "active", "lost"))
+    setup.node.pool.is_down = lambda endpoint: pytest.fail("the job waits for declarations")
+    asyncio.run(setup.repairer._wait_for_declarations(ASSIGNMENT.entry))
+    assert set_node_state(setup, 4, "lost")
+    setup.node.database.delete_assignment(ASSIGNMENT.position)
+    assert [set_node_state(setup, 2, state) for state in ("active", "lost")] == [False, True]
+
+
+def test_scan_reaches_the_last_blob_while_the_config_keeps_changing(setup):
+    database = setup.node.database
+    for round_number in range(2, 2 * PAGE_SIZE + 2):
+        blob = Blob(BlobHeader(round_number, "member-00", 30_000, BLOB.header.code), bytes(32))
+        entry = BlobEntry(0, bytes(32), blob, ASSIGNMENT.entry.holders, (0,) * 4)
+        database.put_assignment(Assignment(entry, 0, False, None))
+    set_node_state(setup, 2, "lost")
+
+    async def change_config(byte_count):
+        setup.repairer._config_changed.set()
+
+    setup.node.pacer.wait_for_turn = change_config
+    asyncio.run(setup.repairer.update_queue())
+    assert database.find_assignment((round_number, "member-00")).redundancy == 1

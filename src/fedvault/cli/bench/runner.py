@@ -135,11 +135,19 @@ class Benchmark:
         self._prepare_members()
 
     def run_round(
-        self, spread_seconds: float, during_round: Callable[[float], None] | None = None
+        self,
+        spread_seconds: float,
+        during_round: Callable[[float], None] | None = None,
+        before_round: Callable[[], None] | None = None,
     ) -> RoundFigures:
-        """Time one round, then check it. `during_round` is called with the time at which the round starts."""
+        """Time one round, then check it. `during_round` is called with the time at which the round starts.
+
+        `before_round` is called after the disk is synced, which can take seconds under other writes.
+        """
         round_number, processes = self.next_round, list(self._list_processes())
         os.sync()
+        if before_round:
+            before_round()
         start_seconds = [usage.read_cpu_seconds(pid) for _, pid in processes]
         start = time.time() + START_DELAY_SECONDS
         delays = draw_arrivals(len(self._members), spread_seconds, round_number)

@@ -22,6 +22,7 @@ from fedvault.services.storage.cache import ShardCache
 from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import Quota
+from fedvault.services.storage.read_window import WindowBuffers
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.tasks import wait_uninterrupted
 
@@ -48,6 +49,7 @@ class Node:
         self.ledger = self._create_ledger_client(self.pool)
         self.follower = LedgerFollower(self.ledger, replica)
         self.cache, self.pacer, self.quota = ShardCache(), Pacer(), Quota(replica, files)
+        self.window_buffers = WindowBuffers(replica.config.storage.code.data_shards)
         self.repair_needed = asyncio.Event()
         # Shards that are being received or written, which the collector must not touch.
         self.incoming: Counter[ShardKey] = Counter()
@@ -114,9 +116,17 @@ class Node:
         self.replica.set_damaged(get_position(image.blob.header), key, False)
         self.counters["written_bytes"] += len(image.data)
 
-    async def read_shard(self, blob: Blob, key: ShardKey, stripes: range) -> tuple[bytes, memoryview]:
-        """Return the table and the verified chunks from disk. A damaged shard is queued for repair."""
+    async def read_shard(
+        self, blob: Blob, key: ShardKey, stripes: range, verify: bool = True
+    ) -> tuple[bytes, memoryview]:
+        """Return the table and the chunks from disk. A damaged shard is queued for repair.
+
+        Without `verify` the table is empty, and only a missing or truncated file is detected.
+        """
         try:
+            if not verify:
+                read = self.files.read_unverified
+                return b"", await asyncio.to_thread(read, blob, key, stripes, self.window_buffers)
             return await asyncio.to_thread(self.files.read, blob, key, stripes)
         except DamagedShardError as error:
             self.mark_damaged(get_position(blob.header), key, str(error))

@@ -17,13 +17,25 @@ class Pacer:
     """A node is busy until QUIET_SECONDS after the last sign of round traffic."""
 
     def __init__(self) -> None:
-        self._busy_since = self._busy_until = 0.0
+        self._busy_since = self._traffic_until = self._phase_until = 0.0
 
-    def record_round_traffic(self, duration: float = 0.0) -> None:
+    @property
+    def _busy_until(self) -> float:
+        return max(self._traffic_until, self._phase_until)
+
+    def _compute_end_time(self, duration: float) -> float:
         now = time.monotonic()
         if now > self._busy_until:
             self._busy_since = now
-        self._busy_until = max(self._busy_until, now + duration + QUIET_SECONDS)
+        return now + duration + QUIET_SECONDS
+
+    def record_round_traffic(self, duration: float = 0.0) -> None:
+        """Record traffic on this node that is expected to last `duration` seconds."""
+        self._traffic_until = max(self._traffic_until, self._compute_end_time(duration))
+
+    def record_round_phase(self, duration: float) -> None:
+        """Record the traffic that the round's state implies. It replaces the previous state's `duration`."""
+        self._phase_until = self._compute_end_time(duration)
 
     @property
     def is_busy(self) -> bool:
@@ -34,5 +46,5 @@ class Pacer:
         """Return when background work on `byte_count` bytes may start."""
         delay = min(max_seconds, max(byte_count, MIN_COST_BYTES) / BUSY_BYTES_PER_SECOND)
         deadline = time.monotonic() + delay
-        while self.is_busy and time.monotonic() < deadline:
-            await asyncio.sleep(POLL_SECONDS)
+        while self.is_busy and (remaining := deadline - time.monotonic()) > 0:
+            await asyncio.sleep(min(remaining, POLL_SECONDS))

@@ -93,10 +93,15 @@ class Reads:
     async def _read_from_disk(
         self, peer: Identity, blob: Blob, key: ShardKey, stripes: range, include_table: bool
     ) -> Reply:
+        # A repairer checks what it rebuilds, and after a mismatch reads again with the table. For a shard
+        # that is not assigned, only the verification ties the reader's header to the shard root.
+        assignment = self._node.database.find_assignment(get_position(blob.header))
+        is_assigned = assignment is not None and (assignment.entry.blob, assignment.key) == (blob, key)
+        verify = include_table or peer.role != "storage" or not is_assigned
         slots = self._disk_slots[peer.name]
         await slots.acquire()
         try:
-            table, data = await self._node.read_shard(blob, key, stripes)
+            table, data = await self._node.read_shard(blob, key, stripes, verify)
         except BaseException:
             slots.release()
             raise
@@ -112,13 +117,16 @@ class Reads:
             node.counters["read_bytes"] += end - start
             return Reply(shard.table if request.include_table else b"", shard.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
-        # Another node reads the current model as a mirror, and its whole region waits for that.
+        # Another node reads the current model as a mirror, and its whole region waits for that. It may also
+        # be a repairer, so the read is not delayed but does not pause this node's repairs either.
         is_repair = peer.role == "storage" and not blob.header.is_model
         is_round_traffic = not is_repair and is_in_use(blob, node.replica.state.round)
-        if is_round_traffic:
+        if is_round_traffic and peer.role != "storage":
             node.pacer.record_round_traffic()
-        elif peer.role == "storage":
-            await node.pacer.wait_for_turn(end - start, MAX_REPAIR_READ_DELAY_SECONDS)
+        elif not is_round_traffic and peer.role == "storage":
+            # The reply releases a window of this size from every source.
+            window_bytes = (end - start) * geometry.data_shards
+            await node.pacer.wait_for_turn(window_bytes, MAX_REPAIR_READ_DELAY_SECONDS)
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
         is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES

@@ -1,6 +1,7 @@
 """Obtains a blob's missing shards, checked against its shard root. It needs no key."""
 
 import asyncio
+import time
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import replace
@@ -8,26 +9,23 @@ from dataclasses import replace
 from fedvault.client.hedging import compute_transfer_timeout
 from fedvault.client.shard_reader import BlobSource, ShardReader
 from fedvault.disk.assignments import Assignment
-from fedvault.disk.shard_files import BLOCK_BYTES, ShardImage
+from fedvault.disk.shard_files import ShardImage
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.services.storage.node import Node
+from fedvault.services.storage.read_window import ReadWindow
 from fedvault.shards.codec import rebuild_stripes
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_chunks
 
-# Bytes read from each source at a time. It bounds the memory, and the work in flight when a round begins.
-# With its alignment to blocks, it fits one huge page on the source.
-WINDOW_BYTES = 2**21 - 2 * BLOCK_BYTES
-
 
 class Rebuilder(ShardReader):
     def __init__(self, node: Node) -> None:
-        super().__init__(node.pool, node.consortium_id, node.files.buffers)
-        self._node = node
+        super().__init__(node.pool, node.consortium_id, node.window_buffers)
+        self._node, self._window = node, ReadWindow()
 
     async def _read_shard(
         self, source: BlobSource, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
@@ -35,8 +33,11 @@ class Rebuilder(ShardReader):
         node, blob = self._node, source.blob
         assignment = node.database.find_assignment((blob.header.round_number, blob.header.member))
         if holder.public_key != node.key.public_key or assignment is None:
-            return await super()._read_shard(source, holder, shard_index, stripes, data)
-        table, data[:] = await node.read_shard(blob, assignment.key, stripes)
+            start_time = time.monotonic()
+            table = await super()._read_shard(source, holder, shard_index, stripes, data)
+            self._window.record_read(time.monotonic() - start_time)
+        else:
+            table, data[:] = await node.read_shard(blob, assignment.key, stripes, source.verify_chunks)
         return table
 
     async def download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
@@ -46,7 +47,7 @@ class Rebuilder(ShardReader):
         await node.pacer.wait_for_turn(geometry.shard_bytes)
         table = await node.pool.call(holder, ReadShard(blob, shard_index, 0, 0, True), bytes, timeout=timeout)
         image = node.files.create_image(blob, shard_index, table)
-        request = ReadShard(blob, shard_index, 0, geometry.stripe_count, False)
+        request = ReadShard(blob, shard_index, 0, geometry.stripe_count, True)
         await node.pool.call(holder, request, bytes, into=image.data, timeout=timeout)
         await asyncio.to_thread(verify_chunks, blob.header, table, shard_index, geometry.stripes, image.data)
         return image
@@ -79,12 +80,13 @@ class Rebuilder(ShardReader):
 
         # The first window is one stripe, and verified: it yields the table. Every rebuilt chunk is compared
         # with the table, so later sources are hashed only to find the one at fault (journal/28).
-        step, is_source_wrong = max(1, WINDOW_BYTES // geometry.chunk_bytes), False
+        stripes, is_source_wrong = range(1), False
         await node.pacer.wait_for_turn(geometry.chunk_bytes * geometry.data_shards)
-        await rebuild_window(range(1), verify_sources=True)
-        for first_stripe in geometry.stripes[1::step]:
-            stripes = geometry.stripes[first_stripe : first_stripe + step]
-            await node.pacer.wait_for_turn(len(stripes) * geometry.chunk_bytes * geometry.data_shards)
+        await rebuild_window(stripes, verify_sources=True)
+        while remaining := geometry.stripes[stripes.stop :]:
+            await node.pacer.wait_for_turn(geometry.chunk_bytes * geometry.data_shards)
+            stripe_count = 1 if node.pacer.is_busy else self._window.get_chunk_count(geometry.chunk_bytes)
+            stripes = remaining[:stripe_count]
             if not is_source_wrong:
                 try:
                     await rebuild_window(stripes, verify_sources=False)
@@ -112,4 +114,5 @@ class Rebuilder(ShardReader):
                     self.health.record_failure(holder.endpoint)
             if len(images) == len(indexes):
                 return images
-        return await self._rebuild_shards(assignment, indexes)
+        async with self._window.hold_reader_slot():
+            return await self._rebuild_shards(assignment, indexes)

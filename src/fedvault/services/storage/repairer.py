@@ -11,14 +11,18 @@ from dataclasses import replace
 from fedvault.disk.assignments import FIRST_POSITION, NEVER, Assignment, Position
 from fedvault.disk.shard_files import compute_file_size
 from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.formats.repair import NodeState
+from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.node import Node
+from fedvault.services.storage.read_window import MAX_CONCURRENT_READERS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
 from fedvault.services.storage.turns import Turns
 from fedvault.shards.errors import InvalidBlobError
-from fedvault.tasks import wait_at_most
+from fedvault.tasks import gather_all, wait_at_most
 
-CONCURRENT_REPAIRS = 2
+# One more than may read, so that the upload of one blob overlaps with the reads of the next.
+CONCURRENT_REPAIRS = MAX_CONCURRENT_READERS + 1
 # A pass starts again after this long, because a more urgent blob may have become this node's turn.
 MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
@@ -28,8 +32,10 @@ MIN_RETRY_SECONDS = 2.0
 MAX_RETRY_SECONDS = 30.0
 UNPLACEABLE_RETRY_SECONDS = 600.0
 RATE_WINDOW_SECONDS = 30.0
-SETTLE_SECONDS = 0.25
-MAX_SETTLE_STEPS = 20
+# Nodes that fail together are declared one by one, at most about this far apart.
+DECLARATION_GAP_SECONDS = 3.0
+REPEATED_DECLARATION_SECONDS = 86_400.0
+HOLDER_POLL_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -46,12 +52,34 @@ class Repairer:
         self._config_changed = asyncio.Event()
         self._pass_outdated = asyncio.Event()
         self._failing_since: float | None = None
+        self._declaration_time = float("-inf")
+        self._inactive_nodes: set[tuple[int, NodeState]] = set()
+        self._counted_declarations: dict[tuple[int, NodeState], float] = {}
         # (end time, start time, shard bytes) of recent repairs.
         self._completions: deque[tuple[float, float, int]] = deque(maxlen=1024)
         node.follower.listeners.append(lambda blocks: self._handle_blocks())
 
+    def _record_declarations(self) -> None:
+        """Restart the timeouts if a node has become inactive, which gives every repairer new work.
+
+        A member can change its nodes' states at will, so repeated declarations must not hold up a queue.
+        """
+        now, nodes = time.monotonic(), self._node.replica.config.nodes.values()
+        inactive: set[tuple[int, NodeState]] = {
+            (item.node_id, item.state) for item in nodes if item.state != "active"
+        }
+        declared, self._inactive_nodes = inactive - self._inactive_nodes, inactive
+        if self._database.list_repair_queue(None, 1):
+            cutoff = now - REPEATED_DECLARATION_SECONDS
+            declared = {item for item in declared if self._counted_declarations.get(item, cutoff) <= cutoff}
+        if declared:
+            self._counted_declarations.update(dict.fromkeys(declared, now))
+            self._declaration_time = now
+            self._turns.restart()
+
     def _handle_blocks(self) -> None:
         if self._node.replica.state.config_digest != self._planned_digest:
+            self._record_declarations()
             self._config_changed.set()
         # A block can assign this node a damaged shard, or make it the first holder of a degraded blob.
         if self._database.list_repair_queue(None, 1):
@@ -71,12 +99,14 @@ class Repairer:
         """Recompute every assignment's redundancy, a page at a time, and wait for the next config."""
         node = self._node
         self._config_changed.clear()
+        if not self._planned_digest:
+            self._turns.restart()
         self._planned_digest, position = node.replica.state.config_digest, FIRST_POSITION
-        self._turns.restart()
         self._failing_since = None
         has_inactive_node = any(item.state != "active" for item in node.replica.config.nodes.values())
         if has_inactive_node or self._database.list_repair_queue(None, 1):
-            while not self._config_changed.is_set() and (page := self._database.list_assignments(position)):
+            # A new config does not end the scan: frequent changes would keep the last blobs out of the queue.
+            while page := self._database.list_assignments(position):
                 with self._database.open_transaction():
                     for assignment in page:
                         node.replica.refresh_assignment(assignment)
@@ -87,11 +117,6 @@ class Repairer:
             self._pass_outdated.set()
         node.repair_needed.set()
         await self._config_changed.wait()
-        # Nodes that fail together are declared in consecutive blocks. Starting at the first one would read
-        # a blob again for each of the others.
-        for _ in range(MAX_SETTLE_STEPS):
-            if not await self._wait_for_new_config(SETTLE_SECONDS):
-                break
 
     def _postpone(self, position: Position, retry_at: float) -> None:
         if assignment := self._database.find_assignment(position):
@@ -106,8 +131,31 @@ class Repairer:
     def _is_repairable_in_place(self, assignment: Assignment) -> bool:
         return assignment.is_damaged and self._node.can_repair_in_place
 
+    async def _wait_for_declarations(self, entry: BlobEntry) -> None:
+        """While node states are changing, wait until each holder is either connected or declared lost.
+
+        Otherwise the blob would be read again for each holder that is about to be declared.
+        """
+        node = self._node
+
+        async def connect_holders() -> bool:
+            holders = (node.replica.config.nodes[node_id] for node_id in set(entry.holders) - {node.node_id})
+            endpoints = [holder.endpoint for holder in holders if holder.state == "active"]
+            with suppress(FedvaultError, TimeoutError):
+                async with asyncio.timeout(HOLDER_POLL_SECONDS):
+                    if not any(map(node.pool.is_down, endpoints)):
+                        await gather_all(map(node.pool.connect, endpoints))
+                        return True
+            return False
+
+        while time.monotonic() < self._declaration_time + DECLARATION_GAP_SECONDS:
+            if await connect_holders():
+                return
+            await self._wait_for_new_config(HOLDER_POLL_SECONDS)
+
     async def _repair_blob(self, assignment: Assignment) -> None:
         node, entry, start_time = self._node, assignment.entry, time.monotonic()
+        await self._wait_for_declarations(entry)
         is_own_turn = self._turns.is_own_turn(entry)
         movable = list(self.relocator.plan_moves(entry)) if is_own_turn else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []

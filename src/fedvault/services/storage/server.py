@@ -29,8 +29,10 @@ REPORT_WAIT_SECONDS = 5.0
 FAILURE_PAUSE_SECONDS = 2.0
 MAX_LISTED_INVALID = 100
 TRIM_INTERVAL_SECONDS = 3.0
-# Ten shards of a 60 MB update: fresh pages for the next round would cost more than the transfers.
-RETAINED_BUFFER_BYTES = 64 * 2**20
+# The rate at which a member is expected to encode and upload an update, or to download a model.
+MEMBER_BYTES_PER_SECOND = 40_000_000
+# A closed round is expected to end within this many of those transfers.
+CLOSED_PHASE_TRANSFERS = 10
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +55,7 @@ class StorageServer:
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
         self._collector = Collector(node, self._repairer.rebuilder)
         self._last_round_state = node.replica.state.round
+        self._announced_rounds: dict[str, int] = {}
         node.follower.listeners.append(self._record_round_progress)
         self.server = Server(
             node.key,
@@ -85,15 +88,32 @@ class StorageServer:
         previous = counters["read_bytes"], counters["repaired_shards"]
         await asyncio.sleep(TRIM_INTERVAL_SECONDS)
         if (counters["read_bytes"], counters["repaired_shards"]) == previous:
-            self._node.files.buffers.trim_idle_buffers(RETAINED_BUFFER_BYTES)
+            self._node.window_buffers.trim_idle_buffers(0)
+
+    @property
+    def _transfer_seconds(self) -> float:
+        return self._node.genesis.update_length / MEMBER_BYTES_PER_SECOND
+
+    def _record_announcement(self, peer: Identity) -> None:
+        """Only a member's first announcement in each round counts, so false ones cannot stop repair."""
+        round_number = self._node.replica.state.round.number
+        if peer.role == "member" and self._announced_rounds.get(peer.organization) != round_number:
+            self._announced_rounds[peer.organization] = round_number
+            self._node.pacer.record_round_traffic(self._transfer_seconds)
 
     def _record_round_progress(self, blocks: Sequence[Block]) -> None:
         """A round that advances uses the validators and links that repair needs, also on other nodes."""
         previous, current = self._last_round_state, self._node.replica.state.round
         self._last_round_state = current
         if current != previous and self._is_ready.is_set():
-            has_opened = current.phase == "open" and not current.updates
-            self._node.pacer.record_round_traffic(0.0 if has_opened else LAZY_INTERVAL_SECONDS)
+            if current.phase == "closed":
+                duration = LAZY_INTERVAL_SECONDS + CLOSED_PHASE_TRANSFERS * self._transfer_seconds
+            elif current.phase == "open" and current.updates:
+                duration = LAZY_INTERVAL_SECONDS
+            else:
+                # Every member is downloading the model.
+                duration = self._transfer_seconds
+            self._node.pacer.record_round_phase(duration)
 
     async def _identify_peer(self, peer_key: bytes) -> Identity:
         if not self._is_ready.is_set():
@@ -117,6 +137,9 @@ class StorageServer:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key)
         match request:
+            case storage.AnnounceUpload():
+                self._record_announcement(peer)
+                return None
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
             case storage.ReadMirror():

@@ -19,8 +19,8 @@ from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServe
 from fedvault.tasks import open_task_group
 
 DATABASE_FILE_NAME = "assignments.sqlite"
-# The buffers of two repairs. `StorageServer` frees most of them once repair traffic ends.
-MAX_IDLE_BUFFER_BYTES = 96 * 2**20
+# Ten shards of a 60 MB update: fresh pages for the next round would cost more than the transfers.
+MAX_IDLE_BUFFER_BYTES = 64 * 2**20
 
 logger = logging.getLogger(__name__)
 

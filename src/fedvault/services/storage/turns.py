@@ -20,7 +20,10 @@ TAKEOVER_SECONDS = CYCLE_SECONDS + 5
 # A holder that commits just often enough cannot keep its turn for longer than this.
 MAX_TURN_SECONDS = 7200.0
 FIRST_PROBE_SECONDS = 1.0
+PROBE_STAGGER_SECONDS = 3.0
 PROBE_INTERVAL_SECONDS = 5.0
+# A handshake costs as much CPU time as a transfer of this size.
+PROBE_COST_BYTES = 2**20
 
 _STATE_ORDER = {"active": 0, "draining": 1, "lost": 2}
 
@@ -35,7 +38,7 @@ class Turns:
         node.follower.listeners.append(self._record_progress)
 
     def restart(self) -> None:
-        """Call when node states have changed, which gives every repairer new work."""
+        """Call when a node has become inactive, which gives every repairer new work."""
         self._start_time = time.monotonic()
 
     def _record_progress(self, blocks: Sequence[Block]) -> None:
@@ -46,6 +49,7 @@ class Turns:
 
     async def _probe_node(self, node_id: int) -> None:
         node, is_ready = self._node, True
+        await node.pacer.wait_for_turn(PROBE_COST_BYTES)
         try:
             await probe_node(node.pool, node.consortium_id, node.replica.config.nodes[node_id])
         except FedvaultError:
@@ -57,11 +61,15 @@ class Turns:
             self._unreachable.add(node_id)
             self._node.repair_needed.set()
 
-    def _is_reachable(self, node_id: int, now: float) -> bool:
-        """Return the result of the last probe, and start another if it is due."""
+    def _is_reachable(self, node_id: int, now: float, distance: int) -> bool:
+        """Return the result of the last probe, and start another if it is due.
+
+        The node is `distance` turns ahead. Distant successors probe later: each first probe is a handshake.
+        """
         if now < self._progress_times.get(node_id, -PROBE_INTERVAL_SECONDS) + PROBE_INTERVAL_SECONDS:
             return True
-        if now >= max(self._next_probe_times.get(node_id, 0.0), self._start_time + FIRST_PROBE_SECONDS):
+        first_time = self._start_time + FIRST_PROBE_SECONDS + (distance - 1) * PROBE_STAGGER_SECONDS
+        if now >= max(self._next_probe_times.get(node_id, 0.0), first_time):
             self._next_probe_times[node_id] = float("inf")
             self._node.start_task(self._probe_node(node_id))
         return node_id not in self._unreachable
@@ -73,8 +81,9 @@ class Turns:
         order = [node_id for node_id in entry.holders if config.node_owners[node_id].state == "active"]
         order.sort(key=lambda node_id: _STATE_ORDER[config.nodes[node_id].state])
         idle_seconds, skipped_count = now - self._start_time, 0
-        for node_id in order[: order.index(self._node.node_id)]:
-            if not self._is_reachable(node_id, now):
+        own_index = order.index(self._node.node_id)
+        for index, node_id in enumerate(order[:own_index]):
+            if not self._is_reachable(node_id, now, own_index - index):
                 continue
             skipped_count += 1
             idle_seconds = min(idle_seconds, now - self._progress_times.get(node_id, self._start_time))
