@@ -3,7 +3,7 @@
 year:      a synthetic year against an empty cluster: restarts, reads, commands, rounds and relocations
 catch-up:  one empty validator fetches the synthetic year from one other, so --members 40 fits on a disk
 relocate:  rounds against an empty cluster's while every relocation commits: paced, then without a pause
-soak:      latency, CPU time, memory, open files and file sizes over 1,000 small rounds, then a new cluster
+soak:      latency, CPU time, memory, open files and file sizes over 1,000 small rounds, beside a new cluster
 """
 
 import argparse
@@ -44,6 +44,7 @@ MAX_ROUND_PAUSE_SECONDS = 0.5
 # Longer than the validators postpone relocations after a round, so that each round meets them in progress.
 RELOCATION_ROUND_PAUSE_SECONDS = 3.0
 STEP_COUNT = 5
+SOAK_WARM_UP_ROUNDS = 10
 
 
 def time_call(function, *arguments, **options):
@@ -89,14 +90,18 @@ def time_round(cluster, max_pause_seconds=MAX_ROUND_PAUSE_SECONDS):
         return time.monotonic() - start
 
 
+def print_pairs(label, pairs):
+    for name, durations in zip((label, "  empty cluster"), zip(*pairs, strict=True), strict=True):
+        print_durations(name, durations)
+
+
 def compare_rounds(label, cluster, control, should_continue, pause_seconds=0):
     """Alternate rounds between the clusters while `should_continue(completed_count)`."""
     pairs = []
     while should_continue(len(pairs)):
         time.sleep(pause_seconds)
         pairs.append((time_round(cluster), time_round(control)))
-    for name, durations in zip((label, "  empty cluster"), zip(*pairs, strict=True), strict=True):
-        print_durations(name, durations)
+    print_pairs(label, pairs)
 
 
 def time_command(cluster, *arguments):
@@ -287,10 +292,13 @@ def run_soak(cluster, control, arguments):
         )
         directory = cluster.get_data_directory(names[0])
         print_figures("  validator files", **{path.name: path.stat().st_size for path in directory.iterdir()})
-    # A new cluster in the same minute separates the age of the cluster from the state of the machine.
-    control.start()
-    compare_rounds("warm-up rounds", cluster, control, lambda count: count < 3)
-    compare_rounds("rounds after the soak", cluster, control, lambda count: count < arguments.rounds)
+        # Newly started processes in the same seconds separate the cluster's age from the machine's speed.
+        control.start()
+        for _ in range(SOAK_WARM_UP_ROUNDS):
+            time_round(control, 0)
+        pairs = [(time_round(cluster, 0), time_round(control, 0)) for _ in range(arguments.rounds)]
+        print_pairs("  alternating rounds", pairs)
+        control.stop()
 
 
 def main():
