@@ -12,7 +12,8 @@ from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BACKGROUND_BYTES_PER_BLOCK,
     BACKGROUND_BYTES_PER_ROUND_BLOCK,
-    BURST_IDLE_MS,
+    BURST_IDLE_MS_PER_VALIDATOR,
+    MAX_BURST_IDLE_MS,
     MAX_BURST_MS,
     MAX_PENDING_BYTES_PER_SENDER,
     MAX_PENDING_RECORDS_PER_SENDER,
@@ -128,9 +129,13 @@ class RecordPool:
             self._check_entries()
 
     def list_burst_updates(self) -> list[PendingRecord]:
-        """Return the pending updates, oldest first, if they are a burst and nothing else is pending."""
+        """Return the pending updates, oldest first, if they are a burst and nothing else is pending.
+
+        A round's first update counts as a burst, because members that share a schedule submit together.
+        """
+        min_count = MIN_BURST_UPDATES if self._context.ledger.head.state.round.updates else 1
         entries = [entry for entry in self.entries.values() if not entry.is_deferred]
-        is_burst = len(entries) >= MIN_BURST_UPDATES and all(
+        is_burst = len(entries) >= min_count and all(
             isinstance(entry.record, UpdateRecord) for entry in entries
         )
         return entries if is_burst else []
@@ -140,9 +145,10 @@ class RecordPool:
 
         At 40 validators, a block costs as much CPU time as a dozen updates (journal/14).
         """
-        entries = self.list_burst_updates()
-        return bool(entries) and not self._context.is_due(
-            min(entries[-1].received_ms + BURST_IDLE_MS, entries[0].received_ms + MAX_BURST_MS)
+        context, entries = self._context, self.list_burst_updates()
+        idle_ms = min(MAX_BURST_IDLE_MS, BURST_IDLE_MS_PER_VALIDATOR * len(context.validators.keys))
+        return bool(entries) and not context.is_due(
+            min(entries[-1].received_ms + idle_ms, entries[0].received_ms + MAX_BURST_MS)
         )
 
     def add_submitted_record(self, sender: bytes, record: Record) -> None:

@@ -12,9 +12,11 @@ MAX_NEXT_EPOCH_MESSAGES_PER_SENDER = 4
 # A block's budget for records that no round waits for, such as relocations.
 BACKGROUND_BYTES_PER_BLOCK = 32 * 2**10
 BACKGROUND_BYTES_PER_ROUND_BLOCK = 4 * 2**10
-# While this many updates are pending, the leader collects more for one block; see RecordPool.
+# The leader collects a burst of updates for one block; see RecordPool. The time for which it awaits the next
+# update grows with the validator count, like the cost of the block that it may save.
 MIN_BURST_UPDATES = 3
-BURST_IDLE_MS = 50
+BURST_IDLE_MS_PER_VALIDATOR = 2
+MAX_BURST_IDLE_MS = 50
 MAX_BURST_MS = 250
 # See RoundActivity. ROUND_IDLE_MS is below the view timeout, so a leader resumes before the others time out.
 ROUND_IDLE_MS = 250

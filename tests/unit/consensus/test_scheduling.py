@@ -7,7 +7,7 @@ from fedvault.consensus.events import RecordSubmitted
 from fedvault.consensus.messages import CloseVote, PendingRecords, Proposal, VoteKind
 from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
-    BURST_IDLE_MS,
+    BURST_IDLE_MS_PER_VALIDATOR,
     MAX_BURST_MS,
     MAX_POSTPONEMENT_MS,
     MIN_BURST_UPDATES,
@@ -21,6 +21,7 @@ from fedvault.ledger.repair import select_new_holder
 from tests.support.repair import create_move, create_relocation_record, create_state_record, get_entry
 from tests.support.replica_harness import ReplicaHarness
 
+BURST_IDLE_MS = 10 * BURST_IDLE_MS_PER_VALIDATOR
 VIEW_TIMEOUT_MS = Settings().min_view_timeout_ms
 
 
@@ -58,12 +59,23 @@ def create_relocation(harness):
 
 
 @pytest.mark.parametrize("update_count", range(1, MIN_BURST_UPDATES))
-def test_few_updates_are_proposed_at_once(update_count):
+def test_few_later_updates_are_proposed_at_once(update_count):
     harness = create_harness()
+    harness.commit(harness.create_update(9))
     become_leader(harness)
     updates = [harness.create_update(index) for index in range(update_count)]
     forward_records(harness, *updates)
     assert get_proposed_records(harness) == updates
+
+
+def test_first_update_of_a_round_awaits_a_second():
+    harness = create_harness()
+    become_leader(harness)
+    forward_records(harness, update := harness.create_update(0))
+    harness.advance_time(BURST_IDLE_MS - 1)
+    assert not get_proposed_records(harness)
+    harness.advance_time(1)
+    assert get_proposed_records(harness) == [update]
 
 
 def test_burst_is_proposed_once_no_update_follows():
