@@ -65,6 +65,11 @@ def describe_process(pid):
     }
 
 
+def read_steal_seconds():
+    """Return the time for which this virtual machine's cores have waited for the host since its boot."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def print_processes(label, cluster, names):
     for name in names:
         print_figures(f"{label}: {name}", **describe_process(cluster.get_pid(name)))
@@ -283,7 +288,9 @@ def run_soak(cluster, control, arguments):
     names = [cluster.list_names(role)[0] for role in ("validator", "storage", "aggregator")]
     step_size = arguments.soak_rounds // STEP_COUNT
     for step in range(1, STEP_COUNT + 1):
+        start_steal_seconds = read_steal_seconds()
         print_durations(f"rounds to {step * step_size}", [time_round(cluster, 0) for _ in range(step_size)])
+        print_figures("  host", steal_seconds=read_steal_seconds() - start_steal_seconds)
         print_processes("  server", cluster, names)
         resident_mb = int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 10**6
         open_files = len(os.listdir("/proc/self/fd"))
