@@ -42,7 +42,7 @@ MOVES_PER_RECORD = 4
 MAX_RECORDS_IN_FLIGHT = 16
 MAX_ROUND_PAUSE_SECONDS = 0.5
 # Longer than the validators postpone relocations after a round, so that each round meets them in progress.
-RELOCATION_ROUND_PAUSE_SECONDS = 3.0
+RELOCATION_ROUND_PAUSE_SECONDS = 6.0
 STEP_COUNT = 5
 SOAK_WARM_UP_ROUNDS = 10
 

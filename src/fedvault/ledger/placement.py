@@ -1,6 +1,5 @@
 """Which storage nodes hold a blob's shards: rendezvous hashing within the member and region caps."""
 
-from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from blake3 import blake3
@@ -23,8 +22,8 @@ def select_nodes(
 ) -> list[int]:
     """Return up to `count` nodes of `ranking`, in order, that can join `holders` within the caps."""
     used = set(holders)
-    member_counts = Counter(config.node_owners[node_id].name for node_id in used)
-    region_counts = Counter(config.node_owners[node_id].region for node_id in used)
+    owners = [config.node_owners[node_id] for node_id in used]
+    members, regions = [owner.name for owner in owners], [owner.region for owner in owners]
     selected: list[int] = []
     for node_id in ranking:
         if len(selected) == count:
@@ -32,12 +31,12 @@ def select_nodes(
         owner = config.node_owners[node_id]
         if (
             node_id not in used
-            and member_counts[owner.name] < storage.member_cap
-            and region_counts[owner.region] < storage.region_cap
+            and members.count(owner.name) < storage.member_cap
+            and regions.count(owner.region) < storage.region_cap
         ):
             used.add(node_id)
-            member_counts[owner.name] += 1
-            region_counts[owner.region] += 1
+            members.append(owner.name)
+            regions.append(owner.region)
             selected.append(node_id)
     return selected
 
