@@ -1,7 +1,6 @@
 """Node loss, drain and repair on a running cluster."""
 
 import threading
-import time
 from collections import Counter
 
 import pytest
@@ -55,22 +54,6 @@ def test_lost_region_is_repaired_and_two_more_nodes_can_be_lost(create_store):
 
     cluster.kill("member-02-storage-0", "member-04-storage-0")
     assert read_fingerprints(cluster, [1, 2]) == expected
-
-
-def test_nodes_declared_one_by_one_cause_one_relocation_per_blob(create_store):
-    cluster = create_store()
-    lost = ["member-00-storage-0", "member-01-storage-0"]
-    cluster.wipe(*lost)
-    degraded_count = get_storage_status(cluster).degraded_count
-    set_node_states(cluster, lost[:1], "lost")
-    # Long enough to repair these small blobs, as between two declarations over a wide-area network.
-    time.sleep(0.7)
-    set_node_states(cluster, lost[1:], "lost")
-    assert wait_for_full_redundancy(cluster).degraded_count == 0
-    client = cluster.get_client()
-    ledger_indexes = [entry.index for entry in client.list_records() if entry.kind == "relocation"]
-    records = [client.run(client.session.ledger.get_record(index)).record for index in ledger_indexes]
-    assert sum(len(record.relocations) for record in records) == degraded_count
 
 
 def test_repair_survives_killed_repairers_new_holders_and_validators(create_store):

@@ -121,15 +121,45 @@ def set_node_state(setup, node_id, state):
     return bool(restarts)
 
 
-def test_repeated_declarations_do_not_hold_up_a_queue(setup):
+def test_repeated_node_changes_do_not_hold_up_a_queue(setup):
     assert set_node_state(setup, 2, "lost")
-    setup.offset = 10.0
+    setup.offset = 60.0
     assert not any(set_node_state(setup, 2, state) for state in ("lost", "active", "lost"))
     setup.node.pool.is_down = lambda endpoint: pytest.fail("the job waits for declarations")
     asyncio.run(setup.repairer._wait_for_declarations(ASSIGNMENT.entry))
     assert set_node_state(setup, 4, "lost")
+    # A reinstated node may take the shards that no node could take before.
+    setup.offset = 86_400.0
+    assert set_node_state(setup, 4, "active")
+    setup.offset += 60.0
     setup.node.database.delete_assignment(ASSIGNMENT.position)
-    assert [set_node_state(setup, 2, state) for state in ("active", "lost")] == [False, True]
+    assert set_node_state(setup, 4, "lost")
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_blob_waits_for_the_declaration_of_an_unreachable_holder(setup, is_declared):
+    node, planned_states = setup.node, []
+    node.pool.is_down = lambda endpoint: endpoint == GENESIS.config.nodes[4].endpoint
+    node.pool.connect = lambda endpoint: asyncio.sleep(0)
+
+    def plan_moves(entry):
+        planned_states.append(node.replica.config.nodes[4].state)
+        return {}
+
+    async def declare_nodes():
+        set_node_state(setup, 2, "lost")
+        job = asyncio.create_task(setup.repairer._repair_blob(ASSIGNMENT))
+        await asyncio.sleep(0.1)
+        if is_declared:
+            set_node_state(setup, 4, "lost")
+        else:
+            assert not job.done()
+            setup.offset = repairer_module.DECLARATION_GAP_SECONDS
+        await job
+
+    setup.repairer.relocator.plan_moves = plan_moves
+    asyncio.run(declare_nodes())
+    assert planned_states == ["lost" if is_declared else "active"]
 
 
 def test_scan_reaches_the_last_blob_while_the_config_keeps_changing(setup):

@@ -11,13 +11,12 @@ from dataclasses import replace
 from fedvault.disk.assignments import FIRST_POSITION, NEVER, Assignment, Position
 from fedvault.disk.shard_files import compute_file_size
 from fedvault.errors import FedvaultError, UnavailableError
-from fedvault.formats.repair import NodeState
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.read_window import MAX_CONCURRENT_READERS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
-from fedvault.services.storage.turns import Turns
+from fedvault.services.storage.turns import MAX_TURN_SECONDS, Turns
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.tasks import gather_all, wait_at_most
 
@@ -34,7 +33,9 @@ UNPLACEABLE_RETRY_SECONDS = 600.0
 RATE_WINDOW_SECONDS = 30.0
 # Nodes that fail together are declared one by one, at most about this far apart.
 DECLARATION_GAP_SECONDS = 3.0
-REPEATED_DECLARATION_SECONDS = 86_400.0
+# A member's changes to its nodes count for the first of these times, once in each period of the second.
+CHANGE_BURST_SECONDS = 30.0
+REPEATED_CHANGE_SECONDS = 2 * MAX_TURN_SECONDS
 HOLDER_POLL_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
@@ -53,33 +54,34 @@ class Repairer:
         self._pass_outdated = asyncio.Event()
         self._failing_since: float | None = None
         self._declaration_time = float("-inf")
-        self._inactive_nodes: set[tuple[int, NodeState]] = set()
-        self._counted_declarations: dict[tuple[int, NodeState], float] = {}
+        self._node_states = {node_id: item.state for node_id, item in node.replica.config.nodes.items()}
+        self._first_change_times: dict[str, float] = {}
         # (end time, start time, shard bytes) of recent repairs.
         self._completions: deque[tuple[float, float, int]] = deque(maxlen=1024)
         node.follower.listeners.append(lambda blocks: self._handle_blocks())
 
-    def _record_declarations(self) -> None:
-        """Restart the timeouts if a node has become inactive, which gives every repairer new work.
+    def _record_node_states(self) -> None:
+        """Restart the timeouts if a node is new or has a new state, which gives every repairer new work.
 
-        A member can change its nodes' states at will, so repeated declarations must not hold up a queue.
+        A member can change its nodes at will, so while there is a queue its repeated changes do not count.
         """
-        now, nodes = time.monotonic(), self._node.replica.config.nodes.values()
-        inactive: set[tuple[int, NodeState]] = {
-            (item.node_id, item.state) for item in nodes if item.state != "active"
-        }
-        declared, self._inactive_nodes = inactive - self._inactive_nodes, inactive
-        if self._database.list_repair_queue(None, 1):
-            cutoff = now - REPEATED_DECLARATION_SECONDS
-            declared = {item for item in declared if self._counted_declarations.get(item, cutoff) <= cutoff}
-        if declared:
-            self._counted_declarations.update(dict.fromkeys(declared, now))
-            self._declaration_time = now
-            self._turns.restart()
+        now, config = time.monotonic(), self._node.replica.config
+        previous = self._node_states
+        self._node_states = {node_id: item.state for node_id, item in config.nodes.items()}
+        has_queue = bool(self._database.list_repair_queue(None, 1))
+        for node_id, state in self._node_states.items() - previous.items():
+            owner = config.node_owners[node_id].name
+            first_time = self._first_change_times.get(owner, float("-inf"))
+            if not has_queue or now > first_time + REPEATED_CHANGE_SECONDS:
+                first_time = self._first_change_times[owner] = now
+            if now < first_time + CHANGE_BURST_SECONDS:
+                self._turns.restart()
+                if state != "active":
+                    self._declaration_time = now
 
     def _handle_blocks(self) -> None:
         if self._node.replica.state.config_digest != self._planned_digest:
-            self._record_declarations()
+            self._record_node_states()
             self._config_changed.set()
         # A block can assign this node a damaged shard, or make it the first holder of a degraded blob.
         if self._database.list_repair_queue(None, 1):

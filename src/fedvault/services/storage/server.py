@@ -99,7 +99,8 @@ class StorageServer:
         round_number = self._node.replica.state.round.number
         if peer.role == "member" and self._announced_rounds.get(peer.organization) != round_number:
             self._announced_rounds[peer.organization] = round_number
-            self._node.pacer.record_round_traffic(self._transfer_seconds)
+            # It lasts until the update commits, and a burst of uploads delays that.
+            self._node.pacer.record_round_traffic(2 * self._transfer_seconds)
 
     def _record_round_progress(self, blocks: Sequence[Block]) -> None:
         """A round that advances uses the validators and links that repair needs, also on other nodes."""

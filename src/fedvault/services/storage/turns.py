@@ -38,7 +38,7 @@ class Turns:
         node.follower.listeners.append(self._record_progress)
 
     def restart(self) -> None:
-        """Call when a node has become inactive, which gives every repairer new work."""
+        """Call when node states have changed, which gives every repairer new work."""
         self._start_time = time.monotonic()
 
     def _record_progress(self, blocks: Sequence[Block]) -> None:
