@@ -24,3 +24,32 @@ main.main()
 
 def test_signal_inside_a_finalizer_still_ends_the_command():
     assert subprocess.run([sys.executable, "-c", SCRIPT]).returncode == 130
+
+
+IMPORT_SCRIPT = """
+import abc, os, signal, time
+from fedvault.cli import main
+
+register = abc.ABCMeta.register
+
+def register_with_signal(base, subclass):
+    if subclass.__name__ == "_memoryviewslice":
+        abc.ABCMeta.register = register
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(0.1)
+    return register(base, subclass)
+
+@main.root.command()
+def generate():
+    abc.ABCMeta.register = register_with_signal
+    from fedvault.adapters.synthetic import load_layout
+    load_layout(None)
+
+main.root.get_command = lambda context, name: generate
+main.sys.argv[1:] = ["generate"]
+main.main()
+"""
+
+
+def test_signal_during_the_import_of_numpy_random_still_ends_the_command():
+    assert subprocess.run([sys.executable, "-c", IMPORT_SCRIPT]).returncode == 130

@@ -1,9 +1,11 @@
 """Generated adapters with real tensor names and shapes, for the demo, benchmarks and tests."""
 
+import importlib
 import json
 import math
 import os
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +19,11 @@ from fedvault.adapters.reader import prefix_errors
 from fedvault.adapters.sources import MAX_DIMENSIONS
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
+
+# Its Cython modules discard an exception at one point of their import, so on the main thread they could
+# discard the KeyboardInterrupt of a signal.
+with ThreadPoolExecutor(1) as _executor:
+    _executor.submit(importlib.import_module, "numpy.random").result()
 
 MAX_LAYOUT_ELEMENTS = 1 << 30
 
