@@ -16,16 +16,23 @@ from benchmarks.repair import TIMEOUT, Operator, print_figures
 from fedvault.cluster.directory import ClusterDirectory
 from fedvault.disk.home import Home
 
-STATUS_DELAY_SECONDS = 3.0
-DECLARATION_DELAY_SECONDS = 7.0
+# From the start on every host, so that the observer's two status calls come between the owners' steps.
+DELETION_AT_SECONDS = 3.0
+STATUS_AT_SECONDS = 5.0
+DECLARATION_AT_SECONDS = 10.0
 RESTORATION_DELAY_SECONDS = 3.0
 
 
+def sleep_until(deadline):
+    time.sleep(max(0.0, deadline - time.time()))
+
+
 def lose_nodes(operator, names):
-    declare_at = time.time() + DECLARATION_DELAY_SECONDS
-    operator.delete_nodes(names)
+    start = time.time()
     operator.connect_owners(names)
-    time.sleep(max(0.0, declare_at - time.time()))
+    sleep_until(start + DELETION_AT_SECONDS)
+    operator.delete_nodes(names)
+    sleep_until(start + DECLARATION_AT_SECONDS)
     operator.set_states(names, "lost")
     while operator.get_status().missing_shard_count:
         time.sleep(RESTORATION_DELAY_SECONDS)
@@ -33,10 +40,12 @@ def lose_nodes(operator, names):
     operator.restore_nodes(names)
 
 
-def watch_repair(operator, update_bytes):
-    time.sleep(STATUS_DELAY_SECONDS)
+def watch_repair(operator, names, update_bytes):
+    status_at = time.time() + STATUS_AT_SECONDS
+    shard_count = operator.count_shards(names)
+    sleep_until(status_at)
     status, ledger = operator.get_status(), operator.auditor.session.ledger
-    watcher = operator.start_watching(status.missing_shard_count)
+    watcher = operator.start_watching(shard_count)
     while all(node.state == "active" for node in ledger.head.config.nodes.values()):
         operator.auditor.run(ledger.wait_for_head(ledger.head.header.height + 1), TIMEOUT)
     start, commits = time.time(), watcher.result()
@@ -50,7 +59,7 @@ def watch_repair(operator, update_bytes):
         started_at=start,
         blobs=status.degraded_count,
         blob_reads=read_count,
-        shards=status.missing_shard_count,
+        shards=shard_count,
         seconds=seconds,
         first_fifth_seconds=early_at - start,
         read_mb_per_second=read_count * update_bytes / seconds / 1e6,
@@ -73,7 +82,8 @@ def main(directory, index, region):
         if member.region == region:
             lose_nodes(operator, [name for name, owner in operator.owners.items() if owner == member])
         elif member == observer:
-            watch_repair(operator, genesis.update_length)
+            names = [name for name, owner in operator.owners.items() if owner.region == region]
+            watch_repair(operator, names, genesis.update_length)
 
 
 if __name__ == "__main__":
