@@ -1,6 +1,10 @@
 import subprocess
 import sys
 
+import click
+
+from fedvault.cli import main
+
 SCRIPT = """
 import signal, time
 from fedvault.cli import main
@@ -53,3 +57,17 @@ main.main()
 
 def test_signal_during_the_import_of_numpy_random_still_ends_the_command():
     assert subprocess.run([sys.executable, "-c", IMPORT_SCRIPT]).returncode == 130
+
+
+def test_interrupt_that_another_exception_wraps_is_reported_as_an_interrupt(monkeypatch, capsys):
+    class Descriptor:
+        def __set_name__(self, owner, name):
+            raise KeyboardInterrupt
+
+    def define_class():
+        type("Owner", (), {"field": Descriptor()})
+
+    command = click.Command("define", callback=define_class)
+    monkeypatch.setattr(main.root, "get_command", lambda context, name: command)
+    assert main.run_command(["define"]) == 130
+    assert capsys.readouterr().err.strip() == "Error: interrupted"

@@ -99,7 +99,10 @@ def run_command(arguments: Sequence[str]) -> int:
             return _report_error(InvalidInputError(error.format_message()), arguments)
         error.show()
         return InvalidInputError.exit_status
-    except click.Abort:
+    except (RuntimeError, ImportError) as error:
+        # click.Abort, and the errors in which Python 3.11 or an extension wraps an interrupted import.
+        if not isinstance(error, click.Abort) and not isinstance(error.__cause__, KeyboardInterrupt):
+            raise
         _report_error(UnavailableError("interrupted"), arguments)
         return INTERRUPTED_EXIT_STATUS
     except FedvaultError as error:
