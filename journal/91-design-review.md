@@ -15,8 +15,24 @@ The client, the services, the transport, the disk layer, the ledger, the formats
 | Second copies of the wait for a height, the address parser, key loading and the test for an explicit `--timeout` | Removed |
 | `Progress`, `get_received_bytes` and `subtract_update` had only tests as users | Removed. Those tests read the same offsets from the connection. |
 
+## Second reading
+
+Every change after 177ad21 was read ([19](19-review-of-the-speed-and-repair-changes.md)), and so were `aggregation/`, the
+verification in `audit/`, and the state machine in `consensus/`. The clone detector again reported 46 pairs, none of them new in
+the source; the 25 largest are declarations, constants and repeated signatures. `vulture` reported 34 names. All but two are
+callbacks, entry points, or fields that are serialized or matched by position.
+
+| Finding | Change |
+| --- | --- |
+| `MemoryStore` had only tests and a benchmark as users | It is in `tests/support/` |
+| `network/pool.py` had both the pool and one connection's calls, in 410 lines | `network/client_connection.py` |
+| Another copy of the address parser, in `cluster/membership.py` | Removed |
+
 ## Left as they are
 
+- **`Server.connection_count`**, which only tests read. They would otherwise read the server's private sets.
+- **`rank_upload_nodes`** is in `client/`, apart from `ledger/placement.py`: it depends on host names, and no rule checks it.
+- **One-word method names** such as `close`, `run` and `admit`, where the class is the noun.
 - **Retry loops.** Each has its own errors, delay and action between attempts. A common function would take as many
   parameters as the loops have lines.
 - **Hedging in the shard reader and writer.** They share `HedgeTimer`. A read needs any k of n; a write needs all n within the caps.

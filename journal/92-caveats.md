@@ -21,3 +21,8 @@ The question for each warning, caveat and option: does it cover for a wrong resu
 | A bundle holds plaintext | That is its purpose. Only readers of updates can make one, and it has mode 0700. |
 | A late update is discarded with a warning | Promise 5. It derives from an outdated model. |
 | Collection skips the trash on a full disk | The file is already known to be uncertified or copied |
+| A former reader that misuses its storage node's key reads the rest of the current round | It was a reader when that round opened, and a round keeps its keys. Suspending the member ends it at once. |
+| A repair read is not verified at its source | The repairer compares each rebuilt chunk with the certified table, and so does the new holder. Only an assigned shard is served so ([19](19-review-of-the-speed-and-repair-changes.md)). |
+| A mirror is not trusted, and its pieces have no chunk hashes | No byte is released before the model's fingerprint matches |
+| `storage status` has no proof; a node that rebuilds a challenged shard is not detected | No read, repair or deletion depends on the first. The second is a lying holder, which promise 1 counts. |
+| The API does not check the items of a container argument | Tensors and their names have their own checks before anything is signed |
