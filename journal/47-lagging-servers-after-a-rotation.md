@@ -30,3 +30,17 @@ A server still reports `recovering`, or nothing, for the moment in which it adop
 before the upload and before the commit, and both fail without that code. Writing them showed the same fault in a revocation: it
 took the submit key from a possibly stale head, and a rotation or `keys disable-submit` gave it a final `unauthorized`. It now
 selects its key again after a read barrier.
+
+## Repeated runs
+
+On a machine with other load, after the fix to the pool:
+
+| Test | Runs | Of them on 2 cores | Failures |
+| --- | --- | --- | --- |
+| `test_membership.py` | 9 | 4 | 0 |
+| `test_governance_changes.py` | 9 | 4 | 1 |
+| `test_governance.py`, `test_group_keys.py`, `test_readers.py` | 3 | 3 | 0 |
+
+The failure was the test's. Its load asked for the log of the member to be added, and the history shows that the call ended
+before the proposal committed, so "not a member" was right. That refusal is now accepted from a call that began before the
+addition was confirmed, and from no other. A second reader agreed.

@@ -109,6 +109,15 @@ def check_removed_member(events, removal_start, removal_end, certified):
     return [replace(event, error="unavailable") if event in refusals else event for event in events]
 
 
+def is_refused_before_addition(event, addition_end):
+    """The load also asks for the log of the added member's validator before that member exists."""
+    return (
+        (event.operation, event.error) == ("list_records", "invalid_input")
+        and event.arguments["validator"] == ADDED
+        and event.start < addition_end
+    )
+
+
 def test_promises_hold_while_the_consortium_changes(create_cluster, tmp_path):
     history_directory = tmp_path / "history"
     cluster = create_cluster(7, layout=write_layout(tmp_path / "layout.json"), rounds=ROUNDS)
@@ -117,6 +126,7 @@ def test_promises_hold_while_the_consortium_changes(create_cluster, tmp_path):
             start_load(name)
         wait_for_input(cluster, REMOVED)
         execute_proposal(cluster, "--add", create_newcomer(cluster, ADDED, "region-b"), "--weight", ADDED, 3)
+        addition_end = time.time()
         cluster.start(*cluster.list_names(member=ADDED))
         wait_for_next_round(cluster)
         start_load(ADDED)
@@ -143,6 +153,10 @@ def test_promises_hold_while_the_consortium_changes(create_cluster, tmp_path):
     }
     assert max(certified.values(), default=math.inf) <= removal_round
     events = check_removed_member(read_history(history_directory), removal_start, removal_end, certified)
+    events = [
+        replace(event, error="unavailable") if is_refused_before_addition(event, addition_end) else event
+        for event in events
+    ]
     violations = check_history(events, PayloadStore(history_directory))
     assert not any(violations.values()), format_report(events, violations)
     assert cluster.run_cli("audit", "replay", "--round", 0, "--last-round", last_round)["matches"]
