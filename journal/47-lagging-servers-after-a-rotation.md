@@ -44,3 +44,7 @@ On a machine with other load, after the fix to the pool:
 The failure was the test's. Its load asked for the log of the member to be added, and the history shows that the call ended
 before the proposal committed, so "not a member" was right. That refusal is now accepted from a call that began before the
 addition was confirmed, and from no other. A second reader agreed.
+
+Reading that call's code did show a fault: `list_records(validator)` took the validator's key from the client's last head, so after
+a rotation it failed until another call refreshed the head. It now refreshes the head when it cannot connect, and refuses a name
+only after a read barrier.

@@ -97,3 +97,13 @@ def test_node_that_has_not_seen_the_new_client_key_answers_the_first_call(cluste
             (probe,) = client.run(probe_servers(client.session.pool, servers, TIMEOUT))
         assert probe.state == "ready"
         trigger_path.unlink()
+
+
+def test_client_with_an_outdated_head_reads_the_log_of_a_rotated_validator(cluster):
+    with Client(cluster.get_home("member-06")) as client:
+        client.get_round()
+        index = cluster.run_cli("keys", "rotate", "validator", home="member-05")["ledger_index"]
+        wait_until(lambda: "restarting with" in cluster.read_log("member-05-validator"))
+        cluster.start("member-05-validator")
+        wait_until(lambda: len(cluster.get_client().list_records("member-06")) > index)
+        assert client.list_records("member-05")[index].kind == "edit"

@@ -7,7 +7,7 @@ from functools import partial
 from fedvault.client import results
 from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.validators import REPLY_TIMEOUT_SECONDS
-from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blocks import Block, BlockBatch, RecordProof
 from fedvault.formats.config import Endpoint
@@ -15,8 +15,10 @@ from fedvault.formats.records import compute_record_digest, get_record_kind, get
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import EvidenceEntry, RoundState
 from fedvault.ledger.proofs import Verifier
+from fedvault.tasks import wait_at_most
 
 STATUS_TIMEOUT_SECONDS = 1.0
+HEAD_TIMEOUT_SECONDS = 5.0
 
 
 async def get_round_state(ledger: LedgerClient, head: Head, round_number: int) -> RoundState:
@@ -99,6 +101,21 @@ async def _iterate_own_blocks(
         height += len(batch.blocks)
 
 
+async def _find_validator(ledger: LedgerClient, name: str) -> Endpoint:
+    """Return the endpoint of the member `name`. Only a refusal needs a quorum."""
+    for refresh_head in (ledger.wait_for_head, ledger.read_barrier):
+        if name not in ledger.head.config.members_by_name:
+            await refresh_head()
+    if name not in ledger.head.config.members_by_name:
+        raise InvalidInputError(f"validator={name!r} is not the name of a member")
+    try:
+        await ledger.validators.pool.connect(ledger.head.config.members_by_name[name].validator)
+    except UnavailableError:
+        # Its key or address may have changed.
+        await wait_at_most(ledger.wait_for_head(), HEAD_TIMEOUT_SECONDS)
+    return ledger.head.config.members_by_name[name].validator
+
+
 async def list_records(
     ledger: LedgerClient, validator: str | None, first_index: int = 0, limit: int | None = None
 ) -> list[results.LogEntry]:
@@ -110,12 +127,7 @@ async def list_records(
         first_height = (await ledger.get_record(first_index)).header.height
         blocks = ledger.iterate_blocks(first_height, head.header.height)
     else:
-        if validator not in ledger.head.config.members_by_name:
-            await ledger.wait_for_head()
-        if validator not in ledger.head.config.members_by_name:
-            raise InvalidInputError(f"validator={validator!r} is not the name of a member")
-        endpoint = ledger.head.config.members_by_name[validator].validator
-        blocks = _iterate_own_blocks(ledger, endpoint, first_index)
+        blocks = _iterate_own_blocks(ledger, await _find_validator(ledger, validator), first_index)
     entries: list[results.LogEntry] = []
     async for block in blocks:
         entries += (
