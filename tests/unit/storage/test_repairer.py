@@ -132,8 +132,13 @@ def test_repeated_node_changes_do_not_hold_up_a_queue(setup):
     setup.offset = 86_400.0
     assert set_node_state(setup, 4, "active")
     setup.offset += 60.0
+    assert set_node_state(setup, 2, "active")
+    setup.offset += 60.0
+    # An empty queue resets the limit of every member, also of those that declare once it has filled again.
     setup.node.database.delete_assignment(ASSIGNMENT.position)
     assert set_node_state(setup, 4, "lost")
+    setup.node.database.put_assignment(ASSIGNMENT)
+    assert set_node_state(setup, 2, "lost")
 
 
 @pytest.mark.parametrize("is_declared", [True, False])

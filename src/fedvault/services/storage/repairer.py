@@ -31,8 +31,8 @@ MIN_RETRY_SECONDS = 2.0
 MAX_RETRY_SECONDS = 30.0
 UNPLACEABLE_RETRY_SECONDS = 600.0
 RATE_WINDOW_SECONDS = 30.0
-# Nodes that fail together are declared one by one, at most about this far apart.
-DECLARATION_GAP_SECONDS = 3.0
+# Nodes that fail together are declared one by one, and the first repairs slow the later declarations.
+DECLARATION_GAP_SECONDS = 10.0
 # A member's changes to its nodes count for the first of these times, once in each period of the second.
 CHANGE_BURST_SECONDS = 30.0
 REPEATED_CHANGE_SECONDS = 2 * MAX_TURN_SECONDS
@@ -68,11 +68,12 @@ class Repairer:
         now, config = time.monotonic(), self._node.replica.config
         previous = self._node_states
         self._node_states = {node_id: item.state for node_id, item in config.nodes.items()}
-        has_queue = bool(self._database.list_repair_queue(None, 1))
+        if not self._database.list_repair_queue(None, 1):
+            self._first_change_times.clear()
         for node_id, state in self._node_states.items() - previous.items():
             owner = config.node_owners[node_id].name
             first_time = self._first_change_times.get(owner, float("-inf"))
-            if not has_queue or now > first_time + REPEATED_CHANGE_SECONDS:
+            if now > first_time + REPEATED_CHANGE_SECONDS:
                 first_time = self._first_change_times[owner] = now
             if now < first_time + CHANGE_BURST_SECONDS:
                 self._turns.restart()
