@@ -117,7 +117,7 @@ def test_conversion_is_exact_or_refused(source_dtype, spec_dtype, value):
         ({FIRST_NAME: np.zeros(3, np.int64)}, "dtype int64"),
         ({FIRST_NAME: np.zeros((3, 3), np.float32)}, r"shape \[3, 3\], expected"),
         ({"module." + FIRST_NAME: np.zeros(3, np.float32)}, "collide"),
-        ({7: np.zeros(3, np.float32)}, "printable"),
+        ({7: np.zeros(3, np.float32)}, "name 7 has type int"),
         ({"\x1b[2J": np.zeros(3, np.float32)}, "printable"),
     ],
 )
