@@ -60,6 +60,9 @@ stopped with its message. One ended by SIGINT instead of with status 130, which 
 | --- | --- | --- |
 | `simulation/test_collection.py` (c80d372) | Repairers sign with their own config. A kept file must be assignable by a move now, not merely of the next generation. Two more planted bugs. | Stricter. Seeds, steps, weights and the three earlier planted bugs are unchanged. |
 | `cluster/test_interrupted_repair.py` (bf435b4) | The reinstated holder is killed first | Stricter |
+| `history/test_governance_changes.py` (beb1125) | Accepts "not a member" for the added member's log, from a call that began before the addition was confirmed | Agreed: that answer is right. The first version dropped those calls from the history; they now stay, so their duration is still checked. |
+| `unit/storage/test_repairer.py` (9effe56, ef3cae0) | The new test of repeated node changes follows the new limit | As strict, with two more cases |
+| `unit/adapters/test_reader.py` (7d02667) | Expects the new message for a tensor name that is not a string | As strict |
 | `cluster/test_storage_node.py` (500ec60) | One more assertion, for finding 1 | Stricter |
 | `cluster/test_local_cluster.py` (54bec33) | Also compares the command's output | Stricter |
 | `unit/consensus/test_pool.py` (082e1a7) | The test of forwarding to two leaders uses a background record, and updates have a new test | As strict, for the new rule |
