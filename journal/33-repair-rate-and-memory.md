@@ -35,9 +35,12 @@ cores busy; a third job overlaps one blob's upload with the next one's reads.
 | D. One reader and huge pages: kept | 61% | 370 |
 | D. The same with a target of 0.3 s | 64% | 370 |
 | The kept settings on three other clusters | 68, 62, 64% | 350, 500, 440 |
+| E. The kept settings at ef3cae0, with 14 rounds stored | 59, 60% | 490, 400 |
+| E. Fixed 2 MiB windows | 64% | 370 |
 | A whole region | 62% | 430 |
 
-Nothing moved it beyond the noise. While all repairers work, the disk reads about 2.5 to 3.3 GB/s and writes 0.3 to 0.7, against 4.3 to
+Nothing moved it clearly; small windows may cost 5 points, which is the price of yielding sooner.
+While all repairers work, the disk reads about 2.5 to 3.3 GB/s and writes 0.3 to 0.7, against 4.3 to
 4.6 for whole files, and about 21 of 32 cores are busy. About 1 s of each 5 to 10 s run is the declarations and the last commit, which
 the roofline leaves out. Each node has only 1 to 3 blobs, so these runs have no long steady state.
 

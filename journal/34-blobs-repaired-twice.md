@@ -37,4 +37,4 @@ That run (journal/31) left no logs, so its cause stays unknown. Two faults would
 - A relocation whose new holder had become inactive was refused with an error that `submit_record` retries forever, which blocked the
   repairer's later commits. It is now a final refusal.
 
-The benchmark fails after 100 s without a move. After a failure, an interrupt or SIGTERM it keeps the logs and the storage status.
+The benchmark fails after 100 s without a move. After a failure, an interrupt or SIGTERM it keeps the logs and the storage status; a run that expected one move too many showed that.
