@@ -53,7 +53,12 @@ def run_all(directory, seed, members, **options):
 @history_option
 @click.option("--seed", default=0, help="A restarted process needs the same seed.")
 @click.option("--until-stdin-closes", is_flag=True, help="End with the parent process.")
-def send_load(home, history, seed, until_stdin_closes):
+@click.option(
+    "--burst-interval",
+    type=click.FloatRange(0, min_open=True),
+    help="Submit together with all other members, at multiples of this many seconds.",
+)
+def send_load(home, history, seed, until_stdin_closes, burst_interval):
     """Send one member's or auditor's traffic until SIGTERM."""
     from tests.history.load import run_load
 
@@ -61,7 +66,7 @@ def send_load(home, history, seed, until_stdin_closes):
     signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=stop_event.set).start())
     if until_stdin_closes:
         threading.Thread(target=lambda: (sys.stdin.read(), stop_event.set()), daemon=True).start()
-    run_load(home, history, seed, stop_event)
+    run_load(home, history, seed, stop_event, burst_interval)
 
 
 @main.command("await-recovery")

@@ -18,8 +18,11 @@ SLOW_MEMBER_STRIDE = 10
 
 
 class Load:
-    def __init__(self, recorder, seed, stop_event):
+    """With `burst_interval`, all members submit at the next multiple of that many seconds of Unix time."""
+
+    def __init__(self, recorder, seed, stop_event, burst_interval=None):
         self.recorder, self.seed, self.stop_event = recorder, seed, stop_event
+        self.burst_interval = burst_interval
         self.name = recorder.writer.client
         config = recorder.client.home.genesis.config
         self.members = [member.name for member in config.members]
@@ -56,7 +59,8 @@ class Load:
             update[min(update)].reshape(-1)[-1] = generator.choice([np.nan, np.inf, 1000.0])
         is_slow = self.members.index(self.name) % SLOW_MEMBER_STRIDE == 3
         mean_delay = self.deadline_seconds * (0.5 if is_slow else 0.05)
-        self.stop_event.wait(generator.expovariate(1 / mean_delay))
+        delay = generator.expovariate(1 / mean_delay)
+        self.stop_event.wait(-time.time() % self.burst_interval if self.burst_interval else delay)
         if is_conflicting:
             executor.submit(self._submit_later, generator.uniform(0, 0.05), other_update, round_number, True)
         if generator.random() < 0.1:
@@ -115,11 +119,11 @@ class Load:
                 recorder.list_records(member, first_index)
 
 
-def run_load(home, history_directory, seed, stop_event):
+def run_load(home, history_directory, seed, stop_event, burst_interval=None):
     """Send traffic until `stop_event` is set. Calls in progress then end at their timeouts."""
     with Client(home) as client:
         writer = HistoryWriter(history_directory, client.home.name)
-        load = Load(Recorder(client, writer, CALL_TIMEOUT_SECONDS), seed, stop_event)
+        load = Load(Recorder(client, writer, CALL_TIMEOUT_SECONDS), seed, stop_event, burst_interval)
         is_member = load.name in load.members
         intervals = [len(load.members) / 8] if is_member else [0.5] * 3
         readers = [threading.Thread(target=load.run_reads, args=[interval]) for interval in intervals]
