@@ -41,3 +41,10 @@ separate 1.1 from 1.3. The docs report the final run, as a miss. On separate mac
 `model get` of 60 MB took 1.3 s, where entry 97 has 0.64 s. Eight alternating runs against 177ad21 gave 0.61 to 1.36 s for the
 old code and 0.66 to 1.41 s for the new, with 0.2 or 0.7 s of kernel time depending on whether the host had taken the pages back.
 The new code was slower in each pair, by 0.02 to 0.37 s (median 0.12 s), and I did not find out why.
+
+## 100 members
+Bursts at 100 members took 9.83 and 8.64 s before the changes of entries 08 to 39, and 9.89, 16.87 and 8.89 s after them. I had
+divided the first pair by typical 40-member rounds of 2.8 to 3.7 s, and reported 1.0 to 1.2 times per byte. Against the 40-member
+median of the same run it is 1.34, a miss. Members, storage nodes and aggregators grow by 2.8, 3.6 and 2.6 times for 2.5 times the bytes,
+and validators by 12 times: 100 of them check 1,500 signatures each on the same 32 cores. With a machine for each member that work
+is spread out. Entry 14 has the attempts at the ledger's CPU time.
