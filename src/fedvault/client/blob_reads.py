@@ -141,7 +141,7 @@ async def read_payload(
             is_located = True
 
 
-async def _get_model_key(session: Session, model: StoredModel) -> bytes:
+async def wait_for_model_key(session: Session, model: StoredModel) -> bytes:
     config = await session.wait_for_group_key("models", model.key_generation, model.blob.header.round_number)
     return session.keyring.get_model_key(config, model)
 
@@ -162,7 +162,7 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
             f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
             "not_found",
         )
-    content_key = await _get_model_key(session, model)
+    content_key = await wait_for_model_key(session, model)
     is_new_model = wait and session.ledger.head.state.round.number <= round_number + 1
     payload = await read_payload(
         session, model.blob, found.holders, content_key, model.fingerprint, is_new_model

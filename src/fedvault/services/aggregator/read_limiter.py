@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 
 from fedvault.formats.config import Endpoint
-from fedvault.network.sockets import is_loopback, parse_address
+from fedvault.network.sockets import get_remote_host
 
 MAX_BYTES_IN_FLIGHT = 128 * 10**6
 # A read that takes longer stops counting, so that silent holders do not leave the link idle.
@@ -18,7 +18,7 @@ STALL_BYTES_PER_SECOND = 60e6
 
 
 def has_remote_holder(holders: Iterable[Endpoint | None]) -> bool:
-    return any(holder and not is_loopback(parse_address(holder.address)[0]) for holder in holders)
+    return any(holder and get_remote_host(holder.address) for holder in holders)
 
 
 class ReadLimiter:
