@@ -1,10 +1,10 @@
 """An outsider, or an identity without the role, gets nothing from any server."""
 
 import pytest
+from blake3 import blake3
 
 from fedvault import RefusedError
 from fedvault.consensus.messages import Envelope
-from fedvault.disk.home import Home
 from fedvault.errors import FedvaultError
 from fedvault.formats import requests, storage_requests
 from fedvault.formats.encoding import Tag
@@ -12,8 +12,10 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.aggregator import messages
+from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_rounds import ControlledRound
+from tests.support.storage import call_node, load_key
 
 SENDER, COMPETITOR = "member-00", "member-03"
 
@@ -24,10 +26,6 @@ def ended(create_module_cluster):
     current.submit_updates()
     current.check_model()
     return current
-
-
-def load_key(cluster, name, key_name):
-    return Home(cluster.get_home(name)).load_signing_key(key_name)
 
 
 def find_record(ended, member):
@@ -89,7 +87,7 @@ def test_requests_need_their_role(ended):
         (validator, storage_requests.ReportNode(found.holders[0], None), {"validator", "storage"}),
         (holder, read, {"auditor", "storage"}),
         (model_holder, model_read, {"member", "auditor", "storage", "aggregator"}),
-        (holder, storage_requests.ChallengeShard(blob, 0, 0), {"validator", "storage"}),
+        (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32)), {"validator", "storage"}),
         (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),
         (aggregator, messages.RelayShard(model_holder.public_key, model_read), {"aggregator"}),
         (aggregator, messages.ShareAttestation(manifest, signature), {"aggregator"}),
@@ -100,6 +98,19 @@ def test_requests_need_their_role(ended):
             role for role, key in keys.items() if get_error_code(key, endpoint, request) != "unauthorized"
         }
         assert roles == expected_roles, request
+
+
+@pytest.mark.parametrize("key_name", ["storage-0", "validator"])
+def test_challenge_returns_a_keyed_hash_and_no_ciphertext(ended, key_name):
+    cluster, found, nonce = ended.cluster, find_record(ended, SENDER), bytes(range(32))
+    blob, holder = found.proof.record.signed.statement.blob, cluster.genesis.config.nodes[found.holders[0]]
+    shard = memoryview(bytearray(Geometry(blob.header).shard_bytes))
+    read = requests.ReadShard(blob, 0, 0, 1, True)
+    table = call_node(cluster, ("auditor-0", "client"), read, bytes, holder.name, into=shard)
+    # A call without `into` fails if its reply has a body.
+    challenge = storage_requests.ChallengeShard(blob, 0, 0, 1, nonce)
+    answer = call_node(cluster, (COMPETITOR, key_name), challenge, object, holder.name)
+    assert answer == [table, blake3(shard, key=nonce).digest()]
 
 
 def test_member_cannot_read_the_update_of_another(ended):

@@ -10,7 +10,6 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from fedvault.disk.home import Home
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
@@ -28,15 +27,22 @@ from fedvault.formats.statements import (
 from fedvault.formats.storage_requests import ChallengeShard, StoreRepairedShard
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import select_nodes
-from fedvault.network.loop import DURABILITY_EXIT_STATUS, run_event_loop
-from fedvault.network.pool import ConnectionPool
+from fedvault.network.loop import DURABILITY_EXIT_STATUS
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.tasks import start_tasks
 from tests.cluster.harness import TIMEOUT, wait_until
-from tests.support.storage import get_gauge, get_storage_status, list_shard_files, set_node_states
+from tests.support import storage
+from tests.support.storage import (
+    get_endpoint,
+    get_gauge,
+    get_storage_status,
+    list_shard_files,
+    load_key,
+    set_node_states,
+)
 
 NODE = "member-03-storage-0"
 SENDER = "member-00"
@@ -98,25 +104,8 @@ class EncodedBlob:
         return output
 
 
-def load_key(cluster, name, key_name):
-    return Home(cluster.get_home(name)).load_signing_key(key_name)
-
-
-def get_endpoint(cluster, name):
-    return next(node.endpoint for node in cluster.genesis.config.nodes.values() if node.name == name)
-
-
-def call_node(cluster, caller, request, response_type, node=NODE, timeout=TIMEOUT, **options):
-    async def call():
-        pool = ConnectionPool(load_key(cluster, *caller))
-        try:
-            return await pool.call(
-                get_endpoint(cluster, node), request, response_type, timeout=timeout, **options
-            )
-        finally:
-            await pool.close()
-
-    return run_event_loop(call())
+def call_node(cluster, caller, request, response_type, node=NODE, **options):
+    return storage.call_node(cluster, caller, request, response_type, node, **options)
 
 
 def get_error_code(function, *arguments, **options):
@@ -178,7 +167,10 @@ def test_only_readers_get_an_update(cluster):
             assert update.read(caller) == update.shards[0]
         assert get_error_code(update.read, outsider) == "unauthorized"
         assert get_error_code(update.read, ("member-01", "validator")) == "unauthorized"
-        assert get_error_code(update.read, outsider, ChallengeShard(update.blob, 0, 0)) == "unauthorized"
+        assert (
+            get_error_code(update.read, outsider, ChallengeShard(update.blob, 0, 0, 1, bytes(32)))
+            == "unauthorized"
+        )
         assert get_error_code(update.read, outsider, ReadShard(disguised, 0, 0, 1, True)) == "unavailable"
         assert get_error_code(update.read, aggregator, ReadShard(update.blob, 1, 0, 1, True)) == "not_found"
         assert (

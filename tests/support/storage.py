@@ -1,10 +1,36 @@
 """Inspection of a local cluster's storage."""
 
 from fedvault.client import storage_admin
+from fedvault.disk.home import Home
+from fedvault.network.loop import run_event_loop
+from fedvault.network.pool import ConnectionPool
 from tests.cluster.harness import TIMEOUT, wait_until
 
 # 7 members with 2 nodes each and 3+2 shards, so that 2 members can be lost and repaired.
 SMALL_CODE = {"data_shards": 3, "parity_shards": 2}
+
+
+def load_key(cluster, name, key_name):
+    return Home(cluster.get_home(name)).load_signing_key(key_name)
+
+
+def get_endpoint(cluster, name):
+    return next(node.endpoint for node in cluster.genesis.config.nodes.values() if node.name == name)
+
+
+def call_node(cluster, caller, request, response_type, node, timeout=TIMEOUT, **options):
+    """Send `request` to the storage node `node`. `caller` is an organization and the name of its key."""
+
+    async def call():
+        pool = ConnectionPool(load_key(cluster, *caller))
+        try:
+            return await pool.call(
+                get_endpoint(cluster, node), request, response_type, timeout=timeout, **options
+            )
+        finally:
+            await pool.close()
+
+    return run_event_loop(call())
 
 
 def get_storage_status(cluster):

@@ -6,10 +6,10 @@ from fedvault.errors import UnavailableError
 from fedvault.formats.config import Config, StorageNode
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import ChallengeShard
+from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_chunks, verify_table
+from fedvault.shards.hashes import verify_table
 
 PROBES_PER_LOSS_PERIOD = 20
 MIN_PROBE_INTERVAL_SECONDS = 0.5
@@ -22,20 +22,28 @@ def compute_probe_interval(config: Config) -> float:
     return min(max(interval, MIN_PROBE_INTERVAL_SECONDS), MAX_PROBE_INTERVAL_SECONDS)
 
 
+async def send_challenge(
+    pool: ConnectionPool, consortium_id: bytes, node: StorageNode, request: ChallengeShard
+) -> bytes:
+    """Return the digest with which `node` answers; raise FedvaultError if it fails or has a wrong table."""
+    answer = await pool.call(node.endpoint, request, ChallengeAnswer, timeout=PROBE_TIMEOUT_SECONDS)
+    verify_table(consortium_id, request.blob, answer.table)
+    return answer.digest
+
+
 async def probe_node(
     pool: ConnectionPool, consortium_id: bytes, node: StorageNode, entry: BlobEntry | None = None
 ) -> None:
-    """Raise FedvaultError unless `node` returns a random chunk of its shard of `entry`; without an entry
-    that it holds, unless it is ready.
+    """Raise FedvaultError unless `node` confirms a random chunk of its shard of `entry`; without an entry
+    that it holds, unless it is ready. Only a challenger with a copy can tell a false confirmation.
     """
     if entry is None or node.node_id not in entry.holders:
         status = await pool.call(node.endpoint, GetStatus(), Status, timeout=PROBE_TIMEOUT_SECONDS)
         if status.state != "ready":
             raise UnavailableError(f"{node.name} is {status.state}")
         return
-    blob, shard_index, geometry = entry.blob, entry.holders.index(node.node_id), Geometry(entry.blob.header)
-    stripe, chunk = secrets.randbelow(geometry.stripe_count), memoryview(bytearray(geometry.chunk_bytes))
-    request = ChallengeShard(blob, shard_index, stripe)
-    table = await pool.call(node.endpoint, request, bytes, into=chunk, timeout=PROBE_TIMEOUT_SECONDS)
-    verify_table(consortium_id, blob, table)
-    verify_chunks(blob.header, table, shard_index, range(stripe, stripe + 1), chunk)
+    stripe = secrets.randbelow(Geometry(entry.blob.header).stripe_count)
+    request = ChallengeShard(
+        entry.blob, entry.holders.index(node.node_id), stripe, 1, secrets.token_bytes(32)
+    )
+    await send_challenge(pool, consortium_id, node, request)

@@ -5,7 +5,7 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta
 
 from fedvault.formats.blobs import Blob, ReceiptClaim
-from fedvault.formats.encoding import Name, Signature, Struct, Unsigned
+from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
 from fedvault.formats.repair import LossClaim
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
 
@@ -26,14 +26,22 @@ class ReadMirror(Struct, frozen=True, tag="read_mirror"):
 
 
 class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
-    """To a storage node: a ReadShard of one stripe, with the table, that is served from disk.
-
-    Validators and storage nodes may send it.
+    """From a validator or a storage node. Reply: ChallengeAnswer, once the holder has verified the stripes
+    on its disk. The reply has no ciphertext, which the challenger's organization might be able to decrypt.
     """
 
     blob: Blob
     shard_index: Unsigned
-    stripe: Unsigned
+    first_stripe: Unsigned
+    stripe_count: Unsigned
+    nonce: Digest
+
+
+class ChallengeAnswer(Struct, frozen=True):
+    """The blob's hash table, and the BLAKE3 hash of the challenged chunks with the nonce as its key."""
+
+    table: bytes
+    digest: Digest
 
 
 class AnnounceUpload(Struct, frozen=True, tag="announce_upload"):

@@ -5,17 +5,41 @@ import logging
 import secrets
 from contextlib import suppress
 
-from fedvault.client.node_probes import compute_probe_interval, probe_node
+from blake3 import blake3
+
+from fedvault.client.node_probes import compute_probe_interval, probe_node, send_challenge
 from fedvault.disk.assignments import FIRST_POSITION, get_position
+from fedvault.disk.shard_files import DamagedShardError, ShardKey
 from fedvault.errors import FedvaultError
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
+from fedvault.formats.storage_requests import BlobName, ChallengeShard, LossVote, ReportNode
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.storage.node import Node
+from fedvault.shards.geometry import Geometry
 
 REPORTED_VALIDATOR_COUNT = 2
 
 logger = logging.getLogger(__name__)
+
+
+async def verify_copy(node: Node, entry: BlobEntry, key: ShardKey) -> bool:
+    """Return whether the holder that `entry` names proves that it has every byte of the file `key`.
+
+    If that file is damaged, it is no copy to compare with or to keep, and the holder's confirmation suffices.
+    """
+    holder, stripes = (
+        node.replica.config.nodes[entry.holders[key.shard_index]],
+        Geometry(entry.blob.header).stripes,
+    )
+    request = ChallengeShard(entry.blob, key.shard_index, 0, len(stripes), secrets.token_bytes(32))
+    try:
+        digest = await send_challenge(node.pool, node.consortium_id, holder, request)
+        with suppress(DamagedShardError):
+            _, data = await node.read_shard(entry.blob, key, stripes)
+            return digest == blake3(data, key=request.nonce).digest()
+    except FedvaultError:
+        return False
+    return True
 
 
 class Challenger:
@@ -67,7 +91,7 @@ class Challenger:
         probes = dict([secrets.choice(list(self.suspects.items()))]) if self.suspects else {}
         if others := [node_id for node_id in candidates if node_id not in self.suspects]:
             node_id = secrets.choice(others)
-            probes[node_id] = self._select_shared_blob(node_id) if node.may_read_peers else None
+            probes[node_id] = self._select_shared_blob(node_id)
         # Its own pool, because kept connections between all pairs of nodes would cost memory for nothing.
         pool = ConnectionPool(node.key)
         try:

@@ -3,13 +3,15 @@
 import asyncio
 from collections import defaultdict
 
+from blake3 import blake3
+
 from fedvault.disk.assignments import get_position
-from fedvault.disk.shard_files import ShardKey, compute_file_size
+from fedvault.disk.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
 from fedvault.formats.requests import ReadShard
-from fedvault.formats.storage_requests import ChallengeShard
+from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
 from fedvault.network.server import Reply
 from fedvault.services.storage.cache import MAX_CACHE_BYTES, CachedShard, is_in_use
 from fedvault.services.storage.node import Node
@@ -136,9 +138,15 @@ class Reads:
             return await self._read_from_disk(peer, blob, key, stripes, request.include_table)
         return Reply(shard.table if request.include_table else b"", shard.data[start:end])
 
-    async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> Reply:
-        if peer.role not in ("validator", "storage") or not self._is_owner_active(peer):
+    async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> ChallengeAnswer:
+        node, blob = self._node, request.blob
+        if peer.role not in ("validator", "storage"):
             raise RefusedError(f"{peer.name} may not challenge a storage node")
-        stripes = _get_stripes(request.blob, request.stripe, 1)
-        key = await self._get_shard_key(request.blob, request.shard_index)
-        return await self._read_from_disk(peer, request.blob, key, stripes, include_table=True)
+        stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
+        key = await self._get_shard_key(blob, request.shard_index)
+        assignment = node.database.find_assignment(get_position(blob.header))
+        if assignment and assignment.key == key and assignment.is_damaged:
+            raise DamagedShardError(f"{key.file_name} is damaged")
+        async with self._disk_slots[peer.name]:
+            table, data = await node.read_shard(blob, key, stripes)
+        return ChallengeAnswer(table, blake3(data, key=request.nonce).digest())
