@@ -37,7 +37,10 @@ _COMPARED_FIELDS: dict[str, Any] = {
     "init_lora_weights": True,
 }
 # Other initializers modify the base weights or freeze a factor.
-_NEUTRAL_INITIALIZERS = (True, None, "gaussian", "eva", "orthogonal", "nora")
+_NEUTRAL_INITIALIZERS = (True, False, "gaussian", "eva", "orthogonal", "nora")
+# PEFT runs the initializer again at each load. With these, the resulting base weights depend only on the
+# original ones: not on calibration data, a random generator or a quantization backend.
+REPRODUCIBLE_INITIALIZERS = (*_NEUTRAL_INITIALIZERS, "mica", "pissa", "olora")
 _IGNORED_FIELDS = frozenset(
     {
         # One selection of modules has many spellings, so the tensor names are compared instead.
@@ -76,7 +79,7 @@ def _normalize_unset(value: Any) -> Any:
 
 def _get_compared_value(config: Mapping[str, Any], field: str, default: Any) -> Any:
     value = _normalize_unset(config.get(field, default))
-    if field == "init_lora_weights" and value in _NEUTRAL_INITIALIZERS:
+    if field == "init_lora_weights" and (value or False) in _NEUTRAL_INITIALIZERS:
         return True
     if field == "target_parameters" and isinstance(value, list):
         return sorted(value, key=str)
@@ -113,10 +116,15 @@ def check_initial_config(config: Mapping[str, Any]) -> None:
         raise InvalidInputError(
             f"field 'peft_type' is {json.dumps(config.get('peft_type'))}, expected \"LORA\""
         )
-    if str(initializer := config.get("init_lora_weights")).startswith("pissa_niter_"):
+    initializer = config.get("init_lora_weights") or False
+    if (
+        initializer.lower() if isinstance(initializer, str) else initializer
+    ) not in REPRODUCIBLE_INITIALIZERS:
         raise InvalidInputError(
-            f"field 'init_lora_weights' is {json.dumps(initializer)}, whose randomized SVD gives each member "
-            "different base weights. Save with path_initial_model_for_weight_conversion to get plain LoRA"
+            f"field 'init_lora_weights' is {json.dumps(initializer)}, expected one of "
+            f"{json.dumps(REPRODUCIBLE_INITIALIZERS)}: others may give each member different base weights. "
+            "Save with path_initial_model_for_weight_conversion to get plain LoRA, or share the modified "
+            "base model and set the field to true"
         )
 
 

@@ -284,7 +284,17 @@ def test_order_of_patterns_is_refused_only_if_it_changes_an_alpha(adapter):
         build_payload(adapter, spec)
 
 
-def test_model_with_a_randomized_base_modification_is_refused(adapter):
-    write_config(adapter, init_lora_weights="pissa_niter_4")
+@pytest.mark.parametrize(
+    "initializer",
+    ["pissa_niter_4", "corda", "astra", "lora_ga", "loftq", "method_of_a_later_peft", ["pissa"]],
+)
+def test_model_with_an_irreproducible_initializer_is_refused(adapter, initializer):
+    write_config(adapter, init_lora_weights=initializer)
     with pytest.raises(InvalidInputError, match="different base weights"):
         create_spec(adapter)
+
+
+def test_existing_spec_with_an_irreproducible_initializer_accepts_updates(adapter):
+    write_config(adapter, init_lora_weights="lora_ga")
+    spec = AdapterSpec(SPEC.dtype, SPEC.tensors, (adapter / CONFIG_FILE).read_text())
+    assert build_payload(adapter, spec) == EXPECTED_PAYLOAD
