@@ -44,7 +44,7 @@ def stage_bundle(output_directory: Path) -> Iterator[Path]:
     """Yield a private directory that becomes `output_directory`, which must be absent or empty."""
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         raise InvalidInputError(f"{output_directory} exists and is not an empty directory")
-    with stage_directory(output_directory.resolve()) as directory:
+    with stage_directory(output_directory.resolve(), is_private=True) as directory:
         directory.chmod(DIRECTORY_MODE)
         yield directory
 
@@ -107,4 +107,4 @@ def write_record_file(
     if output_file.exists():
         raise InvalidInputError(f"{output_file} exists")
     create_directory(output_file.parent)
-    write_file(output_file, bundle.RECORD_MAGIC + data, mode=FILE_MODE, overwrite=False)
+    write_file(output_file, bundle.RECORD_MAGIC + data, mode=FILE_MODE, overwrite=False, is_private=True)

@@ -184,7 +184,7 @@ class Update:
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the payload, a safetensors file that only its owner can read."""
         try:
-            write_file(Path(path), self.payload, mode=0o600)
+            write_file(Path(path), self.payload, mode=0o600, is_private=True)
         except OSError as error:
             raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
 

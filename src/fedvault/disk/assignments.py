@@ -127,8 +127,8 @@ class AssignmentDatabase:
             if version == 0:
                 self._connection.executescript(_SCHEMA)
             elif version != FORMAT_VERSION:
-                raise sqlite3.DatabaseError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
-        except sqlite3.Error:
+                raise InvalidInputError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        except BaseException:
             self.close()
             raise
 

@@ -1,10 +1,15 @@
-"""Durable and atomic creation of files and directories."""
+"""Durable and atomic creation of files and directories.
 
+What root creates in another user's directory belongs to that user, so `sudo fedvault` locks no server out.
+With `is_private`, for exported plaintext, it remains the caller's.
+"""
+
+import itertools
 import os
 import secrets
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedvault.errors import DurabilityError
@@ -27,11 +32,43 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def inherit_owner(descriptor: int, path: Path) -> None:
+    """Give the file `descriptor`, which is to be `path`, the owner of `path` or else of its directory.
+
+    Root counts as no owner. Raise OSError if the file would replace one of a user who could not have it.
+    """
+    statuses = [path.parent.stat()]
+    with suppress(FileNotFoundError):
+        statuses.insert(0, path.lstat())
+    owner = next((status for status in statuses if status.st_uid), None)
+    if owner and owner.st_uid != os.fstat(descriptor).st_uid:
+        try:
+            os.fchown(descriptor, owner.st_uid, owner.st_gid)
+        except OSError as error:
+            if owner is not statuses[-1]:
+                raise OSError(error.errno, f"it belongs to uid={owner.st_uid}", str(path)) from error
+
+
+def inherit_directory_owner(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        inherit_owner(descriptor, directory)
+    finally:
+        os.close(descriptor)
+
+
+def create_empty_file(path: Path) -> None:
+    """Create `path` if possible, for a library that would create it with the wrong owner."""
+    with suppress(OSError), open(path, "xb") as file:
+        inherit_owner(file.fileno(), path)
+
+
 def create_directory(directory: Path, mode: int = 0o777) -> None:
     """Create `directory` and its parents, each with a durable directory entry."""
     if not directory.is_dir():
         create_directory(directory.parent)
         directory.mkdir(mode, exist_ok=True)
+        inherit_directory_owner(directory)
         sync_directory(directory.parent)
 
 
@@ -39,11 +76,15 @@ def _get_temporary_path(path: Path) -> Path:
     return path.with_name(f".{path.name[:100]}.{secrets.token_hex(8)}.tmp")
 
 
-def write_file(path: Path, data: Buffer, *, mode: int = 0o666, overwrite: bool = True) -> None:
+def write_file(
+    path: Path, data: Buffer, *, mode: int = 0o666, overwrite: bool = True, is_private: bool = False
+) -> None:
     """Make `path` appear whole or not at all. Without `overwrite`, raise FileExistsError if it exists."""
     temporary = _get_temporary_path(path)
     try:
         with open(temporary, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            if not is_private:
+                inherit_owner(file.fileno(), path)
             file.write(data)
             file.flush()
             sync_descriptor(file.fileno(), path)
@@ -53,13 +94,22 @@ def write_file(path: Path, data: Buffer, *, mode: int = 0o666, overwrite: bool =
     sync_directory(path.parent)
 
 
+def find_unused_path(directory: Path, name_template: str) -> Path:
+    """Return the first absent path in `directory`, with "", "-2", "-3", ... for {} in `name_template`."""
+    suffixes = (f"-{number}" if number > 1 else "" for number in itertools.count(1))
+    paths = (directory / name_template.format(suffix) for suffix in suffixes)
+    return next(path for path in paths if not path.exists())
+
+
 @contextmanager
-def stage_directory(directory: Path) -> Iterator[Path]:
+def stage_directory(directory: Path, *, is_private: bool = False) -> Iterator[Path]:
     """Yield a temporary directory that becomes `directory` on success, which must be absent or empty."""
     create_directory(directory.parent)
     temporary = _get_temporary_path(directory.absolute())
     temporary.mkdir()
     try:
+        if not is_private:
+            inherit_directory_owner(temporary)
         yield temporary
         sync_directory(temporary)
         temporary.rename(directory)

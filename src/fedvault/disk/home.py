@@ -1,5 +1,6 @@
 """A home: one organization's private keys and its copy of the genesis file."""
 
+import logging
 import secrets
 from functools import cached_property
 from pathlib import Path
@@ -19,6 +20,8 @@ T = TypeVar("T")
 GENESIS_FILE_NAME = "genesis.json"
 IDENTITY_FILE_NAME = "identity.json"
 INITIAL_MODEL_FILE_NAME = "model-0.safetensors"
+
+logger = logging.getLogger(__name__)
 
 
 class HomeIdentity(Document, frozen=True):
@@ -97,3 +100,24 @@ class Home:
         secret = secrets.token_bytes(32)
         self.save_secrets(key_name, [*earlier, secret])
         return secret
+
+
+class ServerHome(Home):
+    """A running server's home. While a key file is unreadable, the secrets last read from it stay in use."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._last_secrets: dict[str, list[bytes]] = {}
+        self._unreadable_key_names: set[str] = set()
+
+    def load_secrets(self, key_name: str) -> list[bytes]:
+        try:
+            self._last_secrets[key_name] = super().load_secrets(key_name)
+            self._unreadable_key_names.discard(key_name)
+        except InvalidInputError as error:
+            if key_name not in self._last_secrets:
+                raise
+            if key_name not in self._unreadable_key_names:
+                self._unreadable_key_names.add(key_name)
+                logger.error("%s; the keys last read from it stay in use", error)
+        return list(self._last_secrets[key_name])

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from fedvault.disk.files import create_empty_file
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.blocks import Block, EpochProof
 from fedvault.formats.encoding import decode, encode
@@ -14,6 +15,7 @@ FORMAT_VERSION = 1
 BLOCK_PAGE_SIZE = 64
 CHECKSUM_SIZE = 4
 
+_ACCESS_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE blocks (height INTEGER PRIMARY KEY, first_index INTEGER NOT NULL, data BLOB NOT NULL);
@@ -30,17 +32,28 @@ class CorruptDatabaseError(Exception):
     """It is not a FedvaultError, so that no handler mistakes it for an invalid record."""
 
 
+def _get_error_code(error: BaseException | None) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
+
+
 def _add_checksum(key: bytes | int, value: bytes) -> bytes:
     """SQLite has no checksums, and a flipped bit in a row would change which records are valid."""
     return zlib.crc32(value, zlib.crc32(encode(key))).to_bytes(CHECKSUM_SIZE) + value
 
 
 class LedgerDatabase:
-    """Every method raises CorruptDatabaseError if it meets a damaged page or row."""
+    """The database at `path`. Every method raises CorruptDatabaseError if it meets a damaged page or row.
+
+    The constructor raises InvalidInputError for a file that is inaccessible, locked or of another version.
+    """
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._connection = sqlite3.connect(path, isolation_level=None)
+        create_empty_file(path)
+        try:
+            self._connection = sqlite3.connect(path, isolation_level=None)
+        except sqlite3.OperationalError as error:
+            raise InvalidInputError(f"cannot open {path}: {error}") from error
         # A damaged type code must reach the checksum test, and not fail in the text decoder.
         self._connection.text_factory = bytes
         try:
@@ -51,8 +64,10 @@ class LedgerDatabase:
                 self._create_schema()
             elif version != FORMAT_VERSION:
                 raise InvalidInputError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
-        except BaseException:
+        except BaseException as error:
             self.close()
+            if _get_error_code(error.__cause__) in _ACCESS_ERROR_CODES:
+                raise InvalidInputError(f"cannot open {path}: {error.__cause__}") from error
             raise
 
     def _create_schema(self) -> None:
@@ -72,7 +87,7 @@ class LedgerDatabase:
             sqlite3.SQLITE_ERROR,
             sqlite3.SQLITE_CONSTRAINT,
         )
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in corruption_codes:
+        if _get_error_code(error) in corruption_codes:
             return CorruptDatabaseError(f"{self.path}: {error}")
         return DurabilityError(f"cannot access {self.path}: {error}")
 

@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedvault.buffers import BufferPool
-from fedvault.disk.files import create_directory, sync_descriptor, sync_directory
+from fedvault.disk.files import create_directory, inherit_owner, sync_descriptor, sync_directory
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.encoding import Buffer, Digest, Unsigned, decode, encode
@@ -51,6 +51,11 @@ class ShardKey(NamedTuple):
     @classmethod
     def from_blob(cls, blob: Blob, shard_index: int, generation: int) -> "ShardKey":
         return cls(blob.header.round_number, blob.shard_root, shard_index, generation)
+
+    @classmethod
+    def from_file_name(cls, name: str) -> "ShardKey | None":
+        match = _FILE_NAME.fullmatch(name)
+        return cls(int(match[1]), bytes.fromhex(match[2]), int(match[3]), int(match[4])) if match else None
 
     @property
     def file_name(self) -> str:
@@ -158,6 +163,7 @@ class ShardFiles:
             self._create_directory(path.parent)
             descriptor = self._open(temporary, os.O_WRONLY | os.O_CREAT)
             try:
+                inherit_owner(descriptor, temporary)
                 offset = 0
                 while offset < len(image.contents):
                     offset += self._transfer(descriptor, os.write, image.contents[offset:])
@@ -199,16 +205,18 @@ class ShardFiles:
             error_type = DamagedShardError if error.errno in _DAMAGE_ERRNOS else UnavailableError
             raise error_type(f"cannot read {key.file_name}: {error.strerror}") from None
 
-    def read_blob(self, key: ShardKey) -> Blob:
-        """Return the blob that `key.shard_root` commits to; raise DamagedShardError."""
+    def read_metadata(self, key: ShardKey) -> tuple[bytes, Blob]:
+        """Return the consortium id and the blob that `key.shard_root` commits to; raise DamagedShardError."""
         size, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES))
         metadata = header[_PREFIX.size :][: _PREFIX.unpack_from(header)[2]]
-        with contextlib.suppress(InvalidInputError):
-            blob: Blob = decode(metadata, tuple[Digest, Blob, Unsigned])[1]
+        with contextlib.suppress(InvalidInputError, ShardHashError):
+            consortium_id, blob, _ = decode(metadata, tuple[Digest, Blob, Unsigned])
             is_named = ShardKey.from_blob(blob, key.shard_index, key.generation) == key
             if is_named and size == compute_file_size(blob.header):
-                self.read(blob, key, range(0))
-                return blob
+                table_range = (HEADER_BYTES, HEADER_BYTES + Geometry(blob.header).table_bytes)
+                _, (table,) = self._read_ranges(key, self.buffers, table_range)
+                verify_table(consortium_id, blob, bytes(table))
+                return consortium_id, blob
         raise DamagedShardError(f"{key.file_name} has a corrupt header")
 
     def read(self, blob: Blob, key: ShardKey, stripes: range) -> tuple[bytes, memoryview]:
@@ -248,13 +256,27 @@ class ShardFiles:
         with contextlib.suppress(FileNotFoundError), os.scandir(self.directory / str(bucket)) as entries:
             for entry in entries:
                 with contextlib.suppress(OSError):
-                    if match := _FILE_NAME.fullmatch(entry.name):
-                        key = ShardKey(int(match[1]), bytes.fromhex(match[2]), int(match[3]), int(match[4]))
+                    if key := ShardKey.from_file_name(entry.name):
                         if key.round_number // ROUNDS_PER_BUCKET == bucket:
                             sizes[key] = entry.stat().st_size
                     elif entry.name.endswith(".tmp") and not entry.name.endswith(self._temporary_suffix):
                         os.unlink(entry.path)
         return sizes
+
+    def list_keys(self) -> list[ShardKey]:
+        paths = self.directory.glob("*/*.shard")
+        return [key for path in paths if (key := ShardKey.from_file_name(path.name))]
+
+    def restore_trash(self) -> None:
+        """Move each file of the trash back, unless a file has taken its path."""
+        buckets = set()
+        for name in os.listdir(self.trash_directory):
+            if (key := ShardKey.from_file_name(name)) and not (path := self.get_path(key)).exists():
+                self._create_directory(path.parent)
+                os.rename(self.trash_directory / name, path)
+                buckets.add(path.parent)
+        for bucket in buckets:
+            sync_directory(bucket)
 
     def move_to_trash(self, key: ShardKey) -> int:
         """Return the bytes moved. The file's modification time becomes the time of its deletion."""

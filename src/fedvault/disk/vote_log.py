@@ -15,7 +15,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from fedvault.consensus.log_entries import LogEntry, compact_entries
-from fedvault.disk.files import sync_directory, write_file
+from fedvault.disk.files import find_unused_path, sync_directory, write_file
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
 from fedvault.formats.encoding import decode_union, encode
 from fedvault.formats.sizes import divide_rounding_up
@@ -87,7 +87,9 @@ def _decode_log(data: bytes) -> list[LogEntry]:
         try:
             entries += decode_union(b"".join(payloads)[:length], list[LogEntry])
         except InvalidInputError as error:
-            raise IntegrityError(f"the frame at sector {first_sector}: {error}") from error
+            # Every checksum matched, so the frame is as it was written.
+            message = f"another release wrote the frame at sector {first_sector} of {VOTE_LOG_NAME}: {error}"
+            raise InvalidInputError(message) from error
         next_sector += len(payloads)
     return entries
 
@@ -102,16 +104,25 @@ class VoteLog:
         self._file_size = 0
         self._next_sector = 0
 
-    def load(self) -> list[LogEntry] | None:
-        """Open the log and return its entries, or None if it is missing; raise IntegrityError if corrupt."""
+    def read_entries(self) -> list[LogEntry] | None:
+        """Return the entries of the file, or None if it is missing.
+
+        Raise IntegrityError if its bytes are corrupt, and InvalidInputError if it may be intact.
+        """
         try:
             data = self.path.read_bytes()
         except FileNotFoundError:
             return None
         except OSError as error:
-            raise IntegrityError(f"cannot read the vote log: {error}") from error
+            raise InvalidInputError(f"cannot read {self.path}: {error.strerror}") from error
+        return _decode_log(data)
+
+    def load(self) -> list[LogEntry] | None:
+        """Like `read_entries`, and open the log for appending."""
+        if (entries := self.read_entries()) is None:
+            return None
         # Rewriting erases a torn frame, and makes durable a frame that only reached the page cache.
-        self.replace(_decode_log(data))
+        self.replace(entries)
         return list(self._entries)
 
     def append(self, entries: Sequence[LogEntry]) -> None:
@@ -150,7 +161,7 @@ class VoteLog:
         """Rename a corrupt or outdated log, so that it is kept for inspection and never loaded again."""
         self.close()
         try:
-            self.path.replace(self.path.with_suffix(".discarded"))
+            self.path.replace(find_unused_path(self.path.parent, "votes{}.discarded"))
             sync_directory(self.path.parent)
         except OSError as error:
             raise DurabilityError(f"cannot discard {self.path}: {error}") from error

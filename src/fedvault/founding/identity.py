@@ -6,7 +6,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Literal
 
-from fedvault.disk.files import stage_directory, sync_directory
+from fedvault.disk.files import inherit_directory_owner, stage_directory, sync_directory
 from fedvault.disk.home import IDENTITY_FILE_NAME, Home, HomeIdentity, read_json_file, write_json_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Aggregator, Auditor, Document, Endpoint, Member, StorageNode
@@ -61,6 +61,7 @@ def populate_directory(directory: Path, marker_name: str) -> Iterator[Path]:
             yield staged
         return
     with TemporaryDirectory(prefix=".", suffix=".tmp", dir=directory) as name:
+        inherit_directory_owner(Path(name))
         yield Path(name)
         for path in sorted(Path(name).iterdir(), key=lambda path: path.name == marker_name):
             path.rename(directory / path.name)

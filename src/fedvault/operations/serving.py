@@ -8,8 +8,10 @@ import re
 import signal
 from collections.abc import Callable, Coroutine
 from contextlib import nullcontext, suppress
+from dataclasses import replace
 from typing import Any, TypeAlias
 
+from fedvault.disk.home import ServerHome
 from fedvault.disk.locks import lock_directory
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.network.loop import run_event_loop, stop_process
@@ -60,6 +62,7 @@ async def _run_until_signal(service: Service, options: ServiceOptions) -> None:
 def run_service(options: ServiceOptions) -> None:
     """Run the service until SIGTERM or SIGINT. A DurabilityError ends the process at once."""
     service = import_service(get_role(options.key_name))
+    options = replace(options, home=ServerHome(options.home.directory))
     options.home.load_secrets(options.key_name)
     consortium_id = options.home.genesis.consortium_id
     # A validator takes the lock itself, because the safety of its votes depends on it.

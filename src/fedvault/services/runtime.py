@@ -4,6 +4,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedvault.disk.home import Home
+from fedvault.disk.owner_marker import DirectoryOwner
+
+# A server whose key the ledger has replaced reads its key file again at this interval.
+KEY_POLL_SECONDS = 1.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,3 +22,7 @@ class ServiceOptions:
     key_name: str
     data_directory: Path
     listen_address: str | None = None
+
+    @property
+    def directory_owner(self) -> DirectoryOwner:
+        return DirectoryOwner(self.home.genesis.consortium_id.hex(), self.home.name, self.key_name)

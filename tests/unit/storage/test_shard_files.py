@@ -54,7 +54,7 @@ def test_file_format_known_answer(files):
         blake3(path.read_bytes()).hexdigest()
         == "a7e4e5f7a1f671abc336d6141486a66690c74563b1e5d514973cf0fec59f2302"
     )
-    assert files.read_blob(KEY) == BLOB
+    assert files.read_metadata(KEY) == (CONSORTIUM_ID, BLOB)
 
 
 def test_every_stripe_range_reads_back(files):

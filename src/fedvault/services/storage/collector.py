@@ -6,21 +6,17 @@ from contextlib import suppress
 from enum import Enum, auto
 
 from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.disk.shard_files import DamagedShardError, ShardKey
+from fedvault.disk.shard_files import ShardKey
 from fedvault.errors import FedvaultError
-from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Config
-from fedvault.formats.requests import BlobQuery
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repair import compute_next_generation, find_movable_shards
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.rebuilder import Rebuilder
-from fedvault.tasks import run_with_timeout
 
 COLLECTION_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 15.0
 PENDING_RETRY_SECONDS = 3600.0
-QUERY_TIMEOUT_SECONDS = 30.0
 TRASH_SECONDS = 86_400.0
 PURGE_INTERVAL_SECONDS = 3600.0
 
@@ -98,16 +94,7 @@ class Collector:
         """Ask the validators, so that a lost or corrupt row of the local database cannot delete a shard."""
         node, replica = self._node, self._node.replica
         head = Head(replica.header, replica.state, replica.config, replica.round_config)
-        try:
-            members = [(await asyncio.to_thread(node.files.read_blob, key)).header.member]
-        except DamagedShardError:
-            members = [MODEL_MEMBER, *replica.config.members_by_name]
-        entry = None
-        for member in members:
-            query = ledger.run_query(BlobQuery(key.round_number, member), BlobEntry | None, head)
-            answer = await run_with_timeout(query, QUERY_TIMEOUT_SECONDS)
-            if answer is not None and answer.blob.shard_root == key.shard_root:
-                entry = answer
+        entry = await node.fetch_entry(ledger, head, key)
         verdict = decide_collection(key, node.node_id, entry, head.config, head.state.round.number)
         await self._apply_verdict(key, entry, verdict)
 

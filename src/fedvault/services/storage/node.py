@@ -8,12 +8,13 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
 
-from fedvault.client.ledger_client import LedgerClient
+from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.disk.assignments import Position, get_position
 from fedvault.disk.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
 from fedvault.errors import DurabilityError
-from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
+from fedvault.formats.requests import BlobQuery
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
 from fedvault.network.loop import stop_process
@@ -24,7 +25,9 @@ from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import Quota
 from fedvault.services.storage.read_window import WindowBuffers
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.tasks import wait_uninterrupted
+from fedvault.tasks import run_with_timeout, wait_uninterrupted
+
+QUERY_TIMEOUT_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -87,6 +90,19 @@ class Node:
             yield self._create_ledger_client(pool)
         finally:
             await pool.close()
+
+    async def fetch_entry(self, ledger: LedgerClient, head: Head, key: ShardKey) -> BlobEntry | None:
+        """Return the validators' entry, no older than `head`, of the blob whose shard the file `key` is."""
+        try:
+            members = [(await asyncio.to_thread(self.files.read_metadata, key))[1].header.member]
+        except DamagedShardError:
+            members = [MODEL_MEMBER, *head.config.members_by_name]
+        for member in members:
+            query = ledger.run_query(BlobQuery(key.round_number, member), BlobEntry | None, head)
+            entry: BlobEntry | None = await run_with_timeout(query, QUERY_TIMEOUT_SECONDS)
+            if entry and entry.blob.shard_root == key.shard_root and key.shard_index < len(entry.holders):
+                return entry
+        return None
 
     def sign_receipt(self, claim: ReceiptClaim) -> Receipt:
         return Receipt(self.node_id, self.key.sign(Tag.RECEIPT, self.consortium_id, claim))

@@ -18,6 +18,10 @@ from fedvault.ledger.tables import Table, Tables
 from fedvault.ledger.transition import Transition
 
 
+class ForeignDatabaseError(InvalidInputError):
+    """The database is that of another node, which the message names."""
+
+
 def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> int | None:
     """Return the further losses that the blob survives, or None if none of its shards needs repair."""
     states = [config.nodes[node_id].state for node_id in entry.holders]
@@ -55,9 +59,8 @@ class LedgerReplica:
             proofs.verify_state(self.header, self.state)
         except FedvaultError as error:
             raise sqlite3.DatabaseError(f"the checkpoint is corrupt: {error}") from error
-        # Another node's shards would look unassigned, and be collected.
         if owner != (self.genesis.consortium_id, self._node_name):
-            raise InvalidInputError("the data directory belongs to another storage node or consortium")
+            raise ForeignDatabaseError(f"{owner[1]} of consortium {owner[0].hex()[:16]}")
         digests = self.state.config_digest, self.state.round.config_digest
         if (self.config.digest, self.round_config.digest) != digests:
             raise sqlite3.DatabaseError("the stored configs do not match the checkpoint")

@@ -9,12 +9,15 @@ from functools import partial
 
 from fedvault.buffers import BufferPool
 from fedvault.disk.assignments import AssignmentDatabase, discard_database
+from fedvault.disk.files import create_empty_file
+from fedvault.disk.owner_marker import ForeignDirectoryError, check_marker
 from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.config import Endpoint
 from fedvault.services.runtime import ServiceOptions
+from fedvault.services.storage.adoption import adopt_directory
 from fedvault.services.storage.node import Node
-from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
 from fedvault.tasks import open_task_group
 
@@ -50,6 +53,19 @@ async def _catch_up(node: Node) -> None:
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
+async def _adopt_unmarked_directory(options: ServiceOptions, node: Node) -> None:
+    while not check_marker(options.data_directory, options.directory_owner):
+        try:
+            return await adopt_directory(node, options.directory_owner)
+        except ForeignDirectoryError:
+            # The database names this node, so the directory's owner would refuse it.
+            discard_database(options.data_directory / DATABASE_FILE_NAME)
+            raise
+        except FedvaultError as error:
+            logger.warning("cannot identify the owner of %s yet: %s", options.data_directory, error)
+            await asyncio.sleep(FAILURE_PAUSE_SECONDS)
+
+
 async def _serve(options: ServiceOptions, node: Node) -> None:
     storage_server, replica = StorageServer(node), node.replica
     endpoint = _get_endpoint(replica)
@@ -72,6 +88,7 @@ async def _serve(options: ServiceOptions, node: Node) -> None:
         await _catch_up(node)
         current = _get_endpoint(replica)
         if current and current == endpoint and current.public_key == node.key.public_key:
+            await _adopt_unmarked_directory(options, node)
             logger.info("ready at height %d", replica.header.height)
             storage_server.start_serving()
             while _get_endpoint(replica) == endpoint:
@@ -85,9 +102,19 @@ async def _serve(options: ServiceOptions, node: Node) -> None:
 
 async def _run_once(options: ServiceOptions) -> None:
     home, genesis = options.home, options.home.genesis
+    is_marked = check_marker(options.data_directory, options.directory_owner)
     files = ShardFiles(options.data_directory, genesis.consortium_id, BufferPool(MAX_IDLE_BUFFER_BYTES))
+    if not is_marked:
+        # Release 0.1 could move certified shards to the trash, so the collector decides about each again.
+        files.restore_trash()
+    create_empty_file(options.data_directory / DATABASE_FILE_NAME)
     with closing(AssignmentDatabase(options.data_directory / DATABASE_FILE_NAME)) as database:
-        replica = LedgerReplica(genesis, f"{home.name}-{options.key_name}", database, files.get_size)
+        try:
+            replica = LedgerReplica(genesis, f"{home.name}-{options.key_name}", database, files.get_size)
+        except ForeignDatabaseError as error:
+            raise ForeignDirectoryError(
+                options.data_directory, f"{error}, according to {DATABASE_FILE_NAME}"
+            ) from None
         endpoint = _get_endpoint(replica)
         key = home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
         load_keys = partial(home.load_signing_keys, options.key_name)

@@ -2,19 +2,38 @@
 
 import logging
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
-from fedvault.consensus.log_entries import LogEntry
-from fedvault.disk.files import sync_directory
-from fedvault.disk.home import read_json_file, write_json_file
+from fedvault.consensus.log_entries import LogEntry, VoteEntry
+from fedvault.consensus.messages import VOTE_TAGS
+from fedvault.disk.files import find_unused_path, sync_directory
+from fedvault.disk.home import Home, read_json_file, write_json_file
 from fedvault.disk.locks import lock_directory
+from fedvault.disk.owner_marker import ForeignDirectoryError, check_role
 from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import IntegrityError
+from fedvault.formats.signatures import is_signature_valid
 
 DATABASE_NAME = "ledger.sqlite"
 RECOVERY_ORDER_NAME = "recovery.json"
 
 logger = logging.getLogger(__name__)
+
+
+def check_vote_log_owner(log: VoteLog, home: Home) -> None:
+    """Raise ForeignDirectoryError if no validator key of `home` signed the last vote in `log`."""
+    votes = []
+    with suppress(IntegrityError):
+        votes = [entry.vote for entry in log.read_entries() or () if isinstance(entry, VoteEntry)]
+    for vote in votes[-1:]:
+        tag, value = VOTE_TAGS[vote.kind], (vote.epoch, vote.view, vote.digest)
+        if not any(
+            is_signature_valid(key.public_key, tag, home.genesis.consortium_id, value, vote.signature)
+            for key in home.load_signing_keys("validator")
+        ):
+            description = f"another validator: no key in {home.get_key_path('validator')} signed its votes"
+            raise ForeignDirectoryError(log.path.parent, description)
 
 
 def load_vote_log(log: VoteLog) -> list[LogEntry] | None:
@@ -29,10 +48,11 @@ def load_vote_log(log: VoteLog) -> list[LogEntry] | None:
 
 def discard_database(data_directory: Path) -> None:
     """Rename a corrupt database, so that it is kept for inspection and the chain is fetched again."""
+    target = find_unused_path(data_directory, "corrupt{}-" + DATABASE_NAME)
     for suffix in ("-shm", "-wal", ""):
         path = data_directory / f"{DATABASE_NAME}{suffix}"
         if path.exists():
-            path.replace(path.with_name(f"corrupt-{path.name}"))
+            path.replace(f"{target}{suffix}")
     sync_directory(data_directory)
 
 
@@ -42,6 +62,7 @@ def order_recovery(data_directory: Path, absent_members: Iterable[str] = ()) -> 
     This is for the loss of more than f logs only. It waits for every validator but `absent_members`.
     """
     with lock_directory(data_directory):
+        check_role(data_directory, "validator")
         write_json_file(data_directory / RECOVERY_ORDER_NAME, sorted(absent_members))
 
 

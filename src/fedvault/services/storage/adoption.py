@@ -1,0 +1,55 @@
+"""Adoption of a data directory without a marker: a new one, one from release 0.1, or a damaged one.
+
+A shard file does not name its node, and the database may have been derived after the disk was swapped. So the
+owner is the node to which the ledger assigns most of the files.
+"""
+
+import asyncio
+import random
+from collections import Counter
+from contextlib import suppress
+
+from fedvault.client.ledger_client import LedgerClient
+from fedvault.disk.assignments import FIRST_POSITION
+from fedvault.disk.owner_marker import DirectoryOwner, ForeignDirectoryError, write_marker
+from fedvault.disk.shard_files import DamagedShardError, ShardKey
+from fedvault.services.storage.node import Node
+
+SAMPLE_SIZE = 32
+# A node that has all of its own shards may have a few of one other node's too, from hedged uploads.
+MAX_DUPLICATE_COUNT = 7
+
+
+async def _identify_file_owner(node: Node, ledger: LedgerClient, key: ShardKey) -> str | None:
+    """Return the name of the node or the foreign consortium that the file `key` belongs to, if any."""
+    with suppress(DamagedShardError):
+        consortium_id, _ = await asyncio.to_thread(node.files.read_metadata, key)
+        if consortium_id != node.consortium_id:
+            return f"consortium {consortium_id.hex()[:16]}"
+    entry = await node.fetch_entry(ledger, ledger.head, key)
+    if entry is None or entry.generations[key.shard_index] != key.generation:
+        return None
+    holder = ledger.head.config.nodes.get(entry.holders[key.shard_index])
+    return holder.name if holder else None
+
+
+async def _check_files(node: Node, keys: list[ShardKey]) -> None:
+    replica, counts = node.replica, Counter[str]()
+    async with node.connect_to_all_validators() as ledger:
+        await ledger.read_barrier()
+        for key in keys:
+            if name := await _identify_file_owner(node, ledger, key):
+                counts[name] += 1
+    is_complete = all(map(replica.is_file_present, node.database.list_assignments(FIRST_POSITION)))
+    max_count = max(counts.total() / 2, MAX_DUPLICATE_COUNT if is_complete else 0)
+    for name, count in counts.items():
+        if name != replica.config.nodes[node.node_id].name and count > max_count:
+            description = f"{name}, as do {count} of {len(keys)} sampled shard files"
+            raise ForeignDirectoryError(node.files.directory.parent, description)
+
+
+async def adopt_directory(node: Node, owner: DirectoryOwner) -> None:
+    """Write the marker, or raise ForeignDirectoryError. The replica must have caught up."""
+    if keys := await asyncio.to_thread(node.files.list_keys):
+        await _check_files(node, random.sample(keys, min(len(keys), SAMPLE_SIZE)))
+    write_marker(node.files.directory.parent, owner)
