@@ -1,9 +1,10 @@
-"""Reusable page-aligned buffers for payloads and shards."""
+"""Reusable page-aligned buffers for payloads and shards, and memory that processes share."""
 
 import contextlib
 import ctypes
 import gc
 import mmap
+import os
 import threading
 import weakref
 
@@ -12,6 +13,16 @@ from fedvault.formats.sizes import round_up
 HUGE_PAGE_BYTES = 2**21
 MIN_POOLED_BYTES = HUGE_PAGE_BYTES // 2
 MIN_COLLECTION_BYTES = 2**26
+_MFD_CLOEXEC = 1
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of an empty file in memory. conda-forge's Python has no `os.memfd_create`."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, os.strerror(error_number), name)
+    return descriptor
 
 
 class BufferPool:

@@ -1,13 +1,14 @@
 """Timeouts that name what they waited for, waits for conditions, and the lifetime of concurrent tasks."""
 
 import asyncio
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import FedvaultError, UnavailableError
 
 T = TypeVar("T")
 
@@ -20,6 +21,8 @@ class _Stage:
 
 
 _stage: ContextVar[_Stage | None] = ContextVar("stage", default=None)
+# The event loop keeps only a weak reference to a task.
+_background_tasks: set["asyncio.Task[None]"] = set()
 
 
 def set_stage(description: str, code: str = "timeout") -> None:
@@ -85,12 +88,48 @@ class ConditionWaiters:
             self.is_waiting.clear()
 
 
+def _report_failure(task: "asyncio.Future[Any]", error: BaseException) -> None:
+    context = {"message": "a task failed, and no caller awaits it", "exception": error, "future": task}
+    task.get_loop().call_exception_handler(context)
+
+
+def start_background_task(coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
+    """Start a task whose result nobody awaits. Its exception goes to the loop's handler at once."""
+
+    def finish_task(task: "asyncio.Task[None]") -> None:
+        _background_tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            _report_failure(task, error)
+
+    task = asyncio.create_task(coroutine)
+    _background_tasks.add(task)
+    task.add_done_callback(finish_task)
+    return task
+
+
+def _is_expected(error: BaseException) -> bool:
+    """Return whether `error` is a FedvaultError, or is of the type that the caller is already raising."""
+    if isinstance(error, FedvaultError) or type(error) is type(sys.exception()):
+        return True
+    return isinstance(error, BaseExceptionGroup) and all(map(_is_expected, error.exceptions))
+
+
 async def cancel_tasks(tasks: Collection["asyncio.Future[Any]"]) -> None:
-    """Cancel `tasks` and wait until they have ended, so that none still uses a buffer."""
+    """Cancel `tasks` and wait until they have ended, so that none still uses a buffer.
+
+    Their results are discarded. An unexpected exception goes to the loop's handler.
+    """
+    if not (tasks := list(tasks)):
+        return
     for task in tasks:
         task.cancel()
-    if tasks:
+    try:
         await wait_uninterrupted(asyncio.gather(*tasks, return_exceptions=True))
+    finally:
+        for task in tasks:
+            error = task.exception() if task.done() and not task.cancelled() else None
+            if error and not _is_expected(error):
+                _report_failure(task, error)
 
 
 async def wait_uninterrupted(future: "asyncio.Future[Any]") -> None:

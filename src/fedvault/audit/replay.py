@@ -29,6 +29,7 @@ from fedvault.audit.payloads import RANGE_ELEMENTS, Computation, PayloadFile, Wo
 from fedvault.audit.readers import PayloadKey, Readers
 from fedvault.audit.reports import RoundsReport, create_rounds_report
 from fedvault.audit.rounds import list_payloads, verify_model_layout, verify_round
+from fedvault.buffers import create_memory_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.statements import Manifest
@@ -47,7 +48,7 @@ class _SharedArray:
 
 @contextmanager
 def _create_shared_array(byte_count: int) -> Iterator[_SharedArray]:
-    with open(os.memfd_create("fedvault-replay"), "r+b") as file:
+    with open(create_memory_file("fedvault-replay"), "r+b") as file:
         file.truncate(byte_count)
         try:
             yield _SharedArray(Path(f"/proc/{os.getpid()}/fd/{file.fileno()}"), secrets.token_bytes(8))

@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 from fedvault.client.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorSet
 from fedvault.disk.files import create_directory, write_file
-from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
+from fedvault.errors import DurabilityError, FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import Anchor, Block, BlockBatch, Header, RecordProof
@@ -109,7 +109,9 @@ class LedgerClient:
             if self._cache_path and proof.state.config_digest != self.head.state.config_digest:
                 # On a disk that repair keeps busy, the write's syncs would delay the caller.
                 contents = encode((requests.HeadProof(anchor, proof.state), configs))
-                self._cache_writer.submit(_write_cache, self._cache_path, contents)
+                write = self._cache_writer.submit(_write_cache, self._cache_path, contents)
+                # Nobody waits for `write`. A future logs the exception that its callback raises.
+                write.add_done_callback(Future.result)
             self._set_head(header, proof.state)
         return self.head
 
@@ -310,7 +312,7 @@ class LedgerClient:
 
 def _write_cache(path: Path, contents: bytes) -> None:
     # The cache only saves time, so a read-only home is not an error.
-    with suppress(OSError):
+    with suppress(OSError, DurabilityError):
         create_directory(path.parent)
         write_file(path, contents)
 

@@ -1,6 +1,5 @@
 """The HTTP server of `fedvault monitor`: the status page, metrics, and health and readiness checks."""
 
-import asyncio
 import ipaddress
 import json
 import logging
@@ -25,6 +24,7 @@ from fedvault.operations.metrics import collect_metrics
 from fedvault.operations.observer import Observer
 from fedvault.status_page.overview import OverviewSource
 from fedvault.status_page.rendering import render_page
+from fedvault.tasks import start_background_task
 
 REQUEST_TIMEOUT_SECONDS = 20.0
 MAX_CONNECTION_COUNT = 64
@@ -157,9 +157,8 @@ def open_monitor(client: Client, address: str, allowed_hosts: Collection[str] = 
     """Yield a listening server that follows the ledger until `client` closes. Call its `serve_forever`."""
     with Monitor(client, address, allowed_hosts) as monitor:
 
-        async def start_following() -> asyncio.Task[None]:
-            return asyncio.create_task(monitor.observer.follow_ledger())
+        async def start_following() -> None:
+            start_background_task(monitor.observer.follow_ledger())
 
-        # The event loop keeps only a weak reference to a task.
-        _task = client.run(start_following(), None)
+        client.run(start_following(), None)
         yield monitor

@@ -13,7 +13,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.operations.observer import Observer, RoundTimes
 from fedvault.operations.probes import PROBE_TIMEOUT_SECONDS, Probe, fetch_head, list_servers, probe_servers
-from fedvault.tasks import gather_all, run_with_timeout
+from fedvault.tasks import gather_all, run_with_timeout, start_background_task
 
 RECENT_ROUND_COUNT = 10
 OVERVIEW_MAX_AGE_SECONDS = 2.0
@@ -89,7 +89,7 @@ class OverviewSource:
         if (
             self._storage_task is None or self._storage_task.done()
         ) and time.monotonic() > self._storage_due_time:
-            self._storage_task = asyncio.create_task(self._refresh_storage())
+            self._storage_task = start_background_task(self._refresh_storage())
             await asyncio.wait([self._storage_task], timeout=PROBE_TIMEOUT_SECONDS)
 
     async def _fetch_overview(self) -> Overview:

@@ -15,7 +15,7 @@ from blake3 import blake3
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation.kernels import SEGMENT_ELEMENTS
-from fedvault.buffers import HUGE_PAGE_BYTES
+from fedvault.buffers import HUGE_PAGE_BYTES, create_memory_file
 from fedvault.errors import create_error
 from fedvault.formats.blobs import MAX_SHARD_COUNT
 from fedvault.formats.encoding import decode_union
@@ -26,7 +26,7 @@ from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.read_limiter import has_remote_holder
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import gather_all, wait_uninterrupted
+from fedvault.tasks import gather_all, start_background_task, wait_uninterrupted
 
 MAX_WORKER_COUNT = 12
 MIN_BYTES_PER_WORKER = 4 * 2**20
@@ -50,7 +50,7 @@ class WorkerProcess:
         self._calls: dict[int, asyncio.Future[commands.Response | None]] = {}
         self._call_ids = itertools.count()
         self.read_stripe_count = 0
-        self.receiver = asyncio.create_task(self._receive_responses())
+        self.receiver = start_background_task(self._receive_responses())
 
     async def _receive_responses(self) -> None:
         try:
@@ -119,7 +119,7 @@ class WorkerPool:
         self._free_slots: asyncio.LifoQueue[int] = asyncio.LifoQueue()
         for offset in range(self._slots_start, self.shards_offset, slot_bytes):
             self._free_slots.put_nowait(offset)
-        self._descriptor = os.memfd_create("fedvault-aggregator")
+        self._descriptor = create_memory_file("fedvault-aggregator")
         os.ftruncate(self._descriptor, self.shards_offset + MAX_SHARD_COUNT * model_bytes)
         self.memory = memoryview(mmap.mmap(self._descriptor, 0))
         self.workers: list[WorkerProcess] = []

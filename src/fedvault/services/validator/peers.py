@@ -13,6 +13,7 @@ from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.encoding import encode
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
+from fedvault.tasks import start_background_task
 
 
 class Peers:
@@ -33,7 +34,7 @@ class Peers:
         """`key` has just sent a message, so skip the reconnection backoff, which would drop the reply."""
         endpoint = self._endpoints.get(key)
         if endpoint and key not in self._connect_tasks and self._pool.is_down(endpoint):
-            self._connect_tasks[key] = asyncio.create_task(self._connect(endpoint))
+            self._connect_tasks[key] = start_background_task(self._connect(endpoint))
 
     async def _connect(self, endpoint: Endpoint) -> None:
         try:

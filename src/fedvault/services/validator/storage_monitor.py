@@ -36,7 +36,7 @@ from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.queries import LedgerQueries
-from fedvault.tasks import cancel_tasks
+from fedvault.tasks import cancel_tasks, start_background_task
 
 MAX_WATCHES_PER_ORGANIZATION = 64
 
@@ -90,7 +90,7 @@ class StorageMonitor:
             if watch_count >= MAX_WATCHES_PER_ORGANIZATION:
                 raise UnavailableError(f"{peer.organization} has {watch_count} open reports", "no_capacity")
             watch = self._watches[report] = _Watch(peer.organization, is_collector=False)
-            task = asyncio.create_task(self._watch_node(report, watch))
+            task = start_background_task(self._watch_node(report, watch))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
         watch.is_collector |= peer.role == "storage"

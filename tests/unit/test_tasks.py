@@ -1,0 +1,41 @@
+"""No exception of a task is lost."""
+
+import asyncio
+
+import pytest
+
+from fedvault.errors import UnavailableError
+from fedvault.network.loop import run_event_loop
+from fedvault.tasks import gather_all, start_background_task, start_tasks
+
+
+async def raise_error(error):
+    raise error
+
+
+def test_failure_of_a_background_task_is_logged_while_it_is_referenced(caplog):
+    async def run_task():
+        task = start_background_task(raise_error(KeyError("planted bug")))
+        await asyncio.wait([task])
+        assert "planted bug" in caplog.text
+
+    run_event_loop(run_task())
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_count"),
+    [(KeyError(), 1), (UnavailableError(""), 0), (ExceptionGroup("", [UnavailableError("")]), 0)],
+)
+def test_only_an_unexpected_failure_of_a_discarded_task_is_logged(caplog, error, expected_count):
+    async def discard_task():
+        async with start_tasks(raise_error(error)):
+            await asyncio.sleep(0)
+
+    run_event_loop(discard_task())
+    assert len(caplog.records) == expected_count
+
+
+def test_failure_that_reaches_the_caller_is_not_logged(caplog):
+    with pytest.raises(KeyError):
+        run_event_loop(gather_all(raise_error(KeyError()) for _ in range(2)))
+    assert not caplog.records
