@@ -8,12 +8,15 @@ from blake3 import blake3
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.synthetic import generate_update
 from fedvault.client.blob_reads import locate_blob
+from fedvault.client.keyring import iterate_group_keys
 from fedvault.cluster.creation import create_local_member, list_processes
 from fedvault.disk.home import Home
 from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.config import GROUPS
+from fedvault.formats.encoding import Tag
+from fedvault.formats.key_records import SecretSharesRecord
 from fedvault.formats.requests import ReadShard
 from fedvault.founding.identity import create_auditor_home
-from fedvault.ledger.config_rules import GROUPS
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until
@@ -24,6 +27,26 @@ ROUND_PAUSE_SECONDS = 1.0
 def read_head(cluster):
     client = cluster.get_client()
     return client.run(client.session.ledger.read_barrier(), TIMEOUT)
+
+
+def read_group_keys(cluster, group):
+    """Return every generation, with the secrets that were shared later."""
+    client, head = cluster.get_client(), read_head(cluster)
+
+    async def collect_keys():
+        return [key async for key in iterate_group_keys(client.session.ledger, head, group)]
+
+    return client.run(collect_keys(), TIMEOUT)
+
+
+def submit_shares(cluster, name, *shares):
+    """Commit `shares`, signed with the client key of `name`."""
+    client = cluster.get_client(name)
+    key = client.home.load_signing_key("client")
+    signature = key.sign(Tag.SECRET_SHARES, cluster.genesis.consortium_id, shares)
+    client.run(
+        client.session.ledger.submit_record(SecretSharesRecord(shares, key.public_key, signature)), TIMEOUT
+    )
 
 
 def read_shard(cluster, organization, key_name, round_number, member):

@@ -95,7 +95,7 @@ def test_revocation_and_rollback_across_a_key_rotation(cluster):
     with ExitStack() as stack:
         start_command(stack, "keys", "sync", "--watch", "--home", cluster.get_home())
         execute_proposal(cluster, "--rotate-group-key", "models", "--rotate-group-key", "updates")
-        wait_until(lambda: len(read_head(cluster).config.group_keys) == 4)
+        wait_until(lambda: [key.generation for key in read_head(cluster).config.group_keys] == [1, 1])
     for _ in range(2):
         cluster.run_round()
     # The newcomer never had the key of model 1, which becomes the parent again.

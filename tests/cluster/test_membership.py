@@ -10,6 +10,7 @@ from tests.cluster.governance_support import (
     complete_key_rotation,
     create_newcomer,
     execute_proposal,
+    read_group_keys,
     read_head,
     read_shard,
 )
@@ -43,9 +44,14 @@ def remove_member(cluster, trainers):
     model = trainers.wait_for_rounds()
     assert "member-05" not in list_inputs(model)
     head = read_head(cluster)
-    generation = head.round_config.get_group_key("models").generation
-    with pytest.raises(RefusedError, match="lacks generation 1"):
-        cluster.get_client("member-05").session.keyring.get_group_secret(head.config, "models", generation)
+    key = head.round_config.get_group_key("models")
+    assert (
+        key.generation == 1
+        and cluster.get_client("member-05").session.keyring.unwrap_secret(
+            read_group_keys(cluster, "models")[1]
+        )
+        is None
+    )
     wait_until(lambda: cluster.run_cli("storage", "status")["repair"]["pending_shard_count"] == 0)
     for member in cluster.members:
         shards = cluster.run_cli("storage", "locate", "--round", 1, "--member", member)["shards"]

@@ -15,6 +15,7 @@ from fedvault.founding.identity import _write_public_file, create_member_home
 from tests.cluster.governance_support import (
     complete_key_rotation,
     execute_proposal,
+    read_group_keys,
     read_head,
     read_shard,
 )
@@ -24,11 +25,7 @@ from tests.cluster.harness import TIMEOUT, wait_until
 def list_update_generations(cluster, member):
     """Return the generations of the `updates` key that the member's aggregator key unwraps."""
     keyring = Keyring(Home(cluster.get_home(member)), "aggregator-decryption")
-    return [
-        key.generation
-        for key in read_head(cluster).config.group_keys
-        if key.group == "updates" and keyring.unwrap_secret(key, key.wrapped_secrets)
-    ]
+    return [key.generation for key in read_group_keys(cluster, "updates") if keyring.unwrap_secret(key)]
 
 
 def get_round_generation(cluster):
@@ -141,7 +138,7 @@ def test_members_read_only_the_rounds_that_opened_with_them_as_readers(cluster):
         cluster.run_round()
     assert get_round_generation(cluster) == 2
     with pytest.raises(RefusedError, match="lacks generation 2"):
-        reader.session.keyring.get_group_secret(read_head(cluster).config, "updates", 2)
+        reader.run(reader.session.keyring.wait_for_secret(reader.session.ledger, "updates", 2, 5), TIMEOUT)
     assert "may not read" in find_read_error(cluster, "member-03", "client", 3, "member-00")
     with pytest.raises(RefusedError, match="may not read"):
         reader.get_update(2, "member-00", timeout=30)

@@ -56,7 +56,7 @@ def test_cluster_serves_its_history_and_runs_another_round(directory):
         assert describe_history(cluster, last_round, len(expected["records"])) == expected
         manifest = cluster.run_round().manifest
         assert (manifest.parent, len(manifest.inputs)) == (expected["models"][-1]["fingerprint"], 4)
-        assert cluster.run_cli("audit", "replay", "--round", last_round + 1)["matches"]
+        assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", last_round + 2)["matches"]
         assert list_rejected_files(cluster) == []
 
 

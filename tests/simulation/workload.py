@@ -48,6 +48,10 @@ class Workload:
             is_new_round or previous.phase == "open" or snapshot.config != parent.config
         ):
             self._schedule_call(100, self._submit_model, snapshot)
+        if snapshot.config.version > 1 and (not parent or snapshot.config.digest != parent.config.digest):
+            for key in snapshot.config.group_keys:
+                if key.needs_rotation:
+                    self._schedule_call(100, self._submit_generation, snapshot, key.group)
         for record in snapshot.block.records:
             if isinstance(record, UpdateRecord) and self.generator.random() < 0.8 / len(
                 snapshot.config.members
@@ -100,6 +104,12 @@ class Workload:
                 or round_number in self.checker.input_sets
                 or self.checker.head.config.digest != head.config.digest
             ),
+        )
+
+    def _submit_generation(self, snapshot, group):
+        self.submit_until(
+            self.consortium.create_key_generation(snapshot, group),
+            lambda: self.checker.head.config.digest != snapshot.config.digest,
         )
 
     def _submit_model(self, snapshot):
@@ -172,6 +182,7 @@ class Workload:
             isinstance(record, UpdateRecord | RevocationRecord)
             and get_record_subject(record)[0] == head.state.round.number
             and head.state.round.phase == "open"
+            and not head.round_config.awaits_keys
             and node.is_ready
             and node.replica.ledger.head.state.config_digest == head.state.config_digest
             and self.simulation.now_ms < self.checker.get_earliest_deadline()

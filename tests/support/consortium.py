@@ -9,6 +9,7 @@ from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, Receipt
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.round_records import (
     CloseRecord,
     ModelRecord,
@@ -30,7 +31,9 @@ from fedvault.formats.statements import (
     ValidatorSignatures,
 )
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.placement import rank_nodes, select_nodes
+from fedvault.ledger.readers import list_reader_keys
 from fedvault.shards.keys import derive_encryption_public_key
 from tests.support.memory_store import MemoryStore
 
@@ -76,7 +79,7 @@ def create_member(index, node_count=2):
     )
 
 
-def create_genesis(member_count, name="test", deadline_seconds=600.0, min_updates=None):
+def create_genesis(member_count, name="test", deadline_seconds=600.0, min_updates=None, version=2):
     members = tuple(create_member(index) for index in range(member_count))
     min_updates = min_updates or 2 * formats.compute_fault_limit(member_count) + 1
     auditor_keys = [get_key("auditor-0", key_name).public_key for key_name in ("admin", "client")]
@@ -92,11 +95,13 @@ def create_genesis(member_count, name="test", deadline_seconds=600.0, min_update
         rounds=formats.RoundParameters(deadline_seconds, True, deadline_seconds / 20, min_updates),
         storage=formats.StorageParameters(Code(2, 1), 1, 1, 1800.0),
         group_keys=tuple(
-            formats.GroupKey(group, 0, create_encryption_key(group), ()) for group in ("updates", "models")
+            formats.GroupKey(group, 0, create_encryption_key(group), (), version=version)
+            for group in formats.GROUPS
         ),
+        version=version,
     )
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4)),), "{}")
-    return Genesis(1, name, config, spec, 192, create_digest("model", 0))
+    return Genesis(version, name, config, spec, 192, create_digest("model", 0))
 
 
 class Consortium:
@@ -209,7 +214,29 @@ class Consortium:
         self.commit(ledger, self.create_model(ledger.head))
         return ledger
 
+    def create_key_generation(self, snapshot, group, key=None, signers=None):
+        """Return the record of `key`, by default the next generation with placeholder ciphertexts."""
+        config = snapshot.config
+        generation = config.get_group_key(group).generation + 1
+        wrapped_secrets = tuple(
+            formats.WrappedSecret(item, bytes(80)) for item in list_reader_keys(config, group)
+        )
+        key = key or formats.GroupKey(
+            group, generation, create_digest(group, generation), wrapped_secrets, version=2
+        )
+        value = build_confirmation(config, key)
+        return KeyGenerationRecord(
+            key, self.sign_as_aggregators(snapshot, Tag.KEY_GENERATION, value, signers)
+        )
+
+    def rotate_due_keys(self, ledger):
+        """Commit the generations that are due, as running aggregators do."""
+        for key in ledger.head.config.group_keys:
+            if key.needs_rotation:
+                self.commit(ledger, self.create_key_generation(ledger.head, key.group))
+
     def run_round(self, ledger):
+        self.rotate_due_keys(ledger)
         for member in ledger.head.round_config.active_members:
             self.commit(ledger, self.create_update(ledger.head, member))
         self.commit(ledger, self.create_close(ledger.head))

@@ -1,9 +1,9 @@
 """Builders of valid governance records for a `Consortium`. `snapshot` is the state that they follow."""
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Auditor, GroupKey, WrappedSecret
+from fedvault.formats.config import Auditor
 from fedvault.formats.encoding import Tag
-from fedvault.ledger.config_rules import get_reader_keys
+from fedvault.formats.key_records import SecretSharesRecord
 from fedvault.ledger.governance_changes import get_organization
 from tests.support.consortium import create_digest, create_encryption_key, get_key
 
@@ -65,36 +65,7 @@ def create_key_rotation(consortium, snapshot, name, key_name):
     return create_edit(consortium, snapshot, name, formats.SetKey(key_name, key))
 
 
-def _get_signer_key(snapshot, signer):
-    return next(key for key, identity in snapshot.config.identities.items() if identity.name == signer)
-
-
-def create_group_key(snapshot, group, variant=0):
-    """Return the next generation, with placeholder ciphertexts."""
-    generation = snapshot.config.get_group_key(group).generation + 1
-    wrapped_secrets = tuple(WrappedSecret(key, bytes(80)) for key in get_reader_keys(snapshot.config, group))
-    return GroupKey(group, generation, create_encryption_key(group, generation, variant), wrapped_secrets)
-
-
-def create_confirmation(consortium, snapshot, key, signer):
-    """`signer` is an identity's name, such as "member-00-aggregator" or "auditor-0"."""
-    signer_key = _get_signer_key(snapshot, signer)
-    return formats.GroupKeyRecord(key, signer_key, consortium.sign(signer_key, Tag.GROUP_KEY, key))
-
-
-def commit_group_key(consortium, ledger, group):
-    head, config = ledger.head, ledger.head.config
-    signers = [f"{name}-aggregator" for name in config.aggregators[: config.aggregator_threshold]]
-    key = create_group_key(head, group)
-    return consortium.commit(ledger, *(create_confirmation(consortium, head, key, name) for name in signers))
-
-
 def create_shares(consortium, snapshot, signer, *shares):
-    signer_key = _get_signer_key(snapshot, signer)
-    return formats.ShareRecord(shares, signer_key, consortium.sign(signer_key, Tag.KEY_SHARE, shares))
-
-
-def create_share_rejection(consortium, snapshot, signer, share):
-    signer_key = _get_signer_key(snapshot, signer)
-    signature = consortium.sign(signer_key, Tag.KEY_SHARE_REJECTION, share)
-    return formats.ShareRejectionRecord(share, signer_key, signature)
+    """`signer` is an identity's name, such as "member-00-aggregator" or "auditor-0"."""
+    signer_key = next(key for key, identity in snapshot.config.identities.items() if identity.name == signer)
+    return SecretSharesRecord(shares, signer_key, consortium.sign(signer_key, Tag.SECRET_SHARES, shares))

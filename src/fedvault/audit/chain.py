@@ -16,7 +16,7 @@ from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
-from fedvault.ledger.chain import Snapshot, execute_block
+from fedvault.ledger.chain import Snapshot, execute_block, put_opening_rows
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 
@@ -76,10 +76,7 @@ class ChainReplay:
         self._database.execute("PRAGMA cache_size = -65536")
         self._database.execute("CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID")
         tables = Tables(self._read_value)
-        for config_digest, item in configs.items():
-            tables.put(build_key(Table.CONFIG, config_digest), item)
-        tables.put(build_key(Table.EPOCH, state.epoch), config.validator_keys)
-        tables.put(build_key(Table.OPENING, state.round.number), state)
+        put_opening_rows(tables, state, config, round_config)
         self._store_writes(tables)
 
     def close(self) -> None:

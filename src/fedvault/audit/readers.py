@@ -43,11 +43,7 @@ async def _read_payload(session: Session, key: PayloadKey) -> tuple[PayloadKey, 
     record = found.proof.record
     if not isinstance(record, ModelRecord) or (model := record.attested.manifest.model) is None:
         raise IntegrityError(f"round {round_number} is named as a parent, but has no model")
-    content_key = await blob_reads.wait_for_model_key(session, model)
-    payload = await blob_reads.read_payload(
-        session, model.blob, found.holders, content_key, model.fingerprint
-    )
-    return key, payload
+    return key, await blob_reads.read_model_payload(session, model, found.holders)
 
 
 def _initialize_reader(stop_receiver: Connection) -> None:

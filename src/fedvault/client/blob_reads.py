@@ -1,8 +1,10 @@
 """Verified reads of updates and models."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
+from typing import TypeVar
 
 from blake3 import blake3
 
@@ -23,6 +25,8 @@ from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
 from fedvault.tasks import set_stage, start_tasks
+
+T = TypeVar("T")
 
 ABSENCE_CHECK_SECONDS = 0.2
 READ_RETRY_SECONDS = 0.5
@@ -106,12 +110,12 @@ def _select_mirrors(
     return assign_pieces(config, member.region, blob) if member and is_limited else {}
 
 
-async def read_payload(
+async def _read_payload(
     session: Session,
     blob: Blob,
     holders: Sequence[int],
-    content_key: bytes,
     fingerprint: bytes,
+    content_key: bytes,
     is_new_model: bool = False,
 ) -> memoryview:
     """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again and retried."""
@@ -141,9 +145,21 @@ async def read_payload(
             is_located = True
 
 
-async def wait_for_model_key(session: Session, model: StoredModel) -> bytes:
-    config = await session.wait_for_group_key("models", model.key_generation, model.blob.header.round_number)
-    return session.keyring.get_model_key(config, model)
+async def try_content_keys(content_keys: Sequence[bytes], read: Callable[[bytes], Awaitable[T]]) -> T:
+    """Return the first result of `read(key)`. Raise InvalidBlobError if it does so for every key."""
+    for content_key in content_keys[:-1]:
+        with suppress(InvalidBlobError):
+            return await read(content_key)
+    return await read(content_keys[-1])
+
+
+async def read_model_payload(
+    session: Session, model: StoredModel, holders: Sequence[int], is_awaited: bool = False
+) -> memoryview:
+    content_keys = await session.keyring.wait_for_content_keys(session.ledger, model)
+    is_new_model = is_awaited and session.ledger.head.state.round.number <= model.blob.header.round_number + 1
+    read = partial(_read_payload, session, model.blob, holders, model.fingerprint, is_new_model=is_new_model)
+    return await try_content_keys(content_keys, read)
 
 
 async def get_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
@@ -162,11 +178,7 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
             f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
             "not_found",
         )
-    content_key = await wait_for_model_key(session, model)
-    is_new_model = wait and session.ledger.head.state.round.number <= round_number + 1
-    payload = await read_payload(
-        session, model.blob, found.holders, content_key, model.fingerprint, is_new_model
-    )
+    payload = await read_model_payload(session, model, found.holders, wait)
     if wait:
         session.keep_connections()
     if not session.model_layout.matches(payload):
@@ -184,20 +196,32 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
     )
 
 
-async def _get_update_keys(session: Session, statement: Statement) -> list[bytes]:
-    """Return the candidates for the content key. A sender derives its own from one of its secrets."""
-    with suppress(RefusedError):
-        return [session.keyring.get_update_key(session.ledger.head.config, statement)]
-    if statement.member != session.home.name:
-        config = await session.wait_for_group_key("updates", statement.key_generation, statement.round_number)
-        return [session.keyring.get_update_key(config, statement)]
-    context = (
-        session.genesis.consortium_id,
-        statement.blob.header,
-        statement.key_generation,
-        statement.fingerprint,
-    )
-    return [derive_content_key(secret, *context) for secret in session.home.load_secrets("decryption")]
+async def _read_update_payload(session: Session, statement: Statement, holders: Sequence[int]) -> memoryview:
+    """A sender derives its own content key from one of its secrets, unless it has lost that secret."""
+    read = partial(_read_payload, session, statement.blob, holders, statement.fingerprint)
+    is_own = statement.member == session.home.name
+    if is_own:
+        context = (
+            session.genesis.consortium_id,
+            statement.blob.header,
+            statement.key_generation,
+            statement.fingerprint,
+        )
+        own_secrets = reversed(session.home.load_secrets("decryption"))
+        with suppress(InvalidBlobError):
+            return await try_content_keys(
+                [derive_content_key(secret, *context) for secret in own_secrets], read
+            )
+    try:
+        content_keys = await session.keyring.wait_for_content_keys(session.ledger, statement)
+    except RefusedError as error:
+        if not is_own:
+            raise
+        raise RefusedError(
+            f"no secret in {session.home.get_key_path('decryption')} opens this update; "
+            "restore the key file that submitted it, or ask an auditor for the update"
+        ) from error
+    return await try_content_keys(content_keys, read)
 
 
 async def get_update(session: Session, round_number: int, member: str) -> results.Update:
@@ -210,15 +234,6 @@ async def get_update(session: Session, round_number: int, member: str) -> result
     is_other_member = name != member and name in session.ledger.head.config.members_by_name
     if is_other_member and (await session.ledger.read_barrier()).config.update_readers != "members":
         raise RefusedError(f"{name!r} may not read updates other than its own")
-    content_keys = await _get_update_keys(session, statement)
-    while True:
-        try:
-            payload = await read_payload(
-                session, statement.blob, found.holders, content_keys.pop(), statement.fingerprint
-            )
-            break
-        except InvalidBlobError:
-            if not content_keys:
-                raise
+    payload = await _read_update_payload(session, statement, found.holders)
     fingerprint, ledger_index = statement.fingerprint.hex(), found.proof.ledger_index
     return results.Update(round_number, member, fingerprint, ledger_index, payload, session.genesis.spec)

@@ -11,16 +11,12 @@ from fedvault.client.ledger_client import LedgerClient
 from fedvault.client.shard_reader import ShardReader
 from fedvault.client.shard_writer import rank_upload_nodes
 from fedvault.disk.home import Home
-from fedvault.errors import RefusedError
 from fedvault.formats.blobs import BlobHeader
-from fedvault.formats.config import Config, Group
 from fedvault.formats.storage_requests import AnnounceUpload
-from fedvault.ledger.governance_keys import find_missing_readers
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import get_remote_host
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import set_stage
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout
@@ -53,28 +49,6 @@ class Session:
         from fedvault.adapters.payload import PayloadLayout
 
         return PayloadLayout(self.genesis.spec, "float32")
-
-    async def wait_for_group_key(self, group: Group, generation: int, round_number: int) -> Config:
-        """Return a config with which `keyring` opens that generation, which a blob of `round_number` has.
-
-        A new reader waits until another has shared it. Raise RefusedError if this home may not have it.
-        """
-        head, is_current = self.ledger.head, False
-        while True:
-            try:
-                self.keyring.get_group_secret(head.config, group, generation)
-                return head.config
-            except RefusedError:
-                if not is_current:
-                    head, is_current = await self.ledger.read_barrier(), True
-                    continue
-                parent, key = head.state.round.parent, head.config.get_group_key(group, generation)
-                parent_generation = generation if parent and parent.round_number == round_number else None
-                missing = find_missing_readers(head.config, head.round_config, parent_generation, key)
-                if not any(map(self.keyring.has_key, missing)):
-                    raise
-            set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
-            head = await self.ledger.wait_for_head(head.header.height + 1)
 
     def prefault_buffers(self) -> None:
         """Map the pages of a submission's payload and shards. Call it on a thread of its own."""

@@ -191,6 +191,11 @@ class _Submission:
             head = self.ledger.head
             if head.state.round.number != self.round_number:
                 return await self.run()
+        if head.round_config.awaits_keys:
+            set_stage("waiting for the aggregators to confirm new group keys", "unavailable")
+            while head.round_config.awaits_keys and head.state.round.number == self.round_number:
+                head = await self.ledger.wait_for_head(head.header.height + 1)
+            return await self.run()
         upload = await self._prepare_upload(head)
         signed = self.signed
         assert signed is not None

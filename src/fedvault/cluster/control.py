@@ -156,7 +156,9 @@ async def _wait_until_ready(
             for process, status in zip(list(pending), statuses, strict=True):
                 if cluster.get_pid(process.name) is None:
                     raise _create_exit_error(cluster, process)
-                if status and status.state == "ready" and status.round_number >= min_round:
+                if status and status.state == "ready" and min_round and status.awaits_keys:
+                    pending[process] = "waits for the aggregators to confirm new group keys"
+                elif status and status.state == "ready" and status.round_number >= min_round:
                     del pending[process]
                 elif status:
                     pending[process] = "waits for model 0" if status.state == "ready" else "is recovering"
@@ -182,7 +184,7 @@ def start_processes(
 ) -> list[str]:
     """Start all or the named processes, and return the names of those that were not running.
 
-    With `wait`, return once they are ready and, for the whole cluster, know model 0's certificate. Raises
+    With `wait`, return once they are ready and, for the whole cluster, a round takes updates. Raises
     UnavailableError if one exits or `timeout` seconds pass; the others keep running.
     """
     processes = cluster.select_processes(names)

@@ -41,6 +41,7 @@ from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.config import Member
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
+from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.chain import Ledger, Snapshot
 
 
@@ -80,6 +81,8 @@ class Replica:
         # A response is expensive, so each sender gets at most one per call.
         self._sync_requests: dict[bytes, SyncRequest] = {}
         self._next_heartbeat_ms = now_ms
+        if ledger.head.config.version == 1:
+            self._pool.add_own_record(UpgradeRecord(2))
 
     @property
     def is_voting(self) -> bool:

@@ -9,13 +9,17 @@ from msgspec import Meta
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Code
-from fedvault.formats.encoding import Name, PublicKey, Tag, Text, Unsigned, compute_digest
+from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsigned, compute_digest
 
 Rule: TypeAlias = Literal["clipped_mean", "mean", "trimmed_mean"]
 Group: TypeAlias = Literal["updates", "models"]
 Role: TypeAlias = Literal["member", "auditor", "validator", "storage", "aggregator"]
 Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
+
+GROUPS: tuple[Group, ...] = ("updates", "models")
+DEFAULT_TASK = "default"
+DEFAULT_KEY_ROTATION_ROUNDS = 144
 
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -83,10 +87,19 @@ class WrappedSecret(Document, frozen=True):
     ciphertext: Annotated[bytes, Meta(max_length=128)]
 
 
+class KeyId(Struct, frozen=True):
+    """The name of one generation of a task's group key."""
+
+    task: Name
+    group: Group
+    generation: Unsigned
+
+
 class GroupKey(Document, frozen=True):
     """One generation of a group's secret, wrapped to each reader's decryption key.
 
-    `needs_rotation` is set when a reader leaves, or by a proposal. Only then can another generation follow.
+    `needs_rotation` is set when a reader leaves, by age or by a proposal. Only then can another generation
+    follow. `version` is that of the ledger when the generation was created.
     """
 
     group: Group
@@ -94,6 +107,12 @@ class GroupKey(Document, frozen=True):
     public_key: PublicKey
     wrapped_secrets: tuple[WrappedSecret, ...]
     needs_rotation: bool = False
+    version: Literal[1, 2] = 1
+    task: Name = DEFAULT_TASK
+
+    @property
+    def key_id(self) -> KeyId:
+        return KeyId(self.task, self.group, self.generation)
 
 
 class RoundParameters(Document, frozen=True):
@@ -101,6 +120,7 @@ class RoundParameters(Document, frozen=True):
     close_early: bool
     grace_seconds: Seconds
     min_updates: Positive
+    key_rotation_rounds: Positive = DEFAULT_KEY_ROTATION_ROUNDS
 
 
 class StorageParameters(Document, frozen=True):
@@ -123,7 +143,10 @@ class Identity:
 
 
 class Config(Document, frozen=True, dict=True):
-    """`group_keys` holds every generation that took effect; the last of a group is in force."""
+    """The members, keys and parameters in force. `version` selects the ledger's rules.
+
+    `group_keys` has each group's generation in force, and in version 1 also the earlier ones before it.
+    """
 
     members: tuple[Member, ...]
     auditors: tuple[Auditor, ...]
@@ -135,6 +158,7 @@ class Config(Document, frozen=True, dict=True):
     rounds: RoundParameters
     storage: StorageParameters
     group_keys: tuple[GroupKey, ...]
+    version: Literal[1, 2] = 1
 
     @cached_property
     def digest(self) -> bytes:
@@ -202,12 +226,28 @@ class Config(Document, frozen=True, dict=True):
             raise RefusedError(f"{name!r} is not an active member", "unauthorized")
         return self.active_members[name]
 
-    def get_group_key(self, group: Group, generation: int | None = None) -> GroupKey:
-        """Return that generation of the group's key; by default the one in force."""
+    @property
+    def awaits_keys(self) -> bool:
+        """Whether a round with this config takes no update or model until new group keys are confirmed."""
+        return self.version == 1 or any(key.needs_rotation for key in self.group_keys)
+
+    def get_group_key(self, group: Group) -> GroupKey:
+        """Return the generation in force."""
         for key in reversed(self.group_keys):
-            if key.group == group and generation in (None, key.generation):
+            if key.group == group:
                 return key
-        raise RefusedError(f"the {group} key has no generation {generation}", "not_found")
+        raise RefusedError(f"the config has no {group} key", "not_found")
+
+    def replace_group_key(self, current: GroupKey, replacement: GroupKey) -> "Config":
+        group_keys = tuple(replacement if key is current else key for key in self.group_keys)
+        return msgspec.structs.replace(self, group_keys=group_keys)
+
+    def request_rotation(self, *groups: Group) -> "Config":
+        """Return a config in which the generations in force of `groups` are due for replacement."""
+        config = self
+        for key in map(self.get_group_key, groups):
+            config = config.replace_group_key(key, msgspec.structs.replace(key, needs_rotation=True))
+        return config
 
 
 def compute_fault_limit(validator_count: int) -> int:

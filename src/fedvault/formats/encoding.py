@@ -24,11 +24,15 @@ ZERO_DIGEST = bytes(32)
 
 
 class Struct(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """Base of every encoded type: a MessagePack array of the fields, in order."""
+    """Base of every encoded type: a MessagePack array of the fields, in order.
+
+    A stored type that gains trailing fields sets `omit_defaults=True`, so that its version 1 values keep
+    their encoding. That works only if version 1 gave its last field no default.
+    """
 
 
 class Tag(Enum):
-    """Domain tags. Each ends with a NUL byte, so no tag is a prefix of another."""
+    """Domain tags, each with its first version. A final NUL byte makes no tag a prefix of another."""
 
     GENESIS = b"fedvault/1/genesis\0"
     GENESIS_APPROVAL = b"fedvault/1/genesis-approval\0"
@@ -66,6 +70,10 @@ class Tag(Enum):
     CONTENT_KEY_WRAP = b"fedvault/1/content-key-wrap\0"
     GROUP_KEY_WRAP = b"fedvault/1/group-key-wrap\0"
     CHUNK = b"fedvault/1/chunk\0"
+    KEY_GENERATION = b"fedvault/2/key-generation\0"
+    SECRET_SHARES = b"fedvault/2/secret-shares\0"
+    GROUP_PRIVATE_KEY = b"fedvault/2/group-private-key\0"
+    SECRET_WRAP = b"fedvault/2/secret-wrap\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

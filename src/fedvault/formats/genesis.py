@@ -9,9 +9,9 @@ from fedvault.formats.spec import AdapterSpec
 
 
 class Genesis(Document, frozen=True, dict=True):
-    """`update_length` is the byte length of a payload that matches `spec`."""
+    """`update_length` is the byte length of a payload that matches `spec`. `version` is the file format's."""
 
-    version: Literal[1]
+    version: Literal[1, 2]
     name: Text
     config: Config
     spec: AdapterSpec

@@ -1,4 +1,4 @@
-"""Governance records: proposals, changes that one organization makes alone, and group keys."""
+"""Governance records: proposals, and the changes that one organization makes alone."""
 
 from typing import Annotated, Literal, TypeAlias
 
@@ -11,12 +11,10 @@ from fedvault.formats.config import (
     Document,
     Endpoint,
     Group,
-    GroupKey,
     Member,
     Positive,
     Rule,
     Seconds,
-    WrappedSecret,
 )
 from fedvault.formats.encoding import (
     Digest,
@@ -32,7 +30,6 @@ from fedvault.formats.encoding import (
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
 MAX_CHANGE_COUNT = 128
-MAX_SHARE_COUNT = 1000
 
 
 class SetKey(Document, frozen=True, tag="set_key"):
@@ -111,6 +108,7 @@ class SetParameters(Document, frozen=True, tag="set_parameters"):
     region_cap: Positive | None = None
     lost_after_seconds: Seconds | None = None
     node_capacity_bytes: Unsigned | None = None
+    key_rotation_rounds: Positive | None = None
 
 
 class EditOrganization(Document, frozen=True, tag="edit_organization"):
@@ -205,50 +203,4 @@ class EditRecord(Struct, frozen=True, tag="edit"):
     signature: Signature
 
 
-class GroupKeyRecord(Struct, frozen=True, tag="group_key"):
-    """The signer generated or unwrapped `key`, the next generation, and signs it with tag GROUP_KEY.
-
-    `signer_key` is an aggregator's key or an auditor's client key.
-    """
-
-    key: GroupKey
-    signer_key: PublicKey
-    signature: Signature
-
-
-class Share(Struct, frozen=True):
-    """The secret of a generation that has taken effect, wrapped to one reader."""
-
-    group: Group
-    generation: Unsigned
-    wrapped: WrappedSecret
-
-
-class ShareRecord(Struct, frozen=True, tag="key_share"):
-    """`signer_key`, a client key or an aggregator's key, signs `shares` with tag KEY_SHARE."""
-
-    shares: Annotated[tuple[Share, ...], Meta(min_length=1, max_length=MAX_SHARE_COUNT)]
-    signer_key: PublicKey
-    signature: Signature
-
-
-class ShareRejectionRecord(Struct, frozen=True, tag="key_share_rejection"):
-    """A reader deletes a wrapped secret of its own that does not unwrap, so that another can replace it.
-
-    `signer_key`, the reader's client key or aggregator key, signs `share` with tag KEY_SHARE_REJECTION.
-    """
-
-    share: Share
-    signer_key: PublicKey
-    signature: Signature
-
-
-GovernanceRecord: TypeAlias = (
-    ProposalRecord
-    | ApprovalRecord
-    | WithdrawalRecord
-    | EditRecord
-    | GroupKeyRecord
-    | ShareRecord
-    | ShareRejectionRecord
-)
+GovernanceRecord: TypeAlias = ProposalRecord | ApprovalRecord | WithdrawalRecord | EditRecord

@@ -4,6 +4,7 @@ from typing import TypeAlias
 
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.governance import GovernanceRecord
+from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
@@ -15,6 +16,7 @@ from fedvault.formats.round_records import (
     RevocationRecord,
     UpdateRecord,
 )
+from fedvault.formats.v1 import Version1Record
 
 Record: TypeAlias = (
     UpdateRecord
@@ -29,6 +31,9 @@ Record: TypeAlias = (
     | NodeLossRecord
     | RelocationRecord
     | GovernanceRecord
+    | KeyGenerationRecord
+    | SecretSharesRecord
+    | Version1Record
 )
 
 

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Anchor, RecordProof
+from fedvault.formats.config import KeyId
 from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
 from fedvault.formats.records import Record
 from fedvault.formats.state import State
@@ -26,7 +27,7 @@ class GetStatus(Struct, frozen=True, tag="get_status"):
 
 
 class Status(Struct, frozen=True):
-    """`deadline_at` is a validator's Unix time for the deadline of `round_number`, while that is open."""
+    """A server's state. A validator adds the open round's deadline in Unix time, and `Config.awaits_keys`."""
 
     state: Literal["ready", "recovering"]
     height: Unsigned
@@ -34,6 +35,7 @@ class Status(Struct, frozen=True):
     time: float
     deadline_at: float | None = None
     gauges: dict[str, float] = {}  # noqa: RUF012 (msgspec copies an empty default)
+    awaits_keys: bool = False
 
 
 class GetHead(Struct, frozen=True, tag="get_head"):
@@ -148,7 +150,14 @@ class ProposalQuery(Struct, frozen=True, tag="proposal"):
     digest: Digest
 
 
-Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery | FingerprintQuery | ProposalQuery
+class GroupKeyQuery(Struct, frozen=True, tag="group_key"):
+    """Answer: a page of GroupKey values from `first` up to `last_generation`, with the shared secrets."""
+
+    first: KeyId
+    last_generation: Unsigned
+
+
+Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery | FingerprintQuery | ProposalQuery | GroupKeyQuery
 
 
 class RunQuery(Struct, frozen=True, tag="run_query"):

@@ -1,5 +1,6 @@
 """The steps from public files to a genesis that every member has checked and signed."""
 
+import secrets
 from collections.abc import Sequence
 from itertools import count
 from pathlib import Path
@@ -13,7 +14,7 @@ from fedvault.disk.files import create_directory, write_file
 from fedvault.disk.home import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats import config as formats
-from fedvault.formats.config import Auditor, Config, Document, Member
+from fedvault.formats.config import DEFAULT_TASK, GROUPS, Auditor, Config, Document, KeyId, Member
 from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Tag
 from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import is_signature_valid
@@ -21,8 +22,8 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.founding.identity import PUBLIC_FILE_NAME, list_decryption_keys, read_public_file
 from fedvault.founding.planning import choose_aggregators, choose_storage
 from fedvault.founding.settings import MemberSettings, Settings
-from fedvault.governance.generations import create_group_key
-from fedvault.ledger.config_rules import GROUPS, check_config, check_unique, get_reader_keys
+from fedvault.ledger.config_rules import check_config, check_unique
+from fedvault.ledger.readers import list_reader_keys
 from fedvault.shards import keys
 
 T = TypeVar("T")
@@ -91,12 +92,16 @@ def assemble_draft(
             rounds.close_early,
             float(_apply_default(rounds.grace_seconds, rounds.deadline_seconds / 20)),
             rounds.min_updates or formats.compute_default_min_updates(len(members)),
+            rounds.key_rotation_rounds,
         ),
         storage=choose_storage(members, settings.storage),
         group_keys=(),
+        version=2,
     )
     check_config(config)
-    return Genesis(1, settings.name, config, spec, PayloadLayout(spec).length, blake3(model).digest())
+    return Genesis(
+        config.version, settings.name, config, spec, PayloadLayout(spec).length, blake3(model).digest()
+    )
 
 
 def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
@@ -116,6 +121,10 @@ def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
     return entry
 
 
+def _build_first_generation(config: Config, group: formats.Group, secret: bytes) -> formats.GroupKey:
+    return keys.build_group_key(secret, KeyId(DEFAULT_TASK, group, 0), list_reader_keys(config, group))
+
+
 def add_group_keys(draft: Genesis, home: Home) -> Genesis:
     """Generate generation 0 of both group secrets, which exist afterwards only wrapped to their readers."""
     check_config(draft.config)
@@ -123,7 +132,9 @@ def add_group_keys(draft: Genesis, home: Home) -> Genesis:
         raise InvalidInputError(f"{home.name} is a member; expected an auditor, who may read every update")
     if draft.config.group_keys:
         raise InvalidInputError("the draft already has group keys")
-    group_keys = [create_group_key(draft.config, group, 0) for group in GROUPS]
+    group_keys = [
+        _build_first_generation(draft.config, group, secrets.token_bytes(keys.KEY_BYTES)) for group in GROUPS
+    ]
     return replace(draft, config=replace(draft.config, group_keys=tuple(group_keys)))
 
 
@@ -132,13 +143,22 @@ def _check_group_keys(config: Config, entry: Member | Auditor, home: Home) -> No
         raise InvalidInputError("expected generation 0 of both group keys: run `fedvault found keys` first")
     for group_key in config.group_keys:
         ciphertexts = {item.reader_key: item.ciphertext for item in group_key.wrapped_secrets}
-        reader_keys = sorted(item.reader_key for item in group_key.wrapped_secrets)
-        if reader_keys != sorted(get_reader_keys(config, group_key.group)):
+        if [item.reader_key for item in group_key.wrapped_secrets] != list_reader_keys(
+            config, group_key.group
+        ):
             raise IntegrityError(f"the {group_key.group} key is not wrapped to exactly its readers")
         for key_name, public_key in list_decryption_keys(entry).items():
             if public_key in ciphertexts:
-                secret = home.load_secrets(key_name)[0]
-                keys.unwrap_group_secret(ciphertexts[public_key], secret, group_key.public_key)
+                own_secret = home.load_secrets(key_name)[0]
+                secret = keys.unwrap_group_secret(group_key, ciphertexts[public_key], own_secret)
+                # The upgrade replaces the keys of a version 1 genesis before any round uses them.
+                if not secret or (
+                    config.version > 1
+                    and group_key != _build_first_generation(config, group_key.group, secret)
+                ):
+                    raise IntegrityError(
+                        f"a wrapped secret of the {group_key.group} key does not match that key"
+                    )
 
 
 def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT
-from fedvault.formats.config import Document, Positive, Rule, Seconds
+from fedvault.formats.config import DEFAULT_KEY_ROTATION_ROUNDS, Document, Positive, Rule, Seconds
 from fedvault.formats.encoding import Name, Text
 from fedvault.ledger.config_rules import check_name, check_unique
 
@@ -26,6 +26,7 @@ class RoundSettings(Document, frozen=True):
     close_early: bool = True
     grace_seconds: Seconds | None = None
     min_updates: Positive | None = None
+    key_rotation_rounds: Positive = DEFAULT_KEY_ROTATION_ROUNDS
 
 
 class AggregationSettings(Document, frozen=True):

@@ -7,8 +7,7 @@ from msgspec.structs import asdict
 
 from fedvault.client.ledger_client import Head
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Config
-from fedvault.ledger.config_rules import GROUPS
+from fedvault.formats.config import GROUPS, Config
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
 
 _STATE_VERBS = {"active": "reinstate", "suspended": "suspend", "removed": "remove"}

@@ -15,6 +15,7 @@ from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import (
+    GROUPS,
     Config,
     compute_default_min_updates,
     compute_majority,
@@ -23,11 +24,10 @@ from fedvault.formats.config import (
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.records import Record
 from fedvault.formats.requests import ProposalQuery
+from fedvault.governance.key_history import check_auditor_removal
 from fedvault.governance.own_keys import load_admin_key
-from fedvault.ledger.config_rules import GROUPS
-from fedvault.ledger.governance import get_counted_approvers, get_open_proposals
+from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_counted_approvers, get_open_proposals
 from fedvault.ledger.governance_changes import apply_change
-from fedvault.ledger.governance_limits import MAX_PROPOSAL_ROUNDS
 
 DEFAULT_LIFETIME_SECONDS = 14 * 86_400
 
@@ -156,6 +156,7 @@ async def submit_proposal(
             if status.proposal.changes == proposal.changes:
                 return status
     key = load_admin_key(session.home, head.config)
+    await check_auditor_removal(session, head, proposal.changes)
     signature = key.sign(Tag.PROPOSAL, session.genesis.consortium_id, proposal)
     proof = await ledger.submit_record(formats.ProposalRecord(proposal, signature))
     return await get_proposal(ledger, proof.ledger_index)
@@ -193,6 +194,7 @@ async def approve_proposal(session: Session, number: int) -> ProposalStatus:
             return status
         ledger.head.config.get_active_member(name)
         key = load_admin_key(session.home, ledger.head.config)
+        await check_auditor_removal(session, ledger.head, status.proposal.changes)
         signature = key.sign(Tag.APPROVAL, session.genesis.consortium_id, status.proposal)
         record = formats.ApprovalRecord(status.proposal, name, signature)
         with _explain_own_exit(name, status.proposal):

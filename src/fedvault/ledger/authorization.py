@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
-from fedvault.formats.config import Config
+from fedvault.formats.config import Config, Group
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import is_signature_valid
@@ -45,6 +45,14 @@ def check_replay(earlier: FingerprintEntry, member: str, fingerprint: bytes, par
         )
 
 
+def _check_key_generation(round_config: Config, group: Group, generation: int) -> None:
+    """A former reader has the generations of a round that awaits keys. Version 1 ran rounds under them."""
+    if round_config.version > 1 and round_config.awaits_keys:
+        raise UnavailableError("the round waits for the aggregators to confirm new group keys")
+    if generation != round_config.get_group_key(group).generation:
+        raise InvalidInputError(f"key_generation={generation} is not in force in this round")
+
+
 def _check_blob(genesis: Genesis, round_config: Config, blob: Blob) -> None:
     if blob.header.code != round_config.storage.code:
         raise InvalidInputError(f"the code is {blob.header.code}, expected {round_config.storage.code}")
@@ -66,8 +74,7 @@ def check_statement(
         )
     if statement.spec_digest != genesis.spec_digest:
         raise InvalidInputError("the statement names another adapter spec")
-    if statement.key_generation != round_config.get_group_key("updates").generation:
-        raise InvalidInputError(f"key_generation={statement.key_generation} is not in force in this round")
+    _check_key_generation(round_config, "updates", statement.key_generation)
     _check_blob(genesis, round_config, statement.blob)
 
 
@@ -125,8 +132,7 @@ def check_manifest(
         raise InvalidInputError("model 0 does not have the fingerprint that the genesis names")
     if not model.blob.header.is_model or model.blob.header.round_number != manifest.round_number:
         raise InvalidInputError("the manifest names a blob that is not its round's model")
-    if model.key_generation != round_config.get_group_key("models").generation:
-        raise InvalidInputError(f"key_generation={model.key_generation} is not in force in this round")
+    _check_key_generation(round_config, "models", model.key_generation)
     _check_blob(genesis, round_config, model.blob)
 
 

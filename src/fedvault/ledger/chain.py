@@ -22,10 +22,12 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record
 from fedvault.formats.state import State
 from fedvault.ledger import proofs
+from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition, find_config
+from fedvault.ledger.v1.upgrade import check_upgraded
 
 
 @dataclass(slots=True, eq=False)
@@ -64,6 +66,15 @@ def _append_history(peaks: list[bytes], header: Header, digest: bytes, writes: d
         writes[build_history_key(level, index)] = node
 
 
+def put_opening_rows(tables: Tables, state: State, config: Config, round_config: Config) -> None:
+    """Write the rows that follow from `state` alone, for a chain that starts with the opening of a round."""
+    for item in (config, round_config):
+        tables.put(build_key(Table.CONFIG, item.digest), item)
+    tables.put(build_key(Table.EPOCH, state.epoch), config.validator_keys)
+    tables.put(build_key(Table.OPENING, state.round.number), state)
+    put_group_keys(tables, *config.group_keys)
+
+
 class Ledger:
     """The committed chain in `store`, and uncommitted snapshots on top of `head`.
 
@@ -94,9 +105,7 @@ class Ledger:
     def _store_genesis(self) -> bytes:
         header, state = proofs.create_genesis_header(self.genesis), proofs.create_genesis_state(self.genesis)
         tables = Tables(self.store.read_value)
-        tables.put(build_key(Table.CONFIG, state.config_digest), self.genesis.config)
-        tables.put(build_key(Table.EPOCH, 0), self.genesis.config.validator_keys)
-        tables.put(build_key(Table.OPENING, 0), state)
+        put_opening_rows(tables, state, self.genesis.config, self.genesis.config)
         _append_history([], header, header.compute_digest(), tables.writes)
         checkpoint = encode(Checkpoint(0, state, CommitProof(header, None)))
         self.store.append([Block(header, ())], tables.writes, [], checkpoint)
@@ -135,8 +144,10 @@ class Ledger:
         Raise DuplicateRecordError if an equivalent record is included, ConflictError for a second update,
         and another FedvaultError if it is invalid.
         """
+        parent = parent or self.head
         _measure_record(record, 0)
-        apply_record(self._begin_transition(parent or self.head), record)
+        check_upgraded(parent.config, record)
+        apply_record(self._begin_transition(parent), record)
 
     def build_block(self, parent: Snapshot, epoch: int, view: int, candidates: Iterable[Record]) -> Snapshot:
         """Build a block from the `candidates` that are valid in order; a trailer if `epoch` has ended."""
@@ -147,6 +158,7 @@ class Ledger:
                 break
             try:
                 next_byte_count = _measure_record(record, byte_count)
+                check_upgraded(parent.config, record)
                 apply_record(transition, record)
             except FedvaultError:
                 continue
@@ -155,7 +167,12 @@ class Ledger:
         return _create_snapshot(parent, epoch, view, tuple(records), transition)
 
     def execute_block(self, parent: Snapshot, block: Block, *, verify_signatures: bool = True) -> Snapshot:
-        """Raise FedvaultError unless every record is valid after `parent` and the header matches."""
+        """Raise FedvaultError unless every record is valid after `parent` and the header matches.
+
+        Without `verify_signatures`, a quorum has already accepted the block, perhaps under version 1.
+        """
+        for record in block.records if verify_signatures else ():
+            check_upgraded(parent.config, record)
         transition = self._begin_transition(parent)
         transition.verify_signatures = verify_signatures
         return execute_block(parent, block, transition)

@@ -9,13 +9,12 @@ from nacl import bindings
 from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.config import Auditor, Config, Endpoint, Group, Member, compute_majority
+from fedvault.formats.config import Auditor, Config, Endpoint, Member, compute_majority
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
 MIN_VALIDATOR_COUNT = 4
 MAX_ORGANIZATION_NAME_LENGTH = 64
-GROUPS: tuple[Group, ...] = ("updates", "models")
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 _ADDRESS_PATTERN = re.compile(r"([A-Za-z0-9][A-Za-z0-9._-]{0,252}|\[[0-9A-Fa-f:.]{2,45}\]):([1-9][0-9]{0,4})")
@@ -72,15 +71,6 @@ def list_endpoints(member: Member) -> Iterator[tuple[str, Endpoint]]:
         yield f"{member.name}-aggregator", member.aggregator.endpoint
 
 
-def get_reader_keys(config: Config, group: Group) -> dict[bytes, str]:
-    """Return the decryption key and name of each party that reads `group`."""
-    readers = {item.decryption_key: f"{name}-aggregator" for name, item in config.active_aggregators.items()}
-    readers |= {item.decryption_key: item.name for item in config.auditors if item.state == "active"}
-    if group == "models" or config.update_readers == "members":
-        readers |= {member.decryption_key: name for name, member in config.active_members.items()}
-    return readers
-
-
 def count_slots(members: Iterable[Member], member_cap: int, region_cap: int) -> int:
     """Return how many shards of one blob the active nodes of `members` can hold within the caps."""
     slots_by_region: Counter[str] = Counter()
@@ -121,7 +111,7 @@ def _check_names(config: Config) -> None:
 
 def _check_keys(config: Config) -> None:
     signing_keys: list[tuple[str, bytes]] = []
-    encryption_keys = [(f"{key.group} key {key.generation}", key.public_key) for key in config.group_keys]
+    encryption_keys: list[tuple[str, bytes]] = []
     owners: list[Member | Auditor] = [*config.members, *config.auditors]
     for owner in owners:
         signing_keys.append((f"admin_key of {owner.name}", owner.admin_key))
@@ -165,7 +155,7 @@ def _count_missing_slots(config: Config) -> int:
 def check_config(config: Config, previous: Config | None = None) -> None:
     """Raise InvalidInputError, naming the key and the expected value, unless a consortium can run `config`.
 
-    Whether the group keys reach their readers is not checked: only a reader can tell. Lost nodes can leave
+    The group keys are not checked: only a reader can do that. Lost nodes can leave
     `previous`, which `config` replaces, short of slots; that blocks only a change that adds to the shortage.
     """
     _check_range("the member count", len(config.validators), MIN_VALIDATOR_COUNT, MAX_MEMBER_COUNT)

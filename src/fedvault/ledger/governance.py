@@ -1,9 +1,8 @@
 """Rules for proposals, and for the edits that an organization signs alone."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace as replace_dataclass
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -13,18 +12,22 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, State
-from fedvault.ledger import governance_keys
+from fedvault.ledger import budgets
 from fedvault.ledger.config_rules import check_config
-from fedvault.ledger.governance_changes import apply_change, apply_edits, get_organization
-from fedvault.ledger.governance_limits import (
-    MAX_OPEN_PROPOSALS_PER_MEMBER,
-    MAX_PROPOSAL_ROUNDS,
-    count_signed_record,
+from fedvault.ledger.governance_changes import (
+    Organization,
+    apply_change,
+    apply_edits,
+    get_organization,
+    get_public_keys,
 )
+from fedvault.ledger.readers import request_due_rotations
 from fedvault.ledger.rounds import revoke_update
 from fedvault.ledger.tables import Table, Tables, build_key
-from fedvault.ledger.transition import DuplicateRecordError, Transition
+from fedvault.ledger.transition import DuplicateRecordError, Rule, Transition
 
+MAX_OPEN_PROPOSALS_PER_MEMBER = 4
+MAX_PROPOSAL_ROUNDS = 10_000
 DISABLE_SUBMIT_KEY = (formats.SetKey("submit", None),)
 
 
@@ -70,7 +73,7 @@ def _put_config(transition: Transition, config: Config) -> None:
         if item.approvers[0] not in invalidated
     ]
     _put_proposals(transition, proposals)
-    transition.put_config(governance_keys.update_readers(transition, config))
+    transition.put_config(request_due_rotations(transition.config, config))
 
 
 def _roll_back(transition: Transition, change: formats.RollBack) -> None:
@@ -124,7 +127,7 @@ def apply_proposal(transition: Transition, record: formats.ProposalRecord) -> No
         raise RefusedError(
             f"{proposer.name!r} has {MAX_OPEN_PROPOSALS_PER_MEMBER} open proposals; withdraw one first"
         )
-    count_signed_record(transition, f"admin/{proposer.name}")
+    budgets.GOVERNANCE_BYTES.charge(transition, proposer.name, budgets.measure_record(record))
     entry = OpenProposal(digest, transition.ledger_index, proposal.expiry_round, (proposer.name,))
     _put_proposals(transition, (*proposals, entry))
     if not _execute_if_approved(transition, entry, proposal):
@@ -145,6 +148,7 @@ def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> No
         if not _execute_if_approved(transition, entry, proposal):
             raise DuplicateRecordError(entry.ledger_index)
         return
+    budgets.GOVERNANCE_BYTES.charge(transition, member.name, budgets.measure_record(record))
     approved = replace(entry, approvers=(*entry.approvers, member.name))
     proposals = get_open_proposals(transition.state)
     _put_proposals(transition, (approved if item is entry else item for item in proposals))
@@ -161,6 +165,14 @@ def apply_withdrawal(transition: Transition, record: formats.WithdrawalRecord) -
     _close_proposal(transition, digest, "withdrawn")
 
 
+def _list_budgeted_keys(organization: Organization) -> list[bytes | None]:
+    return [
+        key
+        for name, key in get_public_keys(organization).items()
+        if name.endswith(("validator", "decryption"))
+    ]
+
+
 def apply_edit(transition: Transition, record: formats.EditRecord) -> None:
     """A suspension also stops a stolen admin key, so only an active organization may edit its entry."""
     name, value = record.member, (record.member, record.sequence, record.edits)
@@ -169,14 +181,17 @@ def apply_edit(transition: Transition, record: formats.EditRecord) -> None:
     transition.check_signature([organization.admin_key], Tag.EDIT, value, record.signature)
     if record.sequence != organization.sequence:
         raise RefusedError(f"sequence={record.sequence}, expected {organization.sequence}", "replay")
-    # Neither a suspension nor the record limit delays disabling a stolen submit key.
+    # Neither a suspension nor a budget delays disabling a stolen submit key.
     if not (
         record.edits == DISABLE_SUBMIT_KEY and isinstance(organization, Member) and organization.submit_key
     ):
         if organization.state != "active":
             raise RefusedError(f"{name!r} is {organization.state}, so only a proposal can change its entry")
-        count_signed_record(transition, f"admin/{name}")
+        budgets.CONFIG_CHANGES.charge(transition, name)
+        budgets.GOVERNANCE_BYTES.charge(transition, name, budgets.measure_record(record))
     config = apply_edits(transition.config, name, record.edits)
+    if _list_budgeted_keys(get_organization(config, name)) != _list_budgeted_keys(organization):
+        budgets.KEY_ROTATIONS.charge(transition, name)
     if config.validator_keys != transition.config.validator_keys:
         # Every client verifies every epoch, so one member must not be able to start them at will.
         opening = transition.round_config.members_by_name.get(name)
@@ -185,12 +200,9 @@ def apply_edit(transition: Transition, record: formats.EditRecord) -> None:
     _put_config(transition, config)
 
 
-RULES: dict[type, Callable[[Transition, Any], None]] = {
+RULES: dict[type, Rule] = {
     formats.ProposalRecord: apply_proposal,
     formats.ApprovalRecord: apply_approval,
     formats.WithdrawalRecord: apply_withdrawal,
     formats.EditRecord: apply_edit,
-    formats.GroupKeyRecord: governance_keys.apply_group_key,
-    formats.ShareRecord: governance_keys.apply_shares,
-    formats.ShareRejectionRecord: governance_keys.apply_share_rejection,
 }

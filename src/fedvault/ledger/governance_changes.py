@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Auditor, Config, Document, Endpoint, Group, Member, StorageNode
+from fedvault.formats.config import Auditor, Config, Document, Endpoint, Member, StorageNode
 
 Organization: TypeAlias = Member | Auditor
 D = TypeVar("D", bound=Document)
@@ -173,13 +173,6 @@ def _replace_fields(document: D, change: formats.SetParameters) -> D:
     return replace(document, **values)
 
 
-def request_rotation(config: Config, group: Group) -> Config:
-    """Mark the generation in force as one that its readers must replace."""
-    current = config.get_group_key(group)
-    keys = [replace(key, needs_rotation=True) if key is current else key for key in config.group_keys]
-    return replace(config, group_keys=tuple(keys))
-
-
 def apply_change(config: Config, change: formats.ConfigChange) -> Config:
     match change:
         case formats.AddMember():
@@ -201,4 +194,4 @@ def apply_change(config: Config, change: formats.ConfigChange) -> Config:
         case formats.EditOrganization():
             return apply_edits(config, change.organization, change.edits)
         case formats.RotateGroupKey():
-            return request_rotation(config, change.group)
+            return config.request_rotation(change.group)

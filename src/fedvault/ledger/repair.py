@@ -20,8 +20,8 @@ from fedvault.formats.repair import (
 )
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.authorization import check_receipt
+from fedvault.ledger.budgets import CONFIG_CHANGES
 from fedvault.ledger.config_rules import check_config
-from fedvault.ledger.governance_limits import MAX_NODE_STATE_RECORDS_PER_ROUND, count_signed_record
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.tables import Table, build_key
@@ -52,7 +52,7 @@ def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
         raise RefusedError(f"the change has sequence={change.sequence}, expected {owner.sequence}", "replay")
     if owner.state == "removed" and change.state != "lost":
         raise RefusedError(f"{owner.name!r} is removed, so it can only declare its nodes lost")
-    count_signed_record(transition, f"node_state/{owner.name}", MAX_NODE_STATE_RECORDS_PER_ROUND)
+    CONFIG_CHANGES.charge(transition, owner.name)
     changed = _replace_node_state(config, change.node_id, change.state, owner.sequence + 1)
     if change.state != "lost" and config.nodes[change.node_id].state == "lost":
         # Another process may have taken the lost node's address.

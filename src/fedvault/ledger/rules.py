@@ -1,18 +1,17 @@
 """The rule for each kind of record."""
 
-from collections.abc import Callable
-from typing import Any
-
 from msgspec.structs import replace
 
-from fedvault.errors import RefusedError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import round_records
 from fedvault.formats.encoding import Tag
-from fedvault.formats.records import Record
+from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
+from fedvault.formats.records import Record, get_record_kind
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
-from fedvault.ledger import evidence, governance, repair, rounds
+from fedvault.ledger import evidence, governance, group_keys, repair, rounds
 from fedvault.ledger.tables import Tables
-from fedvault.ledger.transition import Transition
+from fedvault.ledger.transition import Rule, Transition
+from fedvault.ledger.v1.rules import VERSION_1_RULES
 
 
 def _apply_restart(transition: Transition, record: round_records.RestartRecord) -> None:
@@ -23,7 +22,8 @@ def _apply_restart(transition: Transition, record: round_records.RestartRecord) 
     transition.claim_unique(0, f"restart/{record.nonce.hex()}/{record.member}")
 
 
-RULES: dict[type, Callable[[Transition, Any], None]] = {
+# The kinds of record that every version has, with their rules in version 2.
+_COMMON_RULES: dict[type, Rule] = {
     round_records.UpdateRecord: rounds.apply_update,
     round_records.RevocationRecord: rounds.apply_revocation,
     round_records.CloseRecord: rounds.apply_close,
@@ -37,10 +37,21 @@ RULES: dict[type, Callable[[Transition, Any], None]] = {
     RelocationRecord: repair.apply_relocation,
     **governance.RULES,
 }
+RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
+    1: _COMMON_RULES | VERSION_1_RULES,
+    2: {
+        **_COMMON_RULES,
+        KeyGenerationRecord: group_keys.apply_key_generation,
+        SecretSharesRecord: group_keys.apply_secret_shares,
+    },
+}
 
 
 def apply_record(transition: Transition, record: Record) -> None:
     """Apply `record` to `transition`, or raise FedvaultError and leave `transition` unchanged."""
+    version = transition.config.version
+    if (rule := RULES_BY_VERSION[version].get(type(record))) is None:
+        raise InvalidInputError(f"a version {version} ledger takes no {get_record_kind(record)} record")
     attempt = Transition(
         transition.genesis,
         transition.height,
@@ -51,7 +62,7 @@ def apply_record(transition: Transition, record: Record) -> None:
         transition.verify_signatures,
         transition.has_history,
     )
-    RULES[type(record)](attempt, record)
+    rule(attempt, record)
     transition.state = replace(attempt.state, record_count=attempt.state.record_count + 1)
     transition.config, transition.round_config = attempt.config, attempt.round_config
     transition.tables.writes.update(attempt.tables.writes)

@@ -10,19 +10,21 @@ T = TypeVar("T")
 
 
 class Table(Enum):
-    """Key prefixes. The comments give each table's key parts and value."""
+    """Key prefixes. The comments give each table's key parts and value. Version 1 databases also use "n"."""
 
     BLOB = b"b"  # round, member: BlobEntry
     CONFIG = b"c"  # digest: Config
     EVIDENCE = b"e"  # ledger index: EvidenceEntry
     FINGERPRINT = b"f"  # fingerprint, member: FingerprintEntry
+    GROUP_KEY = b"g"  # generation, group and task: GroupKey, with the secrets that were shared later
     HISTORY = b"h"  # last leaf index, level: digest
     MANIFEST = b"m"  # round: (ATTESTATION digest of the manifest, its unreadable members)
-    RECORD_COUNT = b"n"  # round, signer: the number of its governance changes
     OPENING = b"o"  # round: State
     ROUND = b"r"  # round: RoundState, once ended
+    BUDGET = b"s"  # budget and account: the credit that the account has used
     UNIQUE = b"u"  # round, record kind and subject: ledger index
     EPOCH = b"v"  # epoch: validator keys
+    SHARE = b"w"  # digest of generation, reader key and signer: ledger index
 
 
 def build_key(table: Table, *parts: int | str | bytes) -> bytes:

@@ -1,13 +1,14 @@
 """The context in which one record is applied."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.config import Config
+from fedvault.formats.config import GROUPS, Config, Identity
 from fedvault.formats.encoding import Tag, decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import is_signature_valid
@@ -66,6 +67,16 @@ class Transition:
         ):
             raise RefusedError(f"the {tag.name} signature is invalid", "unauthorized")
 
+    def authenticate(
+        self, signer_key: bytes, roles: Sequence[str], tag: Tag, value: object, signature: bytes
+    ) -> Identity:
+        """Return the owner of `signer_key`; raise RefusedError unless it has one of `roles` and signed."""
+        signer = self.config.identities.get(signer_key)
+        if signer is None or signer.role not in roles:
+            raise RefusedError(f"a {tag.name} record needs the key of an active {' or '.join(roles)}")
+        self.check_signature([signer_key], tag, value, signature)
+        return signer
+
     def check_unique(self, round_number: int, subject: str) -> None:
         """Raise DuplicateRecordError if an earlier record holds (round_number, subject)."""
         ledger_index = self.tables.get(build_key(Table.UNIQUE, round_number, subject), int)
@@ -92,13 +103,19 @@ class Transition:
             self.tables.put(build_key(Table.ROUND, round_state.number), round_state)
 
     def put_config(self, config: Config) -> None:
-        """Replace the config. Other validator keys end the epoch, and the block, with this record."""
+        """Replace the config. Other validator keys, or another version, end the epoch and the block."""
         epoch = self.state.epoch
-        if config.validator_keys != self.config.validator_keys:
+        if (config.validator_keys, config.version) != (self.config.validator_keys, self.config.version):
             epoch += 1
             self.tables.put(build_key(Table.EPOCH, epoch), config.validator_keys)
         self.config = config
         self.state = replace(self.state, epoch=epoch, config_digest=config.digest)
+        self.tables.put(build_key(Table.CONFIG, config.digest), config)
+
+    def put_round_config(self, config: Config) -> None:
+        """Replace the config of the current round, which must have no update yet."""
+        self.round_config = config
+        self.put_round(replace(self.state.round, config_digest=config.digest))
         self.tables.put(build_key(Table.CONFIG, config.digest), config)
 
     def end_round(self, next_parent: ModelReference) -> None:
@@ -107,3 +124,9 @@ class Transition:
         opened = RoundState(ended.number + 1, self.config.digest, next_parent, self.height)
         self.state, self.round_config = replace(self.state, round=opened), self.config
         self.put_round(ended)
+        if self.config.version > 1 and opened.number % self.config.rounds.key_rotation_rounds == 0:
+            # The opened round keeps the old generations, so the aggregators have a round to replace them.
+            self.put_config(self.config.request_rotation(*GROUPS))
+
+
+Rule: TypeAlias = Callable[[Transition, Any], None]

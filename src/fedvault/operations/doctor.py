@@ -17,9 +17,10 @@ from fedvault.formats.config import Auditor, Member, compute_quorum
 from fedvault.formats.genesis import GenesisFile
 from fedvault.founding.ceremony import check_approvals
 from fedvault.founding.identity import list_decryption_keys, list_signing_keys
-from fedvault.ledger.config_rules import GROUPS, get_reader_keys
+from fedvault.governance.key_history import find_history_gaps
 from fedvault.operations.probes import Probe, fetch_head, list_servers, probe_servers
 from fedvault.shards.keys import derive_encryption_public_key
+from fedvault.tasks import run_with_timeout
 
 MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20
@@ -104,15 +105,6 @@ def _check_membership(session: Session, head: Head) -> Iterator[Finding]:
         yield Finding("membership", "error", message, "Ask the members to approve a proposal that admits it")
         return
     yield from _check_registered_keys(home, owner)
-    for group in GROUPS:
-        if (
-            owner.decryption_key in get_reader_keys(config, group)
-            and home.get_key_path("decryption").exists()
-        ):
-            try:
-                session.keyring.get_group_secret(config, group, config.get_group_key(group).generation)
-            except FedvaultError as error:
-                yield Finding("keys", "error", str(error), "Ask another reader to run `fedvault keys sync`")
     needs_model = home.name in config.aggregators and home.get_key_path("aggregator").exists()
     if (
         needs_model
@@ -213,10 +205,38 @@ def _check_disk(directory: Path) -> Finding:
     return Finding("disk", "ok", message)
 
 
+async def _check_history(session: Session, head: Head, timeout: float) -> list[Finding]:
+    try:
+        gaps = await run_with_timeout(find_history_gaps(session, head), timeout)
+    except FedvaultError as error:
+        return [
+            Finding(
+                "history", "warning", f"the group keys were not checked: {error}", "Pass a longer --timeout"
+            )
+        ]
+    findings = []
+    for gap in gaps:
+        message = (
+            f"{gap.auditor} cannot audit every round: it lacks {len(gap.generations)} of generations "
+            f"{gap.generations[0]} to {gap.generations[-1]} of the {gap.group} key"
+        )
+        names = _join_names(sorted(gap.holders - {gap.auditor})) or "a former reader"
+        fix = f"Run `fedvault keys sync` in the home of {gap.auditor}, and of {names}"
+        findings.append(
+            Finding("history", "error" if gap.auditor == session.home.name else "warning", message, fix)
+        )
+    if not any(auditor.state == "active" for auditor in head.config.auditors):
+        message = "no auditor is active, so only aggregators keep the keys of new updates"
+        findings.append(Finding("history", "warning", message, "Add or reinstate an auditor"))
+    return findings or [Finding("history", "ok", "every auditor has every generation of the group keys")]
+
+
 async def _check_consortium(session: Session, timeout: float) -> list[Finding]:
     head, has_quorum = await fetch_head(session.ledger, timeout * 3 / 8)
     probes = await probe_servers(session.pool, list_servers(head.config), timeout / 2)
     findings = list(_check_membership(session, head))
+    if has_quorum and head.config.version > 1:
+        findings += await _check_history(session, head, timeout / 2)
     for probe in probes:
         if probe.server.member == session.home.name:
             findings += _check_own_server(probe, head)

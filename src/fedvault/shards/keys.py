@@ -1,21 +1,30 @@
-"""Derivation of content keys, and HPKE wrapping of content keys and group secrets. Secrets are 32 bytes.
+"""Derivation and wrapping of content keys and group secrets. Secrets are 32 bytes.
 
-HPKE draws its own ephemeral key, so wrapping one key twice gives different bytes.
+HPKE draws its own ephemeral key, so wrapping one content key twice gives different bytes.
 """
+
+from collections.abc import Iterable
 
 from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from msgspec.structs import replace
+from nacl import bindings
+from nacl.exceptions import CryptoError
 
-from fedvault.errors import IntegrityError, InvalidInputError
+from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.config import GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import Tag, encode
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 
 KEY_BYTES = 32
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+_CURVE_ORDER = 2**252 + 27742317777372353535851937790883648493
+# Each ephemeral key of `wrap_group_secret` encrypts one message.
+_WRAP_NONCE = bytes(bindings.crypto_box_NONCEBYTES)
 
 
 def derive_content_key(
@@ -28,13 +37,6 @@ def derive_content_key(
 
 def derive_encryption_public_key(secret: bytes) -> bytes:
     return X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
-
-
-def _wrap_key(key: bytes, public_key: bytes, info: bytes) -> bytes:
-    try:
-        return _SUITE.encrypt(key, X25519PublicKey.from_public_bytes(public_key), info)
-    except ValueError as error:
-        raise InvalidInputError(f"public_key={public_key.hex()} is not a usable X25519 key") from error
 
 
 def _unwrap_key(wrapped: bytes, secret: bytes, info: bytes) -> bytes | None:
@@ -53,26 +55,85 @@ def _build_content_key_info(consortium_id: bytes, header: BlobHeader) -> bytes:
 def wrap_content_key(
     content_key: bytes, group_public_key: bytes, consortium_id: bytes, header: BlobHeader
 ) -> bytes:
-    return _wrap_key(content_key, group_public_key, _build_content_key_info(consortium_id, header))
+    info = _build_content_key_info(consortium_id, header)
+    try:
+        return _SUITE.encrypt(content_key, X25519PublicKey.from_public_bytes(group_public_key), info)
+    except ValueError as error:
+        raise InvalidInputError(f"public_key={group_public_key.hex()} is not a usable X25519 key") from error
 
 
 def unwrap_content_key(
-    wrapped: bytes, group_secret: bytes, consortium_id: bytes, header: BlobHeader
+    wrapped: bytes, group_private_key: bytes, consortium_id: bytes, header: BlobHeader
 ) -> bytes:
     """Raise InvalidBlobError unless `wrapped` was made for this group, consortium and `header`."""
-    content_key = _unwrap_key(wrapped, group_secret, _build_content_key_info(consortium_id, header))
+    content_key = _unwrap_key(wrapped, group_private_key, _build_content_key_info(consortium_id, header))
     if content_key is None:
         raise InvalidBlobError(f"the content key of {describe_blob(header)} does not unwrap")
     return content_key
 
 
-def wrap_group_secret(secret: bytes, reader_public_key: bytes, group_public_key: bytes) -> bytes:
-    return _wrap_key(secret, reader_public_key, Tag.GROUP_KEY_WRAP.value + group_public_key)
+def derive_private_key(secret: bytes, key: GroupKey) -> bytes:
+    """Return the X25519 private key of a generation. The hash leaves `key.public_key` only one secret."""
+    if key.version == 1:
+        return secret
+    return blake3(Tag.GROUP_PRIVATE_KEY.value + encode(key.key_id), key=secret).digest()
 
 
-def unwrap_group_secret(wrapped: bytes, reader_secret: bytes, group_public_key: bytes) -> bytes:
-    """Raise IntegrityError unless `wrapped` holds, for this reader, the secret of `group_public_key`."""
-    secret = _unwrap_key(wrapped, reader_secret, Tag.GROUP_KEY_WRAP.value + group_public_key)
-    if secret is None or derive_encryption_public_key(secret) != group_public_key:
-        raise IntegrityError(f"the wrapped secret does not match group_public_key={group_public_key.hex()}")
-    return secret
+def list_equivalent_secrets(secret: bytes, key: GroupKey) -> list[bytes]:
+    """Return every secret that matches `key.public_key`, with `secret` first.
+
+    A version 1 secret is itself the private key. X25519 ignores 5 of its bits, and the scalar's sign.
+    """
+    if key.version > 1:
+        return [secret]
+    scalar = int.from_bytes(secret, "little") & (2**254 - 8) | 2**254
+    variants = (
+        (value % 2**254 + (high << 254) + low).to_bytes(KEY_BYTES, "little")
+        for value in (scalar, 8 * _CURVE_ORDER - scalar)
+        for high in range(4)
+        for low in range(8)
+    )
+    return [
+        secret,
+        *(
+            item
+            for item in variants
+            if item != secret and derive_encryption_public_key(item) == key.public_key
+        ),
+    ]
+
+
+def wrap_group_secret(secret: bytes, key_id: KeyId, reader_key: bytes) -> WrappedSecret:
+    """The ephemeral key derives from `secret`, so every holder can check every reader's ciphertext."""
+    ephemeral_secret = blake3(Tag.SECRET_WRAP.value + encode((key_id, reader_key)), key=secret).digest()
+    box = bindings.crypto_box(secret, _WRAP_NONCE, reader_key, ephemeral_secret)
+    return WrappedSecret(reader_key, derive_encryption_public_key(ephemeral_secret) + box)
+
+
+def build_group_key(secret: bytes, key_id: KeyId, reader_keys: Iterable[bytes]) -> GroupKey:
+    """Return the only valid generation with this `secret` for these readers."""
+    wrapped_secrets = tuple(wrap_group_secret(secret, key_id, reader_key) for reader_key in reader_keys)
+    key = GroupKey(key_id.group, key_id.generation, b"", wrapped_secrets, version=2, task=key_id.task)
+    return replace(key, public_key=derive_encryption_public_key(derive_private_key(secret, key)))
+
+
+def _open_box(ciphertext: bytes, reader_secret: bytes) -> bytes | None:
+    try:
+        secret = bindings.crypto_box_open(
+            ciphertext[KEY_BYTES:], _WRAP_NONCE, ciphertext[:KEY_BYTES], reader_secret
+        )
+    except CryptoError:
+        return None
+    return secret if len(secret) == KEY_BYTES else None
+
+
+def unwrap_group_secret(key: GroupKey, ciphertext: bytes, reader_secret: bytes) -> bytes | None:
+    """Return the secret of `key` if `ciphertext` holds it for this reader. Version 1 wrapped it with HPKE."""
+    secret = _open_box(ciphertext, reader_secret)
+    if secret is None and key.version == 1:
+        secret = _unwrap_key(ciphertext, reader_secret, Tag.GROUP_KEY_WRAP.value + key.public_key)
+    return (
+        secret
+        if secret and derive_encryption_public_key(derive_private_key(secret, key)) == key.public_key
+        else None
+    )

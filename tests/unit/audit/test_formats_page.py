@@ -73,7 +73,10 @@ def test_page_defines_every_structure():
 
 def test_page_lists_every_tag():
     page = PAGE_PATH.read_text()
-    names = [tag.value.decode().removeprefix("fedvault/1/").removesuffix("\0") for tag in Tag]
+    names = [
+        tag.value.decode().removeprefix("fedvault/1/").removeprefix("fedvault/").removesuffix("\0")
+        for tag in Tag
+    ]
     assert [name for name in names if f"| `{name}` |" not in page] == []
 
 

@@ -17,7 +17,7 @@ from fedvault.formats.governance import (
 from fedvault.ledger.tables import Table, build_key
 from tests.support.bundles import AuditedConsortium, read_ledger_files, write_ledger_files
 from tests.support.consortium import create_member
-from tests.support.governance import commit_changes, commit_group_key, create_key_rotation
+from tests.support.governance import commit_changes, create_key_rotation
 
 
 def rotate_key(consortium, member, key_name):
@@ -39,7 +39,7 @@ def consortium():
     commit_changes(consortium, ledger, RevokeUpdate(2, "member-01", statement.fingerprint), *changes)
     consortium.finish_round()
     commit_changes(consortium, ledger, RotateGroupKey("models"))
-    commit_group_key(consortium, ledger, "models")
+    consortium.rotate_due_keys(ledger)
     consortium.finish_round()
     consortium.submit(0)
     commit_changes(consortium, ledger, RollBack(1, first_model.fingerprint))

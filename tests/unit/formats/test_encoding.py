@@ -3,6 +3,7 @@
 import importlib
 import pkgutil
 import random
+import re
 from itertools import permutations
 
 import msgspec
@@ -32,7 +33,7 @@ ENCODED_TYPES = [
 def test_tags_are_versioned_distinct_and_prefix_free():
     assert len(Tag.__members__) == len(Tag)
     for tag in Tag:
-        assert tag.value == f"fedvault/1/{tag.name.lower().replace('_', '-')}\0".encode()
+        assert re.fullmatch(f"fedvault/[12]/{tag.name.lower().replace('_', '-')}\0".encode(), tag.value)
     assert not any(left.value.startswith(right.value) for left, right in permutations(Tag, 2))
 
 

@@ -8,8 +8,7 @@ from msgspec.structs import replace
 from fedvault.adapters.reader import create_spec
 from fedvault.client.keyring import Keyring
 from fedvault.disk.home import Home
-from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
-from fedvault.formats.config import WrappedSecret
+from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.founding import ceremony
 from fedvault.founding.identity import create_auditor_home, create_member_home, read_public_file
 from fedvault.founding.settings import convert_settings
@@ -61,11 +60,8 @@ def test_only_readers_open_the_group_keys(tmp_path, update_readers):
         )
         for path in home.directory.glob("keys/*decryption.key"):
             for group in ("updates", "models"):
-                try:
-                    Keyring(home, path.stem).get_group_secret(founding.genesis.config, group, 0)
+                if Keyring(home, path.stem).unwrap_secret(founding.genesis.config.get_group_key(group)):
                     readers.add((group, name, path.stem))
-                except RefusedError:
-                    pass
     common = {("audit", "decryption"), *((name, "aggregator-decryption") for name in NAMES[:3])}
     members = {(name, "decryption") for name in NAMES}
     expected = {("models", *reader) for reader in common | members}
@@ -112,12 +108,18 @@ def test_member_refuses_a_genesis_that_changes_its_entry(founding, tmp_path):
 def test_member_refuses_a_wrong_secret_and_an_extra_reader(founding):
     genesis, north = founding.genesis, founding.genesis.config.members[0]
     updates, models = genesis.config.group_keys
-    wrong = WrappedSecret(
-        north.decryption_key, wrap_group_secret(bytes(32), north.decryption_key, models.public_key)
-    )
-    others = tuple(item for item in models.wrapped_secrets if item.reader_key != north.decryption_key)
+    wrong = wrap_group_secret(bytes(32), models.key_id, north.decryption_key)
+
+    def replace_secret(reader_key):
+        items = [
+            replace(wrong, reader_key=reader_key) if item.reader_key == reader_key else item
+            for item in models.wrapped_secrets
+        ]
+        return updates, replace(models, wrapped_secrets=tuple(items))
+
     for group_keys, message in (
-        ((updates, replace(models, wrapped_secrets=(*others, wrong))), "does not match"),
+        (replace_secret(north.decryption_key), "does not match"),
+        (replace_secret(genesis.config.members[1].decryption_key), "does not match"),
         (
             (replace(updates, wrapped_secrets=(*updates.wrapped_secrets, wrong)), models),
             "exactly its readers",

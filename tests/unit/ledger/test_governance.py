@@ -1,79 +1,29 @@
-"""Proposals, edits and group keys, applied to a ledger in memory."""
+"""Proposals and edits, applied to a ledger in memory."""
 
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Code
-from fedvault.formats.blocks import Block
-from fedvault.formats.config import Endpoint, WrappedSecret
-from fedvault.formats.encoding import Tag, decode, encode
+from fedvault.formats.config import Endpoint
+from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeStateChange, NodeStateRecord
 from fedvault.formats.state import ModelReference
-from fedvault.ledger import governance_limits as limits
-from fedvault.ledger.governance import DISABLE_SUBMIT_KEY, get_open_proposals
+from fedvault.ledger import budgets
+from fedvault.ledger.governance import (
+    DISABLE_SUBMIT_KEY,
+    MAX_OPEN_PROPOSALS_PER_MEMBER,
+    MAX_PROPOSAL_ROUNDS,
+    get_open_proposals,
+)
 from fedvault.ledger.governance_changes import get_organization, get_public_keys
-from fedvault.ledger.rules import apply_record
-from fedvault.ledger.tables import Tables
-from fedvault.ledger.transition import DuplicateRecordError, Transition
+from fedvault.ledger.transition import DuplicateRecordError
 from tests.support import governance as builders
-from tests.support.consortium import Consortium, create_digest, create_member, get_key
+from tests.support.consortium import create_digest, create_member, get_key
+from tests.support.ledger_scenario import Scenario
 
 SET_WEIGHT = formats.SetWeight("member-01", 99)
-
-
-class Scenario:
-    """Binds the builders to one ledger: `scenario.create_edit(...)` builds on its head."""
-
-    def __init__(self):
-        self.consortium = Consortium(7)
-        self.ledger = self.consortium.create_ledger()
-
-    def __getattr__(self, name):
-        target = self.ledger if name.startswith("commit") else self.ledger.head
-        return lambda *args, **options: getattr(builders, name)(self.consortium, target, *args, **options)
-
-    @property
-    def config(self):
-        return self.ledger.head.config
-
-    @property
-    def state(self):
-        return self.ledger.head.state
-
-    def commit(self, *records):
-        """Also check that the block survives encoding, and gives the same state without history."""
-        parent = self.ledger.head
-        snapshot = self.consortium.commit(self.ledger, *records)
-        assert encode(decode(encode(snapshot.block), Block)) == encode(snapshot.block)
-        transition = Transition(
-            self.consortium.genesis,
-            snapshot.header.height,
-            parent.state,
-            parent.config,
-            parent.round_config,
-            Tables(lambda key: None),
-            has_history=False,
-        )
-        for record in records:
-            apply_record(transition, record)
-        assert transition.state == snapshot.state
-
-    def commit_changes(self, *changes):
-        for record in self.create_approved_proposal(*changes):
-            self.commit(record)
-
-    def approve(self, proposal, *indexes):
-        for index in indexes:
-            self.commit(self.create_approval(proposal, f"member-{index:02}"))
-
-    def run_round(self):
-        self.consortium.run_round(self.ledger)
-
-    def assert_refused(self, record, error_type=RefusedError, match=None):
-        with pytest.raises(error_type, match=match):
-            self.ledger.check_record(record)
 
 
 @pytest.fixture
@@ -142,7 +92,7 @@ def test_repeated_approval_executes_after_the_threshold_fell(scenario):
 def test_open_proposals_are_bounded_and_end_by_withdrawal_or_expiry(scenario):
     proposals = [
         scenario.create_proposal(SET_WEIGHT, round_count=1, variant=index)
-        for index in range(limits.MAX_OPEN_PROPOSALS_PER_MEMBER + 1)
+        for index in range(MAX_OPEN_PROPOSALS_PER_MEMBER + 1)
     ]
     scenario.commit(*proposals[:-1])
     scenario.assert_refused(proposals[-1], match="withdraw one")
@@ -155,7 +105,7 @@ def test_open_proposals_are_bounded_and_end_by_withdrawal_or_expiry(scenario):
     scenario.run_round()
     assert get_open_proposals(scenario.state) == []
     scenario.assert_refused(scenario.create_approval(proposals[1], "member-01"), match="not open")
-    for round_count in (0, limits.MAX_PROPOSAL_ROUNDS + 1):
+    for round_count in (0, MAX_PROPOSAL_ROUNDS + 1):
         scenario.assert_refused(
             scenario.create_proposal(SET_WEIGHT, round_count=round_count), InvalidInputError
         )
@@ -288,16 +238,16 @@ def test_lost_nodes_block_no_edit_and_cannot_return_to_a_reused_address(scenario
     scenario.assert_refused(create_node_state(scenario, 2, "active"), InvalidInputError, "same address")
 
 
-def test_edits_are_limited_per_round_except_disabling_the_submit_key(scenario):
+def test_edits_are_limited_except_disabling_the_submit_key(scenario):
     update = scenario.consortium.create_update(scenario.ledger.head, "member-06")
     scenario.commit(scenario.create_key_rotation("member-06", "validator"))
     scenario.assert_refused(scenario.create_key_rotation("member-06", "validator"), match="next round")
-    for _ in range(limits.MAX_RECORDS_PER_ROUND - 1):
+    for _ in range(budgets.CONFIG_CHANGES.capacity - 1):
         scenario.commit(scenario.create_key_rotation("member-06", "admin"))
-    scenario.assert_refused(scenario.create_key_rotation("member-06", "admin"), UnavailableError)
+    scenario.assert_refused(scenario.create_key_rotation("member-06", "admin"), match="config changes")
     scenario.commit(scenario.create_edit("member-06", *DISABLE_SUBMIT_KEY))
     scenario.assert_refused(update, match="signature")
-    scenario.assert_refused(scenario.create_edit("member-06", *DISABLE_SUBMIT_KEY), UnavailableError)
+    scenario.assert_refused(scenario.create_edit("member-06", *DISABLE_SUBMIT_KEY), match="config changes")
 
 
 def test_suspended_member_can_only_disable_its_submit_key(scenario):
@@ -308,108 +258,3 @@ def test_suspended_member_can_only_disable_its_submit_key(scenario):
     scenario.commit(scenario.create_key_rotation("member-06", "submit"))
     assert scenario.state.epoch == 0
     scenario.run_round()
-
-
-def test_group_key_needs_the_aggregator_threshold_and_no_auditor(scenario):
-    key = builders.create_group_key(scenario.ledger.head, "updates")
-    scenario.assert_refused(scenario.create_confirmation(key, "auditor-0"), match="not due")
-    scenario.commit_changes(formats.RotateGroupKey("updates"))
-    scenario.assert_refused(scenario.create_confirmation(key, "member-00"))
-    for invalid in (
-        replace(key, generation=2),
-        replace(key, wrapped_secrets=key.wrapped_secrets[1:]),
-        replace(key, wrapped_secrets=(*key.wrapped_secrets, WrappedSecret(bytes(32), b""))),
-        replace(key, public_key=scenario.config.get_group_key("models").public_key),
-    ):
-        scenario.assert_refused(
-            scenario.create_confirmation(invalid, "auditor-0"), (RefusedError, InvalidInputError)
-        )
-    *first_names, last_name = scenario.config.aggregators[: scenario.config.aggregator_threshold]
-    for name in first_names:
-        scenario.commit(scenario.create_confirmation(key, f"{name}-aggregator"))
-    scenario.assert_refused(scenario.create_confirmation(key, "member-00-aggregator"), DuplicateRecordError)
-    other = builders.create_group_key(scenario.ledger.head, "updates", variant=1)
-    scenario.assert_refused(scenario.create_confirmation(other, "member-00-aggregator"), match="pending")
-    scenario.commit(scenario.create_confirmation(other, "auditor-0"))
-    scenario.commit(scenario.create_confirmation(other, "member-00-aggregator"))
-    assert scenario.config.get_group_key("updates").generation == 0
-    scenario.commit(scenario.create_confirmation(key, f"{last_name}-aggregator"))
-    assert scenario.config.get_group_key("updates") == key
-    assert scenario.state.pending_keys == ()
-    scenario.assert_refused(scenario.create_confirmation(key, "auditor-0"), DuplicateRecordError)
-    scenario.run_round()
-    assert scenario.ledger.head.round_config.get_group_key("updates") == key
-
-
-def test_pending_key_is_discarded_when_a_reader_leaves(scenario):
-    scenario.commit_changes(formats.RotateGroupKey("models"))
-    key = builders.create_group_key(scenario.ledger.head, "models")
-    scenario.commit(scenario.create_confirmation(key, "auditor-0"))
-    scenario.commit_changes(formats.SetState("member-06", "suspended"))
-    assert scenario.state.pending_keys == ()
-    assert not scenario.config.get_group_key("updates").needs_rotation
-    scenario.assert_refused(scenario.create_confirmation(key, "member-00-aggregator"), match="readers")
-
-
-def test_new_aggregator_rotates_the_updates_key_and_new_auditor_does_not(scenario):
-    scenario.commit_changes(formats.AddAuditor(builders.create_auditor("auditor-1")))
-    scenario.commit_changes(formats.AddMember(create_member(7)))
-    assert not any(key.needs_rotation for key in scenario.config.group_keys)
-    scenario.commit_changes(
-        formats.SetAggregators(("member-07",), ()), formats.SetParameters(aggregator_threshold=3)
-    )
-    assert [key.group for key in scenario.config.group_keys if key.needs_rotation] == ["updates"]
-
-
-def test_new_readers_get_only_the_generations_of_their_role(scenario):
-    for _ in range(2):
-        scenario.commit_changes(formats.RotateGroupKey("updates"), formats.RotateGroupKey("models"))
-        scenario.commit_group_key("updates")
-        scenario.commit_group_key("models")
-        scenario.run_round()
-    # Round 3 has generation 2; its parent, model 2, has generation 1.
-    member, auditor = create_member(7), builders.create_auditor("auditor-1")
-    scenario.commit_changes(
-        formats.AddMember(member),
-        formats.AddAuditor(auditor),
-        formats.SetAggregators(("member-07",), ("member-00",)),
-    )
-
-    def find_shareable(reader_key):
-        shareable = set()
-        for key in scenario.config.group_keys:
-            share = formats.Share(key.group, key.generation, WrappedSecret(reader_key, bytes(80)))
-            try:
-                scenario.ledger.check_record(scenario.create_shares("auditor-0", share))
-            except RefusedError:
-                continue
-            shareable.add((key.group, key.generation))
-        return shareable
-
-    assert len(find_shareable(auditor.decryption_key)) == 6
-    assert find_shareable(member.decryption_key) == {("models", 1), ("models", 2)}
-    assert find_shareable(member.aggregator.decryption_key) == {("models", 1), ("models", 2), ("updates", 2)}
-    assert find_shareable(create_member(8).decryption_key) == set()
-    share = formats.Share("models", 1, WrappedSecret(member.decryption_key, b"wrapped"))
-    scenario.commit(scenario.create_shares("auditor-0", share))
-    scenario.commit_changes(
-        formats.RollBack(1, create_digest("model", 1)), formats.SetParameters(update_readers="members")
-    )
-    assert find_shareable(member.decryption_key) == {("models", 0), ("models", 2)}
-
-
-def test_only_its_reader_rejects_a_wrapped_secret(scenario):
-    share = formats.Share("models", 0, WrappedSecret(scenario.config.members[1].decryption_key, b"invalid"))
-    replacement = replace(share, wrapped=replace(share.wrapped, ciphertext=bytes(80)))
-    scenario.assert_refused(scenario.create_shares("member-00", share, replacement))
-    scenario.assert_refused(scenario.create_shares("member-00-validator", share))
-    record = scenario.create_shares("member-00", share)
-    scenario.commit(record)
-    scenario.assert_refused(scenario.create_shares("auditor-0", replacement), match="already has")
-    scenario.assert_refused(scenario.create_share_rejection("member-02", share))
-    rejection = scenario.create_share_rejection("member-01", share)
-    scenario.commit(rejection)
-    scenario.assert_refused(record, DuplicateRecordError)
-    scenario.commit(scenario.create_shares("auditor-0", replacement))
-    scenario.assert_refused(rejection, DuplicateRecordError)
-    assert scenario.config.get_group_key("models").wrapped_secrets == (replacement.wrapped,)

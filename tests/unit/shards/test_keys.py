@@ -1,12 +1,18 @@
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
+from nacl.public import Box, PrivateKey, PublicKey
 
-from fedvault.errors import IntegrityError, InvalidInputError
+from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import BlobHeader, Code
+from fedvault.formats.config import GroupKey, KeyId
+from fedvault.formats.encoding import encode
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.keys import (
+    build_group_key,
     derive_content_key,
     derive_encryption_public_key,
+    list_equivalent_secrets,
     unwrap_content_key,
     unwrap_group_secret,
     wrap_content_key,
@@ -65,16 +71,59 @@ def test_content_key_unwraps_only_in_its_context():
             unwrap_content_key(*arguments)
 
 
+KEY_ID = KeyId("default", "models", 1)
+READER_KEY = derive_encryption_public_key(OTHER)
+
+
 def test_group_secret_must_match_the_group_public_key():
-    group_key, reader_key = derive_encryption_public_key(SECRET), derive_encryption_public_key(OTHER)
-    wrapped = wrap_group_secret(SECRET, reader_key, group_key)
-    assert unwrap_group_secret(wrapped, OTHER, group_key) == SECRET
-    with pytest.raises(IntegrityError):
-        unwrap_group_secret(wrapped, SECRET, group_key)
-    with pytest.raises(IntegrityError):
-        unwrap_group_secret(wrap_group_secret(FINGERPRINT, reader_key, group_key), OTHER, group_key)
+    key = build_group_key(SECRET, KEY_ID, [READER_KEY])
+    ciphertext = key.wrapped_secrets[0].ciphertext
+    assert unwrap_group_secret(key, ciphertext, OTHER) == SECRET
+    assert unwrap_group_secret(key, ciphertext, SECRET) is None
+    assert unwrap_group_secret(replace(key, task="other"), ciphertext, OTHER) is None
+    for invalid in (
+        b"",
+        bytes(31),
+        bytes(40),
+        bytes(80),
+        ciphertext[:32],
+        ciphertext[:-1],
+        ciphertext + b"x",
+    ):
+        assert unwrap_group_secret(key, invalid, OTHER) is None
+
+
+def test_no_secret_with_one_other_bit_matches_the_group_public_key():
+    key = build_group_key(SECRET, KEY_ID, [])
+    for bit_index in range(256):
+        variant = (int.from_bytes(SECRET) ^ 1 << bit_index).to_bytes(32)
+        assert (
+            unwrap_group_secret(key, wrap_group_secret(variant, KEY_ID, READER_KEY).ciphertext, OTHER) is None
+        )
+
+
+def test_generation_has_the_documented_bytes():
+    private_key = blake3(
+        b"fedvault/2/group-private-key\0" + encode(["default", "models", 1]), key=SECRET
+    ).digest()
+    context = b"fedvault/2/secret-wrap\0" + encode([["default", "models", 1], READER_KEY])
+    ephemeral = PrivateKey(blake3(context, key=SECRET).digest())
+    box = Box(ephemeral, PublicKey(READER_KEY)).encrypt(SECRET, bytes(24)).ciphertext
+    key = build_group_key(SECRET, KEY_ID, [READER_KEY])
+    assert key.public_key == bytes(PrivateKey(private_key).public_key)
+    assert key.wrapped_secrets[0].ciphertext == bytes(ephemeral.public_key) + box
+
+
+@pytest.mark.parametrize(
+    ("secret", "expected_count"), [(FINGERPRINT[:31] + b"\x12", 32), (b"\x09" + bytes(31), 64)]
+)
+def test_every_secret_of_a_version_1_public_key_is_a_candidate(secret, expected_count):
+    key = GroupKey("models", 0, derive_encryption_public_key(secret), ())
+    secrets = list_equivalent_secrets(secret, key)
+    assert (secrets[0], len(secrets), len(set(secrets))) == (secret, expected_count, expected_count)
+    assert set(list_equivalent_secrets(secrets[-1], key)) == set(secrets)
 
 
 def test_wrapping_to_a_small_order_key_is_refused():
     with pytest.raises(InvalidInputError):
-        wrap_group_secret(SECRET, bytes(32), derive_encryption_public_key(SECRET))
+        wrap_content_key(SECRET, bytes(32), CONSORTIUM_ID, HEADER)

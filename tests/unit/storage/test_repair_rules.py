@@ -1,12 +1,12 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger import health
-from fedvault.ledger.governance_limits import MAX_NODE_STATE_RECORDS_PER_ROUND
+from fedvault.ledger.budgets import CONFIG_CHANGES
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium, get_key
 from tests.support.repair import (
@@ -78,10 +78,10 @@ def test_state_changes_and_loss_votes_cannot_be_replayed(store):
 
 
 def test_state_changes_of_one_member_are_limited_in_a_round(store):
-    for index in range(MAX_NODE_STATE_RECORDS_PER_ROUND):
+    for index in range(CONFIG_CHANGES.capacity):
         store.set_state(2 + index % 2, "active")
     record = create_state_record(store.consortium, store.ledger.head, 2, "lost")
-    with pytest.raises(UnavailableError, match="next round"):
+    with pytest.raises(RefusedError, match="config changes"):
         store.ledger.check_record(record)
     store.set_state(4, "lost")
     store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 2))

@@ -81,20 +81,24 @@ def disable_submit(home: Path, timeout: float) -> None:
 @click.option("--watch", is_flag=True, help="Keep running, up to a given --timeout, and act when it is due.")
 @client_options()
 def sync(watch: bool, home: Path, timeout: float) -> None:
-    """Confirm new group keys, and share old ones with new readers. Aggregators do this by themselves."""
-    from fedvault.governance.group_keys import GroupKeyMaintainer
+    """Give new readers the group keys that this home has, including those of earlier rounds."""
+    from fedvault.client.keyring import Keyring
+    from fedvault.governance.key_sharing import KeySharer
 
     async def synchronize(session: "Session") -> list[str]:
-        ledger, actions = session.ledger, list[str]()
-        maintainer = GroupKeyMaintainer(
-            ledger,
-            session.keyring,
+        actions = list[str]()
+        key_names = [
+            name
+            for name in ("decryption", "aggregator-decryption")
+            if session.home.get_key_path(name).exists()
+        ]
+        sharer = KeySharer(
+            session.ledger,
+            Keyring(session.home, *key_names),
             lambda: session.home.load_signing_keys("client"),
             print_progress if watch else actions.append,
         )
-        await maintainer.synchronize()
-        if watch:
-            await maintainer.run(lambda: ledger.wait_for_head(ledger.head.header.height + 1))
+        await (sharer.watch_readers() if watch else sharer.share_all_keys())
         return actions
 
     actions = run_operation(home, get_explicit_timeout() if watch else timeout, synchronize)

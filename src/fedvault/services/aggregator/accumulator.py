@@ -126,7 +126,7 @@ class Accumulator:
             relays[update] = relay
 
         while True:
-            sources = tuple(update.get_source(relays.get(update)) for update in updates)
+            sources = tuple([await update.create_update_source(relays.get(update)) for update in updates])
             try:
                 stripe_count = Geometry(updates[0].blob.header).stripe_count
                 await self._workers.map_stripes(

@@ -56,7 +56,7 @@ class Inputs:
     def start_prefetch(self, announcement: AnnounceUpdate) -> None:
         """Call only before `has_started`, so that only a member's first announcement has an effect."""
         statement = announcement.statement
-        loader = BlobLoader.from_statement(self._context, self._workers, statement, announcement.holders)
+        loader = BlobLoader(self._context, self._workers, statement, announcement.holders)
         task = self._tasks.create_task(self._prefetch(loader))
         timer = asyncio.get_running_loop().call_later(PREFETCH_SECONDS, task.cancel)
         self._prefetches[statement.member] = _Prefetch(statement, loader, task, timer)
@@ -86,7 +86,7 @@ class Inputs:
         else:
             if prefetch:
                 prefetch.task.cancel()
-            loader = BlobLoader.from_statement(self._context, self._workers, statement, found.holders)
+            loader = BlobLoader(self._context, self._workers, statement, found.holders)
         return loader, await self._accumulator.assess_update(loader, is_certified=True)
 
     def set_members(self, members: list[str]) -> None:

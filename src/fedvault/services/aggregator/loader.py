@@ -5,17 +5,15 @@ import itertools
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from functools import partial
 from typing import TypeVar
 
-from fedvault.client.blob_reads import locate_blob
+from fedvault.client.blob_reads import locate_blob, try_content_keys
 from fedvault.client.shard_reader import get_endpoints
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.blobs import Blob
-from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import FoundRecord
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
-from fedvault.formats.statements import Statement
+from fedvault.formats.statements import Statement, StoredModel
 from fedvault.services.aggregator.commands import EncryptedBlob
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.read_limiter import has_remote_holder
@@ -33,49 +31,44 @@ class BlobLoader:
     """Every read raises InvalidBlobError if the sender's encoding is invalid."""
 
     def __init__(
-        self,
-        context: Context,
-        workers: WorkerPool,
-        blob: Blob,
-        fingerprint: bytes,
-        get_content_key: Callable[[Config], bytes],
-        holders: Sequence[int],
+        self, context: Context, workers: WorkerPool, stored: Statement | StoredModel, holders: Sequence[int]
     ) -> None:
-        self._context, self._workers, self._get_content_key = context, workers, get_content_key
-        self.blob, self.fingerprint, self.holders = blob, fingerprint, holders
-
-    @classmethod
-    def from_statement(
-        cls, context: Context, workers: WorkerPool, statement: Statement, holders: Sequence[int]
-    ) -> "BlobLoader":
-        get_key = partial(context.keyring.get_update_key, statement=statement)
-        return cls(context, workers, statement.blob, statement.fingerprint, get_key, holders)
+        self._context, self._workers, self._stored = context, workers, stored
+        self.blob, self.fingerprint, self.holders = stored.blob, stored.fingerprint, holders
 
     @classmethod
     def from_record(cls, context: Context, workers: WorkerPool, found: FoundRecord) -> "BlobLoader":
         record = found.proof.record
         if isinstance(record, UpdateRecord):
-            return cls.from_statement(context, workers, record.signed.statement, found.holders)
+            return cls(context, workers, record.signed.statement, found.holders)
         assert isinstance(record, ModelRecord) and record.attested.manifest.model
-        model = record.attested.manifest.model
-        get_key = partial(context.keyring.get_model_key, model=model)
-        return cls(context, workers, model.blob, model.fingerprint, get_key, found.holders)
+        return cls(context, workers, record.attested.manifest.model, found.holders)
 
     @property
     def is_remote(self) -> bool:
         return has_remote_holder(get_endpoints(self._context.ledger.head.config, self.holders))
 
-    def get_source(self, relay: Endpoint | None = None) -> EncryptedBlob:
-        config = self._context.ledger.head.config
+    async def _wait_for_content_keys(self) -> list[bytes]:
+        return await self._context.keyring.wait_for_content_keys(self._context.ledger, self._stored)
+
+    def _create_source(self, content_key: bytes, relay: Endpoint | None) -> EncryptedBlob:
         return EncryptedBlob(
-            self.blob, get_endpoints(config, self.holders), self._get_content_key(config), relay
+            self.blob, get_endpoints(self._context.ledger.head.config, self.holders), content_key, relay
         )
+
+    async def create_update_source(self, relay: Endpoint | None) -> EncryptedBlob:
+        (content_key,) = await self._wait_for_content_keys()
+        return self._create_source(content_key, relay)
 
     async def read(self, offset: int, relay: Endpoint | None = None) -> None:
         """Make one attempt. Another FedvaultError than InvalidBlobError means that a retry may succeed."""
-        await self._workers.read_blob(self.get_source(relay), offset)
-        if await self._workers.compute_fingerprint(offset, self.blob.header.length) != self.fingerprint:
-            raise InvalidBlobError(f"{describe_blob(self.blob.header)} does not match its fingerprint")
+
+        async def read_with_key(content_key: bytes) -> None:
+            await self._workers.read_blob(self._create_source(content_key, relay), offset)
+            if await self._workers.compute_fingerprint(offset, self.blob.header.length) != self.fingerprint:
+                raise InvalidBlobError(f"{describe_blob(self.blob.header)} does not match its fingerprint")
+
+        await try_content_keys(await self._wait_for_content_keys(), read_with_key)
 
     async def refresh_holders(self) -> None:
         header = self.blob.header

@@ -2,6 +2,7 @@
 
 from typing import TypeAlias
 
+from fedvault.formats.config import GroupKey
 from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, ReadShard
 from fedvault.formats.statements import AttestedManifest, Manifest
@@ -43,6 +44,13 @@ class StoreModelShard(Struct, frozen=True, tag="store_model_shard"):
     holder_key: PublicKey
 
 
+class ConfirmGroupKey(Struct, frozen=True, tag="confirm_group_key"):
+    """A generation that is due at `height`. Reply: the receiver's signature for a KeyGenerationRecord."""
+
+    key: GroupKey
+    height: Unsigned
+
+
 AggregatorRequest: TypeAlias = (
     GetStatus
     | AnnounceUpdate
@@ -51,4 +59,5 @@ AggregatorRequest: TypeAlias = (
     | ReportUnreadable
     | RelayShard
     | StoreModelShard
+    | ConfirmGroupKey
 )

@@ -11,7 +11,7 @@ from functools import partial
 from fedvault.aggregation.outcome import Outcome
 from fedvault.client.certification import certify_blob
 from fedvault.client.shard_writer import HEDGE_SLACK_SECONDS, Upload
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import StoreShard
@@ -25,7 +25,6 @@ from fedvault.services.aggregator.messages import StoreModelShard
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
-from fedvault.shards.keys import derive_content_key
 from fedvault.tasks import cancel_tasks, start_tasks
 
 RETRY_SECONDS = 0.5
@@ -44,15 +43,6 @@ class Candidate:
     table: bytes = b""
 
 
-async def _wait_for_models_secret(context: Context, generation: int) -> bytes:
-    while True:
-        try:
-            return context.keyring.get_group_secret(context.ledger.head.config, "models", generation)
-        except RefusedError as error:
-            logger.warning("waiting for a reader to share the models key: %s", error)
-            await context.ledger.wait_for_head(context.ledger.head.header.height + 1)
-
-
 async def encode_model(
     context: Context, workers: WorkerPool, outcome: Outcome, offset: int, fingerprint: bytes
 ) -> Candidate:
@@ -62,8 +52,8 @@ async def encode_model(
         outcome.round_state.number, MODEL_MEMBER, workers.model_layout.length, config.storage.code
     )
     generation = config.get_group_key("models").generation
-    secret = await _wait_for_models_secret(context, generation)
-    content_key = derive_content_key(secret, consortium_id, header, generation, fingerprint)
+    secret = await context.keyring.wait_for_secret(context.ledger, "models", generation, header.round_number)
+    (content_key,) = secret.derive_model_keys(consortium_id, header, fingerprint)
     create_command = partial(
         commands.Encode, header, content_key, offset=offset, shards_offset=workers.shards_offset
     )

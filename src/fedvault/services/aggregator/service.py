@@ -12,14 +12,16 @@ from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.config import Config
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.formats.signatures import SigningKey
-from fedvault.governance.group_keys import GroupKeyMaintainer
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.key_maintenance import maintain_group_keys
+from fedvault.services.aggregator.key_rotation import confirm_group_key
 from fedvault.services.aggregator.messages import (
     AggregatorRequest,
+    ConfirmGroupKey,
     RelayShard,
     ReportBusy,
     ReportUnreadable,
@@ -89,6 +91,8 @@ class Aggregator:
                 if self._runner is None:
                     raise UnavailableError("the aggregator is between rounds")
                 return self._runner.publisher.handle_store_request(request)
+            case ConfirmGroupKey():
+                return confirm_group_key(self._context, identity.organization, request)
             case RelayShard():
                 return self._relay.forward(identity.organization, request)
         return None
@@ -105,6 +109,8 @@ class Aggregator:
 
     async def _run_round(self, workers: WorkerPool, models: dict[int, bytes]) -> None:
         context, head = self._context, self._context.ledger.head
+        while head.round_config.awaits_keys:
+            head = await self.wait_for_head(head.header.height + 1)
         round_number = head.state.round.number
         try:
             async with open_task_group() as tasks:
@@ -154,8 +160,8 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
     """Return when the ledger names another key or address."""
     home, config = options.home, ledger.head.config
     key, address = _select_identity(options, config)
-    keyring = Keyring(home, "aggregator-decryption")
-    aggregator = Aggregator(Context(home, key, pool, ledger, keyring, NodeHealth()))
+    context = Context(home, key, pool, ledger, Keyring(home, "aggregator-decryption"), NodeHealth())
+    aggregator = Aggregator(context)
     server = Server(key, aggregator.handle_call, AggregatorRequest, is_authorized=aggregator.is_authorized)
 
     async def wait_for_other_identity() -> None:
@@ -168,13 +174,13 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
                 if (next_key.public_key, next_address) != (key.public_key, address):
                     return
 
-    maintainer = GroupKeyMaintainer(ledger, keyring, lambda: [key])
-    rank = config.aggregators.index(home.name) if home.name in config.aggregators else len(config.aggregators)
     try:
         if address:
             await server.start(address)
         async with start_tasks(
-            wait_for_other_identity(), maintainer.run(aggregator.wait_for_change, rank), aggregator.run()
+            wait_for_other_identity(),
+            maintain_group_keys(context, aggregator.wait_for_change),
+            aggregator.run(),
         ) as tasks:
             finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             finished.pop().result()

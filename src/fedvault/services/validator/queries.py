@@ -12,11 +12,13 @@ from fedvault.formats.encoding import decode
 from fedvault.formats.state import BlobEntry, EvidenceEntry, FingerprintEntry, RoundState, State
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_config
 from fedvault.tasks import ConditionWaiters
 
 EVIDENCE_PAGE_SIZE = 10_000
+GROUP_KEY_PAGE_BYTES = 2**18
 QUERY_WAIT_MS = 10_000
 
 
@@ -90,6 +92,18 @@ class LedgerQueries:
         proof = prover.create_record_proof(ledger, ledger_index, request.epoch)
         return requests.FoundRecord(proof, entry.holders if entry else ())
 
+    def _read_group_keys(self, query: requests.GroupKeyQuery) -> list[Raw]:
+        rows, byte_count = [], 0
+        for generation in range(query.first.generation, query.last_generation + 1):
+            row = self.ledger.tables.read_value(
+                build_group_key_row(replace(query.first, generation=generation))
+            )
+            if row is None or byte_count >= GROUP_KEY_PAGE_BYTES:
+                break
+            rows.append(Raw(row))
+            byte_count += len(row)
+        return rows
+
     def _run_query(self, query: requests.Query, record_count: int) -> object:
         tables = self.ledger.tables
         match query:
@@ -110,6 +124,8 @@ class LedgerQueries:
             case requests.ProposalQuery(digest):
                 index = tables.get(build_key(Table.UNIQUE, 0, f"executed/{digest.hex()}"), int)
                 return index if index is not None and index < record_count else None
+            case requests.GroupKeyQuery():
+                return self._read_group_keys(query)
             case requests.EvidenceQuery(first_index):
                 start, end = build_key(Table.EVIDENCE, first_index), build_key(Table.EVIDENCE, record_count)
                 rows = self.ledger.store.scan_values(start, end, EVIDENCE_PAGE_SIZE)

@@ -185,6 +185,7 @@ class Validator:
             now,
             None if deadline_ms is None else now + (deadline_ms - get_time_ms()) / 1000,
             replica.get_gauges(),
+            head.round_config.awaits_keys,
         )
 
     async def _answer_request(self, sender: bytes, request: ClientRequest) -> object:

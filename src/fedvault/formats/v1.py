@@ -1,0 +1,55 @@
+"""The records that only a version 1 ledger has, and the record that upgrades it."""
+
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.formats.config import Group, GroupKey, WrappedSecret
+from fedvault.formats.encoding import PublicKey, Signature, Struct, Unsigned
+
+
+class GroupKeyRecord(Struct, frozen=True, tag="group_key"):
+    """The signer generated or unwrapped `key`, the next generation, and signs it with tag GROUP_KEY.
+
+    `signer_key` is an aggregator's key or an auditor's client key.
+    """
+
+    key: GroupKey
+    signer_key: PublicKey
+    signature: Signature
+
+
+class Share(Struct, frozen=True):
+    """The secret of a generation that has taken effect, wrapped to one reader."""
+
+    group: Group
+    generation: Unsigned
+    wrapped: WrappedSecret
+
+
+class ShareRecord(Struct, frozen=True, tag="key_share"):
+    """`signer_key`, a client key or an aggregator's key, signs `shares` with tag KEY_SHARE."""
+
+    shares: Annotated[tuple[Share, ...], Meta(min_length=1, max_length=1000)]
+    signer_key: PublicKey
+    signature: Signature
+
+
+class ShareRejectionRecord(Struct, frozen=True, tag="key_share_rejection"):
+    """A reader deletes a wrapped secret of its own that does not unwrap, so that another can replace it.
+
+    `signer_key`, the reader's client key or aggregator key, signs `share` with tag KEY_SHARE_REJECTION.
+    """
+
+    share: Share
+    signer_key: PublicKey
+    signature: Signature
+
+
+class UpgradeRecord(Struct, frozen=True, tag="upgrade"):
+    """The last record of version 1. It needs no signature: only validators that know `version` commit it."""
+
+    version: Literal[2]
+
+
+Version1Record: TypeAlias = GroupKeyRecord | ShareRecord | ShareRejectionRecord | UpgradeRecord

@@ -1,0 +1,104 @@
+"""Rules for group keys: how a generation takes effect, and how it reaches a later reader."""
+
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.config import Config, GroupKey, KeyId, WrappedSecret
+from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
+from fedvault.formats.records import compute_record_digest
+from fedvault.ledger.authorization import check_aggregator_signatures
+from fedvault.ledger.budgets import SHARE_BYTES, measure_record
+from fedvault.ledger.readers import list_entitled_readers, list_reader_keys, list_readers
+from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.transition import Transition, find_config
+
+
+def build_group_key_row(key_id: KeyId) -> bytes:
+    return build_key(Table.GROUP_KEY, key_id.generation, f"{key_id.group}/{key_id.task}")
+
+
+def put_group_keys(tables: Tables, *keys: GroupKey) -> None:
+    for key in keys:
+        tables.put(build_group_key_row(key.key_id), key)
+
+
+def find_parent_key_id(transition: Transition) -> KeyId | None:
+    """Return the generation that encrypts the current round's parent."""
+    parent = transition.state.round.parent
+    parent_round = parent and transition.find_round(parent.round_number)
+    config = parent_round and find_config(transition.tables, parent_round.config_digest)
+    return config.get_group_key("models").key_id if config else None
+
+
+def check_next_generation(config: Config, key: GroupKey) -> None:
+    """Check that `key` is due after `config`, and is wrapped to exactly the group's readers."""
+    current = config.get_group_key(key.group)
+    if key.needs_rotation or key.version != config.version:
+        raise InvalidInputError(f"a new generation must have version {config.version}, and need no rotation")
+    if not current.needs_rotation or key.key_id != replace(current.key_id, generation=current.generation + 1):
+        raise RefusedError(f"generation {key.generation} of the {key.group} key is not due", "replay")
+    if [item.reader_key for item in key.wrapped_secrets] != list_reader_keys(config, key.group):
+        raise RefusedError(f"the new {key.group} key is not wrapped to exactly its readers", "replay")
+
+
+def build_confirmation(config: Config, key: GroupKey) -> tuple[GroupKey, list[str]]:
+    """Return what aggregators sign. With the readers' names, it is void once its proposer has left."""
+    return key, [reader.name for reader in list_readers(config, key.group)]
+
+
+def apply_key_generation(transition: Transition, record: KeyGenerationRecord) -> None:
+    """The generation applies from the next round, or at once if the current round awaits it."""
+    key, config, round_config = record.key, transition.config, transition.round_config
+    transition.claim_unique(0, f"key_generation/{compute_record_digest(record).hex()}")
+    check_next_generation(config, key)
+    if transition.verify_signatures:
+        check_aggregator_signatures(
+            transition.genesis, config, Tag.KEY_GENERATION, build_confirmation(config, key), record.signatures
+        )
+    put_group_keys(transition.tables, key)
+    transition.put_config(config.replace_group_key(config.get_group_key(key.group), key))
+    if (round_key := round_config.get_group_key(key.group)).needs_rotation:
+        transition.put_round_config(round_config.replace_group_key(round_key, key))
+
+
+def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> None:
+    """The ledger cannot check a ciphertext. It keeps every signer's, so an invalid one displaces none."""
+    roles = ("aggregator", "auditor", "member")
+    signer = transition.authenticate(
+        record.signer_key, roles, Tag.SECRET_SHARES, record.shares, record.signature
+    )
+    if not transition.has_history:
+        return
+    transition.claim_unique(0, f"secret_shares/{compute_record_digest(record).hex()}")
+    SHARE_BYTES.charge(transition, signer.name, measure_record(record))
+    additions: dict[KeyId, list[WrappedSecret]] = {}
+    for share in record.shares:
+        additions.setdefault(share.key_id, []).append(share.wrapped)
+    config, round_config, parent_key_id = (
+        transition.config,
+        transition.round_config,
+        find_parent_key_id(transition),
+    )
+    for key_id, wrapped_secrets in additions.items():
+        subject = f"generation {key_id.generation} of the {key_id.group} key"
+        key = transition.tables.get(build_group_key_row(key_id), GroupKey)
+        if key is None:
+            raise RefusedError(f"task {key_id.task!r} has no {subject}", "not_found")
+        entitled = {
+            item.key for item in list_entitled_readers(config, round_config, key_id, key_id == parent_key_id)
+        }
+        if not set(key.wrapped_secrets).isdisjoint(wrapped_secrets):
+            raise RefusedError(f"a recipient already has {subject}", "replay")
+        for item in wrapped_secrets:
+            slot = build_key(
+                Table.SHARE, compute_digest(Tag.SECRET_SHARES, (key_id, item.reader_key, signer.name))
+            )
+            if item.reader_key not in entitled or transition.tables.read_value(slot):
+                raise RefusedError(
+                    f"a recipient may not have {subject}, or has it from {signer.name}", "replay"
+                )
+            transition.tables.put(slot, transition.ledger_index)
+        put_group_keys(
+            transition.tables, replace(key, wrapped_secrets=(*key.wrapped_secrets, *wrapped_secrets))
+        )

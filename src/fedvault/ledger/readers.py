@@ -1,0 +1,65 @@
+"""Who reads each group, which generations of its key they may have, and when a change rotates it."""
+
+from typing import NamedTuple
+
+from fedvault.formats.config import GROUPS, Config, Group, KeyId, Role
+
+
+class Reader(NamedTuple):
+    """A party that reads a group. `name` is that of its Identity, and `key` its decryption key."""
+
+    role: Role
+    name: str
+    key: bytes
+
+
+def list_readers(config: Config, group: Group) -> list[Reader]:
+    aggregators = config.active_aggregators.items()
+    readers = [Reader("aggregator", f"{name}-aggregator", item.decryption_key) for name, item in aggregators]
+    auditors = [item for item in config.auditors if item.state == "active"]
+    readers += [Reader("auditor", item.name, item.decryption_key) for item in auditors]
+    if group == "models" or config.update_readers == "members":
+        readers += [
+            Reader("member", name, item.decryption_key) for name, item in config.active_members.items()
+        ]
+    return readers
+
+
+def list_reader_keys(config: Config, group: Group) -> list[bytes]:
+    """Return the distinct decryption keys to which a new generation is wrapped, in order."""
+    return list(dict.fromkeys(reader.key for reader in list_readers(config, group)))
+
+
+def list_entitled_readers(
+    config: Config, round_config: Config, key_id: KeyId, is_parent_key: bool
+) -> list[Reader]:
+    """Return the readers with which an existing generation may be shared.
+
+    Auditors get every generation. An `updates` generation also opens earlier rounds, so the only other
+    recipients are aggregators, for the round that uses it. `is_parent_key` is for that round's parent model.
+    """
+    readers, round_key = list_readers(config, key_id.group), round_config.get_group_key(key_id.group)
+    if key_id.group == "models" and (is_parent_key or key_id.generation >= round_key.generation):
+        return readers
+    is_in_use = key_id == round_key.key_id and not round_key.needs_rotation
+    roles = ("auditor", "aggregator") if is_in_use else ("auditor",)
+    return [reader for reader in readers if reader.role in roles]
+
+
+def request_due_rotations(previous: Config, config: Config) -> Config:
+    """Return `config`, which replaces `previous`, with the rotations that its readers require.
+
+    A group rotates when a reader or its key leaves. `updates` also rotates for a new reader other than an
+    auditor, because the generation in force opens earlier rounds.
+    """
+    auditor_keys = {auditor.decryption_key for auditor in config.auditors}
+    for group in GROUPS:
+        before, after = set(list_readers(previous, group)), set(list_readers(config, group))
+        left, joined = {item.key for item in before - after}, {item.key for item in after - before}
+        if config.version == 1:
+            # Version 1 compared only the keys, which were distinct.
+            left, joined = left - joined, joined - left
+        has_new_reader = joined - auditor_keys or previous.update_readers != config.update_readers
+        if left or (group == "updates" and has_new_reader):
+            config = config.request_rotation(group)
+    return config

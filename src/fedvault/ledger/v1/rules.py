@@ -1,0 +1,24 @@
+"""The kinds of record whose rule differs in version 1. The others have the rule of `ledger.rules`."""
+
+from typing import Any
+
+from fedvault.formats import v1
+from fedvault.ledger import governance
+from fedvault.ledger.transition import Rule, Transition
+from fedvault.ledger.v1 import group_keys
+from fedvault.ledger.v1.upgrade import apply_upgrade
+
+
+def _apply_governance(transition: Transition, record: Any) -> None:
+    previous = transition.config
+    governance.RULES[type(record)](transition, record)
+    group_keys.discard_outdated_keys(transition, previous)
+
+
+VERSION_1_RULES: dict[type, Rule] = {
+    **dict.fromkeys(governance.RULES, _apply_governance),
+    v1.GroupKeyRecord: group_keys.apply_group_key,
+    v1.ShareRecord: group_keys.apply_shares,
+    v1.ShareRejectionRecord: group_keys.apply_share_rejection,
+    v1.UpgradeRecord: apply_upgrade,
+}

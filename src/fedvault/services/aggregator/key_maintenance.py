@@ -1,0 +1,57 @@
+"""An aggregator's background task for the group keys: it rotates them, and shares them with new readers."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from fedvault.client.ledger_client import Head
+from fedvault.errors import FedvaultError
+from fedvault.governance.key_sharing import KeySharer
+from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.key_rotation import rotate_due_keys
+from fedvault.tasks import gather_all
+
+RETRY_SECONDS = 1.0
+STAGGER_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+async def _repeat_when_due(
+    context: Context,
+    wait_for_change: Callable[[], Awaitable[None]],
+    is_due: Callable[[Head], Awaitable[object]],
+    action: Callable[[], Awaitable[None]],
+) -> None:
+    """An aggregator first waits in proportion to its rank, so that usually only one runs `action`."""
+    while True:
+        head, name = context.ledger.head, context.home.name
+        try:
+            if head.config.version > 1 and name in head.config.aggregators and await is_due(head):
+                await asyncio.sleep(head.config.aggregators.index(name) * STAGGER_SECONDS)
+                await action()
+            if context.ledger.head is head:
+                await wait_for_change()
+        except FedvaultError as error:
+            logger.warning("cannot maintain the group keys: %s", error)
+            await asyncio.sleep(RETRY_SECONDS)
+
+
+async def maintain_group_keys(context: Context, wait_for_change: Callable[[], Awaitable[None]]) -> None:
+    """Run until cancelled. `wait_for_change` returns once the ledger's head may be newer."""
+    sharer = KeySharer(context.ledger, context.keyring, lambda: [context.key])
+
+    async def is_rotation_due(head: Head) -> bool:
+        return head.config.awaits_keys
+
+    async def is_sharing_due(head: Head) -> bool:
+        return bool(await sharer.list_current_shares(head, is_stalled=head.state.round.phase == "closed"))
+
+    repeat = partial(_repeat_when_due, context, wait_for_change)
+    await gather_all(
+        [
+            repeat(is_rotation_due, partial(rotate_due_keys, context)),
+            repeat(is_sharing_due, sharer.share_current_keys),
+        ]
+    )

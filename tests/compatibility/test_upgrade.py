@@ -1,0 +1,97 @@
+"""A chain that release 0.1 wrote, with every kind of record, executes and upgrades."""
+
+import lzma
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from fedvault.audit.chain import ChainReplay, create_genesis_opening
+from fedvault.errors import UnavailableError
+from fedvault.formats.blocks import BlockBatch
+from fedvault.formats.config import GroupKey
+from fedvault.formats.encoding import decode, encode
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.v1 import UpgradeRecord
+from fedvault.ledger.chain import Ledger
+from fedvault.ledger.group_keys import build_group_key_row
+from fedvault.ledger.rules import RULES_BY_VERSION
+from tests.support.consortium import Consortium, create_member, get_key
+from tests.support.governance import create_key_rotation
+from tests.support.memory_store import MemoryStore
+from tests.support.repair import get_entry
+
+CHAIN_BYTES = lzma.decompress((Path(__file__).parent / "chains" / "0.1.0.msgpack.xz").read_bytes())
+GENESIS, BATCH = decode(CHAIN_BYTES, tuple[Genesis, BlockBatch])
+
+
+@pytest.fixture
+def consortium():
+    consortium = Consortium(7, version=1)
+    assert consortium.genesis == GENESIS
+    # The chain also names these keys.
+    create_member(7), get_key("member-04", "validator/0"), get_key("new", "storage")
+    return consortium
+
+
+@pytest.fixture
+def ledger():
+    ledger = Ledger(GENESIS, MemoryStore())
+    ledger.apply_batch(BATCH)
+    return ledger
+
+
+def test_chain_has_every_kind_of_record_and_keeps_its_encoding():
+    assert {type(record) for block in BATCH.blocks for record in block.records} == {*RULES_BY_VERSION[1]} - {
+        UpgradeRecord
+    }
+    assert encode((GENESIS, BATCH)) == CHAIN_BYTES
+
+
+def test_audit_executes_the_chain_with_its_signatures():
+    with closing(ChainReplay(GENESIS, create_genesis_opening(GENESIS))) as replay:
+        for block in BATCH.blocks:
+            replay.apply_block(block)
+        assert replay.head.header == BATCH.anchor.commit.header
+
+
+def test_validator_accepts_no_new_version_1_block():
+    ledger, block = Ledger(GENESIS, MemoryStore()), BATCH.blocks[0]
+    with pytest.raises(UnavailableError, match="version 1"):
+        ledger.check_record(block.records[0])
+    with pytest.raises(UnavailableError, match="version 1"):
+        ledger.execute_block(ledger.head, block)
+    assert ledger.build_block(ledger.head, 0, 1, block.records).block.records == ()
+
+
+def test_upgrade_ends_the_epoch_and_the_round_and_keeps_updates_and_keys(consortium, ledger):
+    before, saved = ledger.head, get_entry(ledger, 4, "member-00")
+    after = consortium.commit(ledger, UpgradeRecord(2))
+    assert (after.state.epoch, after.state.round.number) == (before.state.epoch + 1, 5)
+    assert (after.state.round.parent, after.state.proposals) == (
+        before.state.round.parent,
+        before.state.proposals,
+    )
+    assert before.state.pending_keys and not after.state.pending_keys
+    assert saved and get_entry(ledger, 4, "member-00") == saved
+    for key in before.config.group_keys:
+        assert ledger.tables.get(build_group_key_row(key.key_id), GroupKey) == key
+    with pytest.raises(UnavailableError, match="new group keys"):
+        ledger.check_record(consortium.create_update(after, "member-00"))
+    consortium.rotate_due_keys(ledger)
+    assert [(key.version, key.generation) for key in ledger.head.round_config.group_keys] == [(2, 1), (2, 18)]
+    consortium.commit(
+        ledger, consortium.create_update(ledger.head, "member-00", fingerprint=saved.fingerprint)
+    )
+    consortium.commit(ledger, create_key_rotation(consortium, ledger.head, "member-01", "submit"))
+
+
+def test_upgrade_before_model_0_keeps_round_0(consortium):
+    ledger = Ledger(GENESIS, MemoryStore())
+    consortium.commit(ledger, UpgradeRecord(2))
+    with pytest.raises(UnavailableError, match="new group keys"):
+        ledger.check_record(consortium.create_model(ledger.head))
+    consortium.rotate_due_keys(ledger)
+    consortium.commit(ledger, consortium.create_model(ledger.head))
+    consortium.run_round(ledger)
+    assert ledger.head.state.round.parent.round_number == 1

@@ -1,0 +1,191 @@
+"""The rules for generations and shares of the group keys, applied to a ledger in memory."""
+
+from contextlib import suppress
+from itertools import product
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats import governance as formats
+from fedvault.formats import v1
+from fedvault.formats.config import DEFAULT_TASK, GROUPS, GroupKey, KeyId, WrappedSecret
+from fedvault.formats.encoding import encode
+from fedvault.formats.key_records import SecretShare
+from fedvault.ledger.budgets import KEY_ROTATIONS
+from fedvault.ledger.group_keys import build_group_key_row
+from fedvault.ledger.transition import DuplicateRecordError
+from tests.support.consortium import create_digest, create_member
+from tests.support.governance import create_auditor
+from tests.support.ledger_scenario import Scenario
+
+REPLACE_AGGREGATOR = formats.SetAggregators(("member-06",), ("member-02",))
+
+
+@pytest.fixture
+def scenario():
+    return Scenario()
+
+
+def create_generation(scenario, group, **options):
+    return scenario.consortium.create_key_generation(scenario.ledger.head, group, **options)
+
+
+def create_share(group, generation, reader_key, ciphertext=bytes(range(80))):
+    return SecretShare(KeyId(DEFAULT_TASK, group, generation), WrappedSecret(reader_key, ciphertext))
+
+
+def list_due_groups(scenario):
+    return [key.group for key in scenario.config.group_keys if key.needs_rotation]
+
+
+def list_round_generations(scenario):
+    return [key.generation for key in scenario.ledger.head.round_config.group_keys]
+
+
+def test_generation_needs_the_aggregator_threshold_and_exactly_the_readers(scenario):
+    record = create_generation(scenario, "updates")
+    key = record.key
+    scenario.assert_refused(record, match="not due")
+    scenario.commit_changes(formats.RotateGroupKey("updates"))
+    for signers in (["member-00"], ["member-00"] * 2, ["member-00", "member-06"]):
+        scenario.assert_refused(create_generation(scenario, "updates", signers=signers), match="aggregator")
+    scenario.assert_refused(replace(record, key=replace(key, public_key=bytes(32))), match="signature")
+    for invalid in (
+        replace(key, generation=2),
+        replace(key, task="other"),
+        replace(key, version=1),
+        replace(key, needs_rotation=True),
+        replace(key, wrapped_secrets=key.wrapped_secrets[1:]),
+        replace(key, wrapped_secrets=(*key.wrapped_secrets, WrappedSecret(bytes(32), b""))),
+    ):
+        scenario.assert_refused(
+            create_generation(scenario, "updates", key=invalid), (RefusedError, InvalidInputError)
+        )
+    scenario.commit(record)
+    scenario.assert_refused(record, DuplicateRecordError)
+    assert scenario.config.get_group_key("updates") == key
+    assert list_round_generations(scenario) == [0, 0]
+    scenario.run_round()
+    assert list_round_generations(scenario) == [1, 0]
+
+
+def test_version_1_records_are_invalid(scenario):
+    key = create_generation(scenario, "updates").key
+    for record in (v1.UpgradeRecord(2), v1.GroupKeyRecord(key, bytes(32), bytes(64))):
+        scenario.assert_refused(record, InvalidInputError, "version 2 ledger takes no")
+
+
+def test_generation_is_void_once_a_reader_leaves(scenario):
+    scenario.commit_changes(formats.RotateGroupKey("models"))
+    record = create_generation(scenario, "models")
+    scenario.commit_changes(formats.SetState("member-06", "suspended"))
+    assert list_due_groups(scenario) == ["models"]
+    scenario.assert_refused(record, match="readers")
+
+
+def test_registering_a_generations_public_key_does_not_block_it(scenario):
+    scenario.commit_changes(REPLACE_AGGREGATOR)
+    public_key = create_member(9).decryption_key
+    key = replace(create_generation(scenario, "updates").key, public_key=public_key)
+    scenario.commit(scenario.create_edit("member-02", formats.SetKey("aggregator-decryption", public_key)))
+    scenario.commit(create_generation(scenario, "updates", key=key))
+    assert list_due_groups(scenario) == ["models"]
+
+
+def test_round_takes_no_update_under_the_key_of_a_former_reader(scenario):
+    scenario.commit_changes(REPLACE_AGGREGATOR, formats.RollBack(0, create_digest("model", 0)))
+    scenario.commit_changes(formats.SetWeight("member-01", 99))
+    old_update = scenario.consortium.create_update(scenario.ledger.head, "member-00")
+    for group in GROUPS:
+        update = scenario.consortium.create_update(scenario.ledger.head, "member-00")
+        scenario.assert_refused(update, UnavailableError, "new group keys")
+        scenario.commit(create_generation(scenario, group))
+    assert (scenario.state.round.number, list_round_generations(scenario)) == (2, [1, 1])
+    assert scenario.ledger.head.round_config.members[1].weight == 2
+    scenario.assert_refused(old_update, InvalidInputError, "key_generation=0")
+    scenario.run_round()
+
+
+def test_keys_rotate_by_age_and_block_only_an_overdue_round(scenario):
+    scenario.commit_changes(formats.SetParameters(key_rotation_rounds=3))
+    generations = []
+    for _ in range(8):
+        assert not scenario.ledger.head.round_config.awaits_keys
+        generations.append(list_round_generations(scenario))
+        scenario.run_round()
+    assert generations == [[index // 3] * 2 for index in range(8)]
+    scenario.commit_changes(formats.RollBack(8, create_digest("model", 8)))
+    assert scenario.ledger.head.round_config.awaits_keys
+
+
+def test_rotations_of_a_decryption_key_are_limited_and_do_not_grow_the_config(scenario):
+    sizes = set()
+    for _ in range(KEY_ROTATIONS.capacity):
+        scenario.commit(scenario.create_key_rotation("member-06", "decryption"))
+        scenario.commit(create_generation(scenario, "models"))
+        sizes.add(len(encode(scenario.config)))
+    assert len(sizes) == 1
+    scenario.run_round()
+    for key_name in ("decryption", "aggregator-decryption", "validator"):
+        scenario.assert_refused(scenario.create_key_rotation("member-06", key_name), match="in round 144")
+
+
+def test_new_aggregator_rotates_the_updates_key_and_new_auditor_does_not(scenario):
+    scenario.commit_changes(formats.AddAuditor(create_auditor("auditor-1")))
+    scenario.commit_changes(formats.AddMember(create_member(7)))
+    assert list_due_groups(scenario) == []
+    scenario.commit_changes(
+        formats.SetAggregators(("member-07",), ()), formats.SetParameters(aggregator_threshold=3)
+    )
+    assert list_due_groups(scenario) == ["updates"]
+
+
+def test_new_readers_get_only_the_generations_of_their_role(scenario):
+    for _ in range(2):
+        scenario.commit_changes(*map(formats.RotateGroupKey, GROUPS))
+        scenario.run_round()
+    # Round 3 has generation 2; its parent, model 2, has generation 1.
+    member, auditor = create_member(7), create_auditor("auditor-1")
+    scenario.commit_changes(
+        formats.AddMember(member),
+        formats.AddAuditor(auditor),
+        formats.SetAggregators(("member-07",), ("member-00",)),
+    )
+
+    def find_shareable(reader_key):
+        shareable = set()
+        for group, generation in product(GROUPS, range(4)):
+            with suppress(RefusedError):
+                scenario.ledger.check_record(
+                    scenario.create_shares("auditor-0", create_share(group, generation, reader_key))
+                )
+                shareable.add((group, generation))
+        return shareable
+
+    assert len(find_shareable(auditor.decryption_key)) == 6
+    assert find_shareable(member.decryption_key) == {("models", 1), ("models", 2)}
+    assert find_shareable(member.aggregator.decryption_key) == {("models", 1), ("models", 2), ("updates", 2)}
+    assert find_shareable(create_member(8).decryption_key) == set()
+    scenario.commit(scenario.create_shares("member-01", create_share("models", 1, member.decryption_key)))
+    scenario.commit_changes(
+        formats.RollBack(1, create_digest("model", 1)), formats.SetParameters(update_readers="members")
+    )
+    assert find_shareable(member.decryption_key) == {("models", 0), ("models", 2)}
+    assert find_shareable(member.aggregator.decryption_key) == {("models", 0), ("models", 2)}
+
+
+def test_each_signer_shares_once_and_displaces_no_other_share(scenario):
+    reader_key = scenario.config.members[1].decryption_key
+    invalid, other, valid = (create_share("models", 0, reader_key, bytes([index]) * 80) for index in range(3))
+    scenario.assert_refused(scenario.create_shares("member-00", invalid, other), match="has it from")
+    scenario.assert_refused(scenario.create_shares("member-00-validator", invalid), match="needs the key")
+    record = scenario.create_shares("member-00", invalid)
+    scenario.assert_refused(replace(record, shares=(other,)), match="signature")
+    scenario.commit(record)
+    scenario.assert_refused(record, DuplicateRecordError)
+    scenario.assert_refused(scenario.create_shares("member-00", other), match="has it from")
+    scenario.commit(scenario.create_shares("auditor-0", valid))
+    scenario.assert_refused(scenario.create_shares("member-02", valid), match="already has")
+    key = scenario.ledger.tables.get(build_group_key_row(valid.key_id), GroupKey)
+    assert key.wrapped_secrets == (invalid.wrapped, valid.wrapped)
