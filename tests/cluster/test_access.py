@@ -1,9 +1,9 @@
 """An outsider, or an identity without the role, gets nothing from any server."""
 
 import pytest
-from blake3 import blake3
 
 from fedvault import RefusedError
+from fedvault.client.node_probes import compute_challenge_digest
 from fedvault.consensus.messages import Envelope
 from fedvault.errors import FedvaultError
 from fedvault.formats import requests, storage_requests
@@ -110,7 +110,7 @@ def test_challenge_returns_a_keyed_hash_and_no_ciphertext(ended, key_name):
     # A call without `into` fails if its reply has a body.
     challenge = storage_requests.ChallengeShard(blob, 0, 0, 1, nonce)
     answer = call_node(cluster, (COMPETITOR, key_name), challenge, object, holder.name)
-    assert answer == [table, blake3(shard, key=nonce).digest()]
+    assert answer == [table, compute_challenge_digest(nonce, holder.node_id, shard)]
 
 
 def test_member_cannot_read_the_update_of_another(ended):

@@ -230,6 +230,11 @@ class AssignmentDatabase:
         query = f"SELECT {_KEY_COLUMNS}, size FROM unassigned WHERE sender = ? AND round >= ?"
         return [(ShardKey(*key), size) for *key, size in self._execute(query, (sender, first_round))]
 
+    def count_sender_shards(self, key: ShardKey) -> int:
+        """Return the number of files from the sender of the file `key`, or 0 if it has no sender."""
+        query = f"SELECT count(*) FROM unassigned WHERE sender = (SELECT sender FROM unassigned WHERE {_KEY})"
+        return int(self._execute(query, key).fetchone()[0])
+
     def add_unassigned(self, key: ShardKey, size: int, sender: str | None, check_at: float) -> None:
         query = "INSERT INTO unassigned VALUES (?, ?, ?, ?, ?, ?, NULL, ?) ON CONFLICT DO NOTHING"
         self._execute(query, (*key, size, sender, check_at))
@@ -242,9 +247,8 @@ class AssignmentDatabase:
             (encode(entry), any(entry.generations), entry.blob.header.round_number, entry.blob.shard_root),
         )
 
-    def postpone_unassigned(self, key: ShardKey, check_at: float, *, clear_sender: bool) -> None:
-        query = f"UPDATE unassigned SET check_at = ?, sender = CASE WHEN NOT ? THEN sender END WHERE {_KEY}"
-        self._execute(query, (check_at, clear_sender, *key))
+    def postpone_unassigned(self, key: ShardKey, check_at: float) -> None:
+        self._execute(f"UPDATE unassigned SET check_at = ? WHERE {_KEY}", (check_at, *key))
 
     def delete_unassigned(self, key: ShardKey) -> None:
         self._execute(f"DELETE FROM unassigned WHERE {_KEY}", key)

@@ -5,9 +5,12 @@ import logging
 import secrets
 from contextlib import suppress
 
-from blake3 import blake3
-
-from fedvault.client.node_probes import compute_probe_interval, probe_node, send_challenge
+from fedvault.client.node_probes import (
+    compute_challenge_digest,
+    compute_probe_interval,
+    probe_node,
+    send_challenge,
+)
 from fedvault.disk.assignments import FIRST_POSITION, get_position
 from fedvault.disk.shard_files import DamagedShardError, ShardKey
 from fedvault.errors import FedvaultError
@@ -36,7 +39,7 @@ async def verify_copy(node: Node, entry: BlobEntry, key: ShardKey) -> bool:
         digest = await send_challenge(node.pool, node.consortium_id, holder, request)
         with suppress(DamagedShardError):
             _, data = await node.read_shard(entry.blob, key, stripes)
-            return digest == blake3(data, key=request.nonce).digest()
+            return digest == compute_challenge_digest(request.nonce, holder.node_id, data)
     except FedvaultError:
         return False
     return True
@@ -89,8 +92,9 @@ class Challenger:
         ]
         self.suspects = {node_id: entry for node_id, entry in self.suspects.items() if node_id in candidates}
         probes = dict([secrets.choice(list(self.suspects.items()))]) if self.suspects else {}
-        if others := [node_id for node_id in candidates if node_id not in self.suspects]:
-            node_id = secrets.choice(others)
+        # A suspect gets other blobs too, because validators ignore one that nobody can repair.
+        if candidates:
+            node_id = secrets.choice(candidates)
             probes[node_id] = self._select_shared_blob(node_id)
         # Its own pool, because kept connections between all pairs of nodes would cost memory for nothing.
         pool = ConnectionPool(node.key)

@@ -1,30 +1,40 @@
-"""Garbage collection: files that the ledger will never assign to this node go to the trash."""
+"""Garbage collection: files that the ledger will never assign to this node go to the trash.
+
+A receipt is only a claim, so a copy of a certified shard stays until its holder has proved that it has it.
+"""
 
 import asyncio
+import logging
 import time
 from contextlib import suppress
 from enum import Enum, auto
 
 from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.disk.shard_files import ShardKey
-from fedvault.errors import FedvaultError
+from fedvault.client.node_probes import find_confirming_holders
+from fedvault.disk.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.formats.config import Config
 from fedvault.formats.state import BlobEntry
-from fedvault.ledger.repair import compute_next_generation, find_movable_shards
+from fedvault.ledger.repair import compute_next_generation
+from fedvault.services.storage.challenges import verify_copy
 from fedvault.services.storage.node import Node
-from fedvault.services.storage.rebuilder import Rebuilder
 
 COLLECTION_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 15.0
 PENDING_RETRY_SECONDS = 3600.0
 TRASH_SECONDS = 86_400.0
 PURGE_INTERVAL_SECONDS = 3600.0
+# Below a repairer's upload limit, so that a holder that proves nothing cannot use that up.
+MAX_RETAINED_SHARDS_PER_SENDER = 64
+
+logger = logging.getLogger(__name__)
 
 
 class Verdict(Enum):
     KEEP = auto()
     DELETE = auto()
     DELETE_IF_COPIED = auto()
+    # DELETE_IF_COPIED if the ledger state is newer than the file, and otherwise KEEP.
+    ABOVE_NEXT_GENERATION = auto()
 
 
 def decide_collection(
@@ -33,43 +43,60 @@ def decide_collection(
     """Decide about the file `key`. Its blob's `entry` must be no older than `config` and `current_round`.
 
     Each reason to delete stays true in every later state of the ledger, so a stale node is safe.
-    DELETE_IF_COPIED also needs a verified read of the shard from its holder in `entry`.
     """
     if key.round_number >= current_round:
         return Verdict.KEEP
     if entry is None or entry.blob.shard_root != key.shard_root or key.shard_index >= len(entry.holders):
         return Verdict.DELETE
     holder, generation = entry.holders[key.shard_index], entry.generations[key.shard_index]
-    if (holder, generation) == (node_id, key.generation) or holder not in config.nodes:
+    if (holder, generation) == (node_id, key.generation) or not config.nodes.keys() >= set(entry.holders):
         return Verdict.KEEP
+    next_generation = compute_next_generation(config, entry, key.shard_index)
     # The receipt may still commit, unless the holder's reinstatement has made the ledger skip its generation.
-    if key.generation >= compute_next_generation(config, entry, key.shard_index):
+    if key.generation == next_generation:
         return Verdict.KEEP
-    # A file that was never assigned needs no read, which the reinstated holder could refuse.
-    return Verdict.DELETE if generation == 0 or key.generation > generation else Verdict.DELETE_IF_COPIED
-
-
-def _is_pending_move(key: ShardKey, entry: BlobEntry | None, config: Config) -> bool:
-    """Return whether a relocation could assign the file `key` under `config`."""
-    return (
-        entry is not None
-        and config.nodes.keys() >= set(entry.holders)
-        and key.shard_index in find_movable_shards(config, entry)
-        and key.generation == compute_next_generation(config, entry, key.shard_index)
-    )
+    return Verdict.DELETE_IF_COPIED if key.generation < next_generation else Verdict.ABOVE_NEXT_GENERATION
 
 
 class Collector:
-    def __init__(self, node: Node, rebuilder: Rebuilder) -> None:
-        self._node, self._database, self._rebuilder = node, node.database, rebuilder
+    def __init__(self, node: Node) -> None:
+        self._node, self._database = node, node.database
+        self._logged_holders: set[int] = set()
 
-    async def _is_copied(self, key: ShardKey, entry: BlobEntry) -> bool:
-        holder = self._node.replica.config.nodes.get(entry.holders[key.shard_index])
-        if self._node.may_read_peers and holder is not None and holder.state == "active":
-            with suppress(FedvaultError):
-                await self._rebuilder.download_shard(entry.blob, key.shard_index, holder.endpoint)
-                return True
-        return False
+    async def _is_redundant(self, key: ShardKey, entry: BlobEntry) -> bool:
+        """Return whether the certified shard in the file `key` is safe without that file.
+
+        A lying member could otherwise fill the disk with shards that it never proves. So for a move that
+        never committed, and above a sender's limit, it suffices that the other holders can rebuild the shard.
+        A file that was assigned to this node, or that it found on its disk, has no sender.
+        """
+        node = self._node
+        await node.pacer.wait_for_turn(compute_file_size(entry.blob.header))
+        if await verify_copy(node, entry, key):
+            return True
+        is_uncommitted = key.generation > entry.generations[key.shard_index]
+        if not is_uncommitted and self._database.count_sender_shards(key) <= MAX_RETAINED_SHARDS_PER_SENDER:
+            return False
+        holder = entry.holders[key.shard_index]
+        sources = await find_confirming_holders(
+            node.pool, node.consortium_id, node.replica.config, entry, holder
+        )
+        return len(sources) >= entry.blob.header.code.data_shards
+
+    def _retain_shard(self, key: ShardKey, entry: BlobEntry) -> None:
+        node, holder = self._node, entry.holders[key.shard_index]
+        logger.log(
+            logging.DEBUG if holder in self._logged_holders else logging.WARNING,
+            "keeping %s until %s proves that it has generation %d of it",
+            key.file_name,
+            node.replica.config.nodes[holder].name,
+            entry.generations[key.shard_index],
+        )
+        self._logged_holders.add(holder)
+        node.counters["unproven_copies"] += 1
+        # The delay grows with the queue, which bounds the rate of repeated challenges.
+        queue_factor = max(1, self._database.get_totals().unassigned_count / MAX_RETAINED_SHARDS_PER_SENDER)
+        self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS * queue_factor)
 
     async def _delete_shard(self, key: ShardKey) -> None:
         node = self._node
@@ -80,22 +107,32 @@ class Collector:
 
     async def _apply_verdict(self, key: ShardKey, entry: BlobEntry | None, verdict: Verdict) -> None:
         if verdict is Verdict.KEEP:
-            # A relocation that a correct repairer could have sent stops counting against its sender.
-            is_plausible = _is_pending_move(key, entry, self._node.replica.config)
-            check_at = time.time() + PENDING_RETRY_SECONDS
-            self._database.postpone_unassigned(key, check_at, clear_sender=is_plausible)
-        elif verdict is Verdict.DELETE or (entry is not None and await self._is_copied(key, entry)):
+            self._database.postpone_unassigned(key, time.time() + PENDING_RETRY_SECONDS)
+        elif entry is None or verdict is Verdict.DELETE or await self._is_redundant(key, entry):
             await self._delete_shard(key)
         else:
-            delay = RETRY_SECONDS if self._node.may_read_peers else PENDING_RETRY_SECONDS
-            self._database.postpone_unassigned(key, time.time() + delay, clear_sender=False)
+            self._retain_shard(key, entry)
 
-    async def _check_with_ledger(self, ledger: LedgerClient, key: ShardKey) -> None:
+    async def _fetch_verdict(self, ledger: LedgerClient, key: ShardKey) -> tuple[BlobEntry | None, Verdict]:
         """Ask the validators, so that a lost or corrupt row of the local database cannot delete a shard."""
         node, replica = self._node, self._node.replica
+        with suppress(DamagedShardError):
+            consortium_id, _ = await asyncio.to_thread(node.files.read_metadata, key)
+            if consortium_id != node.consortium_id:
+                logger.warning("keeping %s, which belongs to another consortium", key.file_name)
+                return None, Verdict.KEEP
         head = Head(replica.header, replica.state, replica.config, replica.round_config)
         entry = await node.fetch_entry(ledger, head, key)
-        verdict = decide_collection(key, node.node_id, entry, head.config, head.state.round.number)
+        return entry, decide_collection(key, node.node_id, entry, head.config, head.state.round.number)
+
+    async def _check_with_ledger(self, ledger: LedgerClient, key: ShardKey) -> None:
+        # A file that cannot be read or moved must not stay first in the queue.
+        self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS)
+        entry, verdict = await self._fetch_verdict(ledger, key)
+        if verdict is Verdict.ABOVE_NEXT_GENERATION:
+            head = await ledger.read_barrier()
+            await self._node.follower.wait_for_height(head.header.height, None)
+            entry, verdict = await self._fetch_verdict(ledger, key)
         await self._apply_verdict(key, entry, verdict)
 
     async def collect_garbage(self) -> None:
@@ -113,11 +150,10 @@ class Collector:
                     self._database.delete_unassigned(key)
                 continue
             verdict = decide_collection(key, node.node_id, entry, config, current_round)
-            # Without a read from the holder, only the validators' entry can delete a repaired shard.
-            if entry is None or verdict is Verdict.KEEP or (verdict is Verdict.DELETE and key.generation):
-                unknown.append(key)
-            else:
+            if verdict is Verdict.DELETE_IF_COPIED:
                 await self._apply_verdict(key, entry, verdict)
+            else:
+                unknown.append(key)
         if unknown:
             await node.pacer.wait_for_turn(2**20)
             async with node.connect_to_all_validators() as ledger:

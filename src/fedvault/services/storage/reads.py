@@ -3,8 +3,7 @@
 import asyncio
 from collections import defaultdict
 
-from blake3 import blake3
-
+from fedvault.client.node_probes import compute_challenge_digest
 from fedvault.disk.assignments import get_position
 from fedvault.disk.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.errors import InvalidInputError, RefusedError
@@ -149,4 +148,4 @@ class Reads:
             raise DamagedShardError(f"{key.file_name} is damaged")
         async with self._disk_slots[peer.name]:
             table, data = await node.read_shard(blob, key, stripes)
-        return ChallengeAnswer(table, blake3(data, key=request.nonce).digest())
+        return ChallengeAnswer(table, compute_challenge_digest(request.nonce, node.node_id, data))

@@ -53,7 +53,7 @@ class StorageServer:
         self._is_ready = asyncio.Event()
         self._uploads, self._reads, self._mirror = Uploads(node), Reads(node), Mirror(node)
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
-        self._collector = Collector(node, self._repairer.rebuilder)
+        self._collector = Collector(node)
         self._last_round_state = node.replica.state.round
         self._announced_rounds: dict[str, int] = {}
         node.follower.listeners.append(self._record_round_progress)

@@ -1,0 +1,124 @@
+"""Validators declare a node lost only for a shard that it could have rebuilt."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from fedvault.client.node_probes import MIN_PROBE_INTERVAL_SECONDS
+from fedvault.disk.home import Home
+from fedvault.errors import UnavailableError
+from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
+from fedvault.network.loop import run_event_loop
+from fedvault.network.pool import ConnectionPool
+from fedvault.services.storage.reads import Reads
+from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.faulty_servers import record_fault, start_faulty, wrap_method
+from tests.support.storage import (
+    SMALL_CODE,
+    get_gauge,
+    get_owner,
+    get_storage_status,
+    list_shard_files,
+    locate_shards,
+)
+
+SENDER = "member-00"
+# Enough to span several times lost_after_seconds at the shortest probe interval.
+REPORT_COUNT = 12
+
+
+def create_store(create_cluster):
+    cluster = create_cluster(6, storage=SMALL_CODE | {"lost_after_seconds": 2})
+    cluster.run_round()
+    return cluster
+
+
+def delete_shards(cluster, names):
+    """Delete the shards of SENDER's update, whose name is in each file's header."""
+    for name in names:
+        for path in list_shard_files(cluster, name):
+            if SENDER.encode() in path.read_bytes()[:1024]:
+                path.unlink()
+
+
+def list_lost_nodes(cluster):
+    return [node.name for node in get_storage_status(cluster).nodes if node.state == "lost"]
+
+
+def report_nodes(cluster, names):
+    """Report the nodes for SENDER's update to every validator, with a storage key of SENDER."""
+    config = cluster.genesis.config
+    node_ids = [node.node_id for node in config.nodes.values() if node.name in names]
+
+    async def send_reports():
+        pool = ConnectionPool(Home(cluster.get_home(SENDER)).load_signing_key("storage-0"))
+        for member in config.members:
+            for report in (ReportNode(node_id, BlobName(1, SENDER)) for node_id in node_ids):
+                await pool.call(member.validator, report, LossVote | None, timeout=TIMEOUT)
+        await pool.close()
+
+    run_event_loop(send_reports())
+
+
+def report_repeatedly(cluster, names):
+    for _ in range(REPORT_COUNT):
+        report_nodes(cluster, names)
+        time.sleep(MIN_PROBE_INTERVAL_SECONDS)
+
+
+def test_unreadable_blob_is_no_evidence_against_its_holders_and_hides_no_real_loss(create_cluster):
+    cluster = create_store(create_cluster)
+    holders = locate_shards(cluster, 1, SENDER)
+    cluster.pause(*holders)
+    delete_shards(cluster, holders)
+    cluster.resume(*holders)
+    report_repeatedly(cluster, holders)
+    assert list_lost_nodes(cluster) == []
+
+    name = max(holders, key=lambda name: get_gauge(cluster, name, "shard_count"))
+    bucket = cluster.get_data_directory(name) / "shards" / "0"
+    bucket.rename(bucket.with_name("discarded"))
+    bucket.touch()
+    assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
+
+
+def refuse_requests(method_name):
+    """Refuse the reads or the challenges of SENDER's updates."""
+
+    @wrap_method(Reads, method_name)
+    async def refuse(original, reads, peer, request):
+        if request.blob.header.member == SENDER:
+            record_fault()
+            raise UnavailableError("a false refusal")
+        return await original(reads, peer, request)
+
+
+def start_refusing_nodes(cluster, names, method_name):
+    """The validators are paused, so that they do not count the restart as an outage."""
+    validators = cluster.list_names("validator")
+    cluster.pause(*validators)
+    with ThreadPoolExecutor() as executor:
+        previous_pids = {*map(cluster.get_pid, names), None}
+        start = executor.submit(start_faulty, cluster, refuse_requests, names, method_name)
+        wait_until(lambda: previous_pids.isdisjoint(map(cluster.get_pid, names)))
+        cluster.resume(*validators)
+        start.result()
+
+
+def test_node_that_withholds_one_repairable_blob_is_declared_lost(create_cluster):
+    cluster = create_store(create_cluster)
+    name = locate_shards(cluster, 1, SENDER)[0]
+    start_refusing_nodes(cluster, [name], "answer_challenge")
+    assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
+
+
+def test_sender_that_confirms_its_shards_but_blocks_the_repair_gets_no_node_declared_lost(create_cluster):
+    """The sender holds 2 of the 6 + 2 shards, so a holder that loses a third cannot rebuild it."""
+    storage = {"data_shards": 6, "parity_shards": 2, "lost_after_seconds": 2}
+    cluster = create_cluster(storage_nodes=3, storage=storage)
+    cluster.run_round()
+    name = next(name for name in locate_shards(cluster, 1, SENDER) if get_owner(name) != SENDER)
+    start_refusing_nodes(cluster, cluster.list_names("storage", SENDER), "read_shard")
+    delete_shards(cluster, [name])
+    report_repeatedly(cluster, [name])
+    assert get_gauge(cluster, name, "damaged_shard_count") == 1
+    assert list_lost_nodes(cluster) == []
