@@ -8,6 +8,7 @@ from functools import partial
 from fedvault.client.hedging import NodeHealth
 from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.disk.owner_marker import check_marker, write_marker
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.config import Config
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
@@ -31,8 +32,8 @@ from fedvault.services.aggregator.messages import (
 from fedvault.services.aggregator.relay import Relay
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.worker_pool import WorkerLostError, WorkerPool
-from fedvault.services.runtime import ServiceOptions
-from fedvault.tasks import open_task_group, start_tasks
+from fedvault.services.runtime import KEY_POLL_SECONDS, ServiceOptions
+from fedvault.tasks import open_task_group, start_tasks, wait_at_most
 
 RETRY_SECONDS = 1.0
 
@@ -167,8 +168,8 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
     async def wait_for_other_identity() -> None:
         examined = config
         while True:
-            await aggregator.wait_for_change()
-            if ledger.head.config is not examined:
+            await wait_at_most(aggregator.wait_for_change(), KEY_POLL_SECONDS)
+            if ledger.head.config is not examined or key.public_key not in examined.identities:
                 examined = ledger.head.config
                 next_key, next_address = _select_identity(options, examined)
                 if (next_key.public_key, next_address) != (key.public_key, address):
@@ -190,6 +191,8 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
 
 async def run_aggregator(options: ServiceOptions) -> None:
     home, key_name = options.home, options.key_name
+    if not check_marker(options.data_directory, options.directory_owner):
+        write_marker(options.data_directory, options.directory_owner)
     pool = ConnectionPool(
         home.load_signing_key(key_name), load_keys=partial(home.load_signing_keys, key_name)
     )
