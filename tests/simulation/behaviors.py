@@ -9,9 +9,10 @@ from fedvault.consensus import messages
 from fedvault.consensus.messages import VOTE_TAGS, Proposal, Vote, VoteKind
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, decode_union, encode
-from fedvault.formats.round_records import CloseRecord, RestartRecord
+from fedvault.formats.round_records import CloseRecord
 from fedvault.ledger import chain
 from fedvault.ledger.prover import create_batch
+from fedvault.ledger.restarts import create_restart_record
 from fedvault.ledger.rules import apply_record
 
 
@@ -73,7 +74,13 @@ class Equivocating(Behavior):
                 self.generator.randbytes(32),
             )
             parent = self.generator.choice((self.get_parent(message), ledger.head))
-            record = RestartRecord(self.node.member, nonce, self.sign_value(Tag.RESTART, nonce))
+            record = create_restart_record(
+                ledger.genesis.consortium_id,
+                ledger._begin_transition(parent).tables,
+                self.node.member,
+                self.node.key,
+                nonce,
+            )
             deceived = self.select_recipients(recipients)
             self.transmit_proposal(
                 deceived, message, ledger.build_block(parent, header.epoch, header.view, [record])

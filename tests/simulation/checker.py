@@ -16,6 +16,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.ledger.proofs import Verifier
 from fedvault.ledger.prover import create_anchor
+from fedvault.ledger.restarts import RANDOM_NONCE_BYTES
 
 
 def count_tolerated_faults(validator_count):
@@ -33,7 +34,7 @@ class Checker:
         self.round_opened_ms = 0
         # For the open round's records: the (node, start count) pairs that accepted one before any cutoff.
         self.acceptors = defaultdict(set)
-        self._votes, self._required_heights, self._nonces = defaultdict(dict), {}, set()
+        self._votes, self._required_heights, self._nonce_heights = defaultdict(dict), {}, {}
 
     @property
     def head(self):
@@ -76,9 +77,9 @@ class Checker:
         if node in self._required_heights and node.replica.is_voting:
             expected = self._required_heights.pop(node)
             assert node.height >= expected, f"promise 9: {node} votes at height {node.height} < {expected}"
-        if node.disk_fault and node.nonce in self._nonces and node.log is not None and node.is_ready:
-            records = (record for block in node.store.blocks for record in block.records)
-            if any(isinstance(record, RestartRecord) and record.nonce == node.nonce for record in records):
+        if node.disk_fault and node.log is not None and node.is_ready:
+            height = self._nonce_heights.get(node.nonce[:RANDOM_NONCE_BYTES])
+            if height and node.height >= height:
                 node.disk_fault = None
 
     def _check_commit(self, node, snapshots):
@@ -111,7 +112,7 @@ class Checker:
             case EvidenceRecord():
                 self.evidence_slots.add((round_number, member))
             case RestartRecord(nonce=nonce):
-                self._nonces.add(nonce)
+                self._nonce_heights[nonce[:RANDOM_NONCE_BYTES]] = len(self.chain)
             case CloseRecord():
                 self._check_close(round_number, parent)
             case ModelRecord(attested):

@@ -13,9 +13,9 @@ from fedvault.consensus.messages import VOTE_TAGS, PendingRecords, Proposal, Vot
 from fedvault.consensus.replica import Replica
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
-from fedvault.formats.encoding import Tag, encode
-from fedvault.formats.round_records import RestartRecord
+from fedvault.formats.encoding import encode
 from fedvault.ledger import prover
+from fedvault.ledger.restarts import create_restart_record
 from fedvault.services.validator.service import Validator
 from tests.support.faulty_servers import record_fault, wrap_method
 
@@ -178,7 +178,8 @@ def equivocate(member):
         parent, sends = replica._simplex.tree.execute_chain(header.parent), []
         for recipient in send.recipients:
             nonce, consortium_id = secrets.token_bytes(32), ledger.genesis.consortium_id
-            record = RestartRecord(member, nonce, keys[-1].sign(Tag.RESTART, consortium_id, nonce))
+            tables = ledger._begin_transition(parent).tables
+            record = create_restart_record(consortium_id, tables, member, keys[-1], nonce)
             snapshot = ledger.build_block(parent, header.epoch, header.view, [record])
             sends.append(Send((recipient,), replace(send.message, block=snapshot.block)))
             for kind in (VoteKind.NOTARIZE, VoteKind.FINALIZE):

@@ -7,7 +7,13 @@ from fedvault.consensus.replica import Replica
 from fedvault.formats.blocks import QuorumCertificate
 from fedvault.formats.encoding import ZERO_DIGEST
 from fedvault.formats.round_records import RestartRecord
+from fedvault.ledger.restarts import create_restart_record
 from tests.support.consortium import Consortium, create_digest, get_key
+
+
+def create_restart(ledger, member, nonce, key_name="validator"):
+    key = get_key(member, key_name)
+    return create_restart_record(ledger.genesis.consortium_id, ledger.tables, member, key, nonce)
 
 
 class ReplicaHarness:
@@ -74,6 +80,13 @@ class ReplicaHarness:
 
     def get_leader(self, view):
         return self.keys.index(self.replica.validators.get_leader(view))
+
+    def become_leader(self):
+        while self.get_leader(self.replica.view) != 0:
+            self.receive(1, self.create_certificate(VoteKind.NULLIFY, self.replica.view))
+
+    def get_proposed_records(self):
+        return [record for proposal in self.get_sent(messages.Proposal) for record in proposal.block.records]
 
     def create_vote(self, signer, kind, view, digest=ZERO_DIGEST):
         signature = self.consortium.sign(self.keys[signer], VOTE_TAGS[kind], (0, view, digest))

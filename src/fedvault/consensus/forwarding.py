@@ -56,7 +56,7 @@ class RecordForwarder:
         entries = [
             entry
             for entry in self._pool.entries.values()
-            if entry.received_ms <= cutoff_ms and not entry.is_deferred
+            if entry.received_ms <= cutoff_ms and entry.is_checked and not entry.is_deferred
         ]
         if not entries or not peers:
             return

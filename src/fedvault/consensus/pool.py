@@ -1,13 +1,12 @@
 """Pending records: valid after the committed head, and kept until a commit includes or invalidates them."""
 
-from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import accumulate
 
 from fedvault.consensus.context import Context
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
+from fedvault.consensus.quotas import Quota, Sender
 from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BACKGROUND_BYTES_PER_BLOCK,
@@ -15,13 +14,12 @@ from fedvault.consensus.settings import (
     BURST_IDLE_MS_PER_VALIDATOR,
     MAX_BURST_IDLE_MS,
     MAX_BURST_MS,
-    MAX_PENDING_BYTES_PER_SENDER,
-    MAX_PENDING_RECORDS_PER_SENDER,
     MIN_BURST_UPDATES,
 )
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import encode
-from fedvault.formats.records import Record, compute_record_digest
+from fedvault.formats.key_records import KeyGenerationRecord
+from fedvault.formats.records import Record, compute_record_digest, get_record_subject
 from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.round_records import (
     CloseRecord,
@@ -32,6 +30,7 @@ from fedvault.formats.round_records import (
     UpdateRecord,
 )
 from fedvault.formats.statements import SignedStatement
+from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.authorization import check_sender
 from fedvault.ledger.chain import Snapshot
 from fedvault.ledger.prover import read_record_block
@@ -46,22 +45,33 @@ ROUND_RECORD_TYPES = (
     CloseRecord,
     ExclusionRecord,
     ModelRecord,
+    KeyGenerationRecord,
+    UpgradeRecord,
 )
 # A round has a bounded number of these, so a member cannot use them to keep relocations postponed.
 ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, ModelRecord)
 POSTPONED_TYPES = (RelocationRecord,)
 
 
+def _is_round_record(record: Record, round_number: int) -> bool:
+    """Return whether round `round_number` may wait for `record`. Few such records commit in a round."""
+    if isinstance(record, RevocationRecord | EvidenceRecord):
+        return (get_record_subject(record)[0] or 0) >= round_number - 1
+    return isinstance(record, ROUND_RECORD_TYPES)
+
+
 @dataclass(slots=True)
 class PendingRecord:
-    """A local record came from a client or from this validator, which is then responsible for forwarding it.
+    """A record in the pool. Background records enter blocks in the order of `rank`.
 
+    A local record came from a client or from this validator, which is then responsible for forwarding it.
     A record is deferred while it is invalid here and its sender has committed `sender_height` above our head.
     """
 
     record: Record
     digest: bytes
-    sender: bytes
+    quota: Quota
+    rank: int
     byte_count: int
     received_ms: int
     sender_height: int
@@ -75,13 +85,15 @@ class PendingRecord:
     @property
     def is_background(self) -> bool:
         """Whether the record is pending and no round waits for it."""
-        return not self.is_deferred and not isinstance(self.record, ROUND_RECORD_TYPES)
+        return not self.is_deferred and self.quota.sender.is_background
 
 
 class RecordPool:
-    """Of a backlog of background records only the first is known to be valid.
+    """The pending records of a validator, and their order in its blocks.
 
-    Checking the rest on arrival would stall a round, and at each commit it would take quadratic time.
+    Background records form a round-robin queue: a new record's rank is that of the queue's front, plus the
+    number of its sender's pending records. Only the first is known to be valid. Checking the rest on arrival
+    would stall a round, and at each commit it would take quadratic time.
 
     While a round is active, relocations are not in `entries`, so they are not checked, forwarded or proposed,
     and do not start the view timer.
@@ -92,8 +104,8 @@ class RecordPool:
         self.entries: dict[bytes, PendingRecord] = {}
         self._postponed_entries: dict[bytes, PendingRecord] = {}
         self._activity = RoundActivity(context.now_ms)
-        self._record_counts: Counter[bytes] = Counter()
-        self._byte_counts: Counter[bytes] = Counter()
+        self._quotas: dict[Sender, Quota] = {}
+        self._front_rank = 0
         # By (round, member): the first statement seen, and the digest of the evidence against it.
         self._statements: dict[tuple[int, str], SignedStatement] = {}
         self._evidence_digests: dict[tuple[int, str], bytes] = {}
@@ -109,18 +121,35 @@ class RecordPool:
     def _find_entry(self, digest: bytes) -> PendingRecord | None:
         return self.entries.get(digest) or self._postponed_entries.get(digest)
 
+    def _list_entries(self) -> list[PendingRecord]:
+        """Return the round's records in the order of arrival, then the others by rank."""
+        return sorted(self.entries.values(), key=lambda entry: entry.rank)
+
+    def _get_quota(self, key: bytes, record: Record, is_forwarded: bool) -> Quota:
+        head = self._context.ledger.head
+        identity = head.config.identities.get(key)
+        is_background = not _is_round_record(record, head.state.round.number)
+        sender = Sender(identity.organization if identity else None, is_forwarded, is_background)
+        if sender not in self._quotas:
+            self._quotas[sender] = Quota(sender, self._context.now_ms)
+        return self._quotas[sender]
+
     def _is_postponing(self) -> bool:
         return self._activity.get_resume_time_ms(self._context.now_ms) > self._context.now_ms
 
-    def _postpone_relocations(self) -> None:
-        for entry in [entry for entry in self.entries.values() if isinstance(entry.record, POSTPONED_TYPES)]:
+    def _postpone_relocations(self) -> bool:
+        """Return whether `entries` had a relocation."""
+        entries = [entry for entry in self.entries.values() if isinstance(entry.record, POSTPONED_TYPES)]
+        for entry in entries:
             self._postponed_entries[entry.digest] = self.entries.pop(entry.digest)
+        return bool(entries)
 
     def update_postponed_records(self) -> None:
         """Postpone or resume the relocations. Call it after a call's commits, and before its proposal."""
         context = self._context
         if self._is_postponing():
-            self._postpone_relocations()
+            if self._postpone_relocations():
+                self._check_entries()
             if self._postponed_entries:
                 context.set_timer(self._activity.get_resume_time_ms(context.now_ms))
         elif self._postponed_entries:
@@ -170,42 +199,47 @@ class RecordPool:
         is_submitted: bool = False,
     ) -> PendingRecord | None:
         context, digest = self._context, compute_record_digest(record)
-        entry = self._find_entry(digest)
-        if entry and not (entry.is_deferred and (is_local or sender != entry.sender)):
-            entry.is_local |= is_local
+        entry, quota = self._find_entry(digest), self._get_quota(sender, record, not is_local)
+        # A record that becomes local moves to its submitter's quota, which bounds what is forwarded.
+        if entry and (entry.is_local or quota is entry.quota or not (is_local or entry.is_deferred)):
             entry.is_submitted |= is_submitted
             return entry
+        byte_count = len(encode(record))
+        # The validator's own records are bounded by the others' quotas, and evidence must never be dropped.
+        if sender != context.own_key:
+            try:
+                quota.check_capacity(byte_count, context.now_ms)
+            except UnavailableError as error:
+                if is_submitted:
+                    context.effects.append(RecordRefused(digest, error))
+                return None
+        rank = self._front_rank + quota.record_count + 1 if quota.sender.is_background else 0
+        if entry and not entry.is_deferred:
+            entry.quota.remove_record(byte_count)
+            quota.add_record(byte_count)
+            entry.quota, entry.rank = quota, min(rank, entry.rank)
+            entry.is_local, entry.is_submitted = True, is_submitted
+            if digest in self.entries:
+                self._check_entry(entry)
+            return self._find_entry(digest)
         if entry:
             self._remove_entry(entry)
-        byte_count = len(encode(record))
-        # The validator's own records are bounded by the member count, and evidence must never be dropped.
-        if sender != context.own_key and (
-            self._record_counts[sender] >= MAX_PENDING_RECORDS_PER_SENDER
-            or self._byte_counts[sender] + byte_count > MAX_PENDING_BYTES_PER_SENDER
-        ):
-            if is_submitted:
-                message = (
-                    f"the sender has reached its limit of {MAX_PENDING_RECORDS_PER_SENDER} pending records "
-                    f"or {MAX_PENDING_BYTES_PER_SENDER} pending bytes"
-                )
-                context.effects.append(RecordRefused(digest, UnavailableError(message)))
-            return None
         entry = PendingRecord(
             record,
             digest,
-            sender,
+            quota,
+            rank,
             byte_count,
             context.now_ms,
             sender_height,
             is_local=is_local,
             is_submitted=is_submitted,
         )
-        self._record_counts[sender] += 1
-        self._byte_counts[sender] += byte_count
+        quota.add_record(byte_count)
         if isinstance(record, POSTPONED_TYPES) and self._is_postponing():
             self._postponed_entries[digest] = entry
             return entry
-        is_behind_backlog = not is_local and entry.is_background and self._has_backlog()
+        is_behind_backlog = not is_local and entry.is_background and self._is_behind_backlog(rank)
         self.entries[digest] = entry
         if not is_behind_backlog:
             self._check_entry(entry)
@@ -214,16 +248,15 @@ class RecordPool:
         self.detect_conflict(record)
         return self.entries.get(digest)
 
-    def _has_backlog(self) -> bool:
-        byte_counts = accumulate(entry.byte_count for entry in self.entries.values() if entry.is_background)
-        return any(byte_count >= BACKGROUND_BYTES_PER_BLOCK for byte_count in byte_counts)
+    def _is_behind_backlog(self, rank: int) -> bool:
+        entries = [entry for entry in self.entries.values() if entry.is_background]
+        return sum(entry.byte_count for entry in entries) >= BACKGROUND_BYTES_PER_BLOCK and any(
+            entry.rank <= rank for entry in entries
+        )
 
     def _remove_entry(self, entry: PendingRecord) -> None:
         del (self.entries if entry.digest in self.entries else self._postponed_entries)[entry.digest]
-        self._record_counts[entry.sender] -= 1
-        self._byte_counts[entry.sender] -= entry.byte_count
-        if not self._record_counts[entry.sender]:
-            del self._record_counts[entry.sender], self._byte_counts[entry.sender]
+        entry.quota.remove_record(entry.byte_count)
 
     def _resolve_entry(self, entry: PendingRecord, effect: RecordCommitted | RecordRefused) -> None:
         self._remove_entry(entry)
@@ -246,10 +279,13 @@ class RecordPool:
                     f"the conflict at {conflict.ledger_index} is not of two updates"
                 ) from None
             if not self._add_evidence(certified.signed, entry.record.signed):
+                entry.quota.charge_failed_check(entry.byte_count, context.now_ms)
                 self._resolve_entry(entry, RecordRefused(entry.digest, conflict))
         except FedvaultError as error:
+            entry.quota.charge_failed_check(entry.byte_count, context.now_ms)
             entry.is_deferred = (
                 not entry.is_local
+                and not entry.quota.is_throttled(context.now_ms)
                 and entry.sender_height > context.ledger.head.header.height
                 and context.now_ms < entry.received_ms + MAX_DEFERRAL_MS
             )
@@ -289,7 +325,7 @@ class RecordPool:
         them. So is each local record, because the validator forwards it under its own quota.
         """
         front_bytes = 0
-        for entry in list(self.entries.values()):
+        for entry in self._list_entries():
             if self.entries.get(entry.digest) is not entry:
                 continue
             is_first_check_due = not entry.is_checked and (
@@ -298,6 +334,8 @@ class RecordPool:
             if is_first_check_due or not (entry.is_background and front_bytes):
                 self._check_entry(entry)
             if entry.is_background and entry.digest in self.entries:
+                if not front_bytes:
+                    self._front_rank = max(self._front_rank, entry.rank)
                 front_bytes += entry.byte_count
 
     def apply_commit(self, snapshots: Sequence[Snapshot]) -> None:
@@ -320,16 +358,15 @@ class RecordPool:
         self, excluded_digests: set[bytes], close_records: Sequence[Record]
     ) -> list[Record]:
         """Return the records for a block: the round's, then others within a budget, then any close record."""
-        entries = [entry for digest, entry in self.entries.items() if digest not in excluded_digests]
-        records: list[Record] = [
-            entry.record for entry in entries if isinstance(entry.record, ROUND_RECORD_TYPES)
-        ]
-        records += close_records
-        has_round_records = bool(records)
+        entries = [entry for entry in self._list_entries() if entry.digest not in excluded_digests]
+        # A deferred record may be valid after an uncommitted parent.
+        round_entries = [entry for entry in entries if not entry.quota.sender.is_background]
+        has_round_records = close_records or not all(entry.is_deferred for entry in round_entries)
         budget = BACKGROUND_BYTES_PER_ROUND_BLOCK if has_round_records else BACKGROUND_BYTES_PER_BLOCK
-        for entry in entries:
-            # The oldest record goes into a block of its own if it exceeds the budget.
-            if entry.is_background and (entry.byte_count <= budget or not records):
+        records = [*(entry.record for entry in round_entries), *close_records]
+        for index, entry in enumerate(entry for entry in entries if entry.is_background):
+            # The front of the queue is exempt from the budget, or a large record could wait forever.
+            if index == 0 or entry.byte_count <= budget:
                 records.append(entry.record)
                 budget -= entry.byte_count
         return sorted(records, key=lambda record: isinstance(record, CloseRecord))

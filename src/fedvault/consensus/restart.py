@@ -8,11 +8,12 @@ from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.voter import Voter
 from fedvault.errors import FedvaultError
-from fedvault.formats.encoding import Tag
-from fedvault.formats.round_records import RestartRecord
+from fedvault.ledger.restarts import create_restart_record, get_restart_balance
 from fedvault.ledger.transition import DuplicateRecordError
 
 PROBE_INTERVAL_MS = 500
+# A validator with a vote log votes without a restart record, and leaves this balance for the loss of its log.
+RESERVED_RESTARTS = 32
 
 
 class RestartProtocol:
@@ -28,7 +29,6 @@ class RestartProtocol:
     ) -> None:
         self._context, self._voter, self._pool, self._nonce = context, voter, pool, nonce
         self._recovery_absentees = recovery_absentees
-        self._signature = context.signing_key.sign(Tag.RESTART, context.consortium_id, nonce)
         self._is_nonce_committed = False
         self._checked_height: int | None = None
         self.begin_epoch()
@@ -114,12 +114,18 @@ class RestartProtocol:
         if own_index is None or self._checked_height == head.header.height:
             return
         self._checked_height = head.header.height
-        record = RestartRecord(head.config.validators[own_index].name, self._nonce, self._signature)
+        member, tables = head.config.validators[own_index], context.ledger.tables
+        balance = get_restart_balance(tables, head.state.round.number, member)
+        record = create_restart_record(
+            context.consortium_id, tables, member.name, context.signing_key, self._nonce
+        )
         try:
             context.ledger.check_record(record)
         except DuplicateRecordError:
             self._is_nonce_committed = True
         except FedvaultError as error:
-            raise AssertionError(f"the validator's own restart record is invalid: {error}") from error
+            if balance:
+                raise AssertionError(f"the validator's own restart record is invalid: {error}") from error
         else:
-            self._pool.add_own_record(record)
+            if balance > RESERVED_RESTARTS or not self._voter.has_log:
+                self._pool.add_own_record(record)

@@ -22,8 +22,14 @@ MAX_BURST_MS = 250
 ROUND_IDLE_MS = 250
 MAX_POSTPONEMENT_MS = 3000
 POSTPONEMENT_CYCLE_MS = 5000
+# The limits of a `quotas.Sender`.
 MAX_PENDING_RECORDS_PER_SENDER = 256
 MAX_PENDING_BYTES_PER_SENDER = 4 * 2**20
+# A check takes up to about 1 ms of CPU time per KiB (journal/143).
+MAX_INVALID_BYTES = 2**19
+INVALID_BYTES_PER_SECOND = 2**15
+# A forwarder's limits are larger by this factor, so that the records of one submitter do not reach them.
+FORWARDER_QUOTA_FACTOR = 2
 
 
 @dataclass(frozen=True, slots=True)

@@ -23,8 +23,12 @@ class Budget:
     def _build_key(self, account: str) -> bytes:
         return build_key(Table.BUDGET, f"{self.name}/{account}")
 
+    def get_usage(self, tables: Tables, account: str) -> int:
+        """Return a counter that starts at 0, and that each charge to `account` increases."""
+        return tables.get(self._build_key(account), int) or 0
+
     def get_balance(self, tables: Tables, round_number: int, account: str) -> int:
-        used = tables.get(self._build_key(account), int) or 0
+        used = self.get_usage(tables, account)
         return self.capacity - max(used - self._compute_credit(round_number), 0)
 
     def charge(self, transition: Transition, account: str, amount: int = 1) -> None:
@@ -49,6 +53,8 @@ CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
 KEY_ROTATIONS = Budget("rotations of validator and decryption keys", capacity=16, refill=1, refill_rounds=144)
 GOVERNANCE_BYTES = Budget("bytes of governance records", capacity=2**20, refill=2**13)
 SHARE_BYTES = Budget("bytes of shared secrets", capacity=2**20, refill=2**13)
+# The account is a validator key.
+RESTARTS = Budget("restart records", capacity=64, refill=1)
 
 # A record also costs table rows and, on an idle ledger, a block of its own.
 RECORD_OVERHEAD_BYTES = 2**11

@@ -2,25 +2,15 @@
 
 from msgspec.structs import replace
 
-from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.errors import InvalidInputError
 from fedvault.formats import round_records
-from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
-from fedvault.ledger import evidence, governance, group_keys, repair, rounds
+from fedvault.ledger import evidence, governance, group_keys, repair, restarts, rounds
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
-
-
-def _apply_restart(transition: Transition, record: round_records.RestartRecord) -> None:
-    member = transition.config.members_by_name.get(record.member)
-    if member is None or member.state == "removed":
-        raise RefusedError(f"{record.member!r} has no validator", "unauthorized")
-    transition.check_signature([member.validator.public_key], Tag.RESTART, record.nonce, record.signature)
-    transition.claim_unique(0, f"restart/{record.nonce.hex()}/{record.member}")
-
 
 # The kinds of record that every version has, with their rules in version 2.
 _COMMON_RULES: dict[type, Rule] = {
@@ -31,7 +21,7 @@ _COMMON_RULES: dict[type, Rule] = {
     round_records.ModelRecord: rounds.apply_model,
     round_records.EvidenceRecord: evidence.apply_evidence,
     round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
-    round_records.RestartRecord: _apply_restart,
+    round_records.RestartRecord: restarts.apply_restart,
     NodeStateRecord: repair.apply_node_state,
     NodeLossRecord: repair.apply_node_loss,
     RelocationRecord: repair.apply_relocation,

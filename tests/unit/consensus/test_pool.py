@@ -12,9 +12,9 @@ from fedvault.consensus.settings import (
     MAX_PENDING_RECORDS_PER_SENDER,
 )
 from fedvault.formats.encoding import Tag, encode
-from fedvault.formats.round_records import CloseRecord, EvidenceRecord, RestartRecord
+from fedvault.formats.round_records import CloseRecord, EvidenceRecord
 from tests.support.consortium import create_digest
-from tests.support.replica_harness import ReplicaHarness
+from tests.support.replica_harness import ReplicaHarness, create_restart
 
 
 def create_harness(member_count=4, **options):
@@ -38,12 +38,9 @@ def get_forwarded_records(harness, record_type):
     return [record for message in messages for record in message.records if isinstance(record, record_type)]
 
 
-def create_restart_records(harness, count):
-    nonces = [create_digest(index) for index in range(count)]
-    return [
-        RestartRecord("member-01", nonce, harness.consortium.sign(harness.keys[1], Tag.RESTART, nonce))
-        for nonce in nonces
-    ]
+def create_restart_records(harness, count, member="member-01"):
+    """Each record is valid until one of them commits."""
+    return [create_restart(harness.ledger, member, create_digest(index)) for index in range(count)]
 
 
 def test_submitted_update_goes_to_all_validators_once():
@@ -116,7 +113,8 @@ def test_update_overtakes_a_backlog_in_a_small_block():
 
 def test_only_the_front_of_a_backlog_is_checked_and_the_rest_still_drains(monkeypatch):
     harness, checked_records = create_harness(10), []
-    records, check_record = create_restart_records(harness, 750), harness.own_ledger.check_record
+    records = [*create_restart_records(harness, 400), *create_restart_records(harness, 350, "member-02")]
+    check_record = harness.own_ledger.check_record
     records[-1] = replace(records[-1], signature=bytes(64))
     monkeypatch.setattr(
         harness.own_ledger,
@@ -127,8 +125,9 @@ def test_only_the_front_of_a_backlog_is_checked_and_the_rest_still_drains(monkey
         harness.receive(sender, PendingRecords(0, tuple(records[250 * (sender - 1) : 250 * sender])))
     assert harness.replica.get_gauges()["pending_records"] == 750
     assert sum(len(encode(record)) for record in checked_records[:-1]) < BACKGROUND_BYTES_PER_BLOCK
-    harness.commit(*records[:400])
-    harness.commit(*records[400:-1])
+    harness.commit(records[0])
+    assert harness.replica.get_gauges()["pending_records"] >= 350
+    harness.commit(records[400])
     assert harness.replica.get_gauges()["pending_records"] == 0
 
 

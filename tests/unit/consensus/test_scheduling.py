@@ -36,15 +36,6 @@ def forward_records(harness, *records):
     harness.receive(1, PendingRecords(0, records))
 
 
-def become_leader(harness):
-    while harness.get_leader(harness.replica.view) != 0:
-        harness.receive(1, harness.create_certificate(VoteKind.NULLIFY, harness.replica.view))
-
-
-def get_proposed_records(harness):
-    return [record for proposal in harness.get_sent(Proposal) for record in proposal.block.records]
-
-
 def create_relocation(harness):
     """Commit an update and the loss of one of its holders, and return the record that moves that shard."""
     harness.commit(harness.create_update(0))
@@ -62,45 +53,45 @@ def create_relocation(harness):
 def test_few_later_updates_are_proposed_at_once(update_count):
     harness = create_harness()
     harness.commit(harness.create_update(9))
-    become_leader(harness)
+    harness.become_leader()
     updates = [harness.create_update(index) for index in range(update_count)]
     forward_records(harness, *updates)
-    assert get_proposed_records(harness) == updates
+    assert harness.get_proposed_records() == updates
 
 
 def test_first_update_of_a_round_awaits_a_second():
     harness = create_harness()
-    become_leader(harness)
+    harness.become_leader()
     forward_records(harness, update := harness.create_update(0))
     harness.advance_time(BURST_IDLE_MS - 1)
-    assert not get_proposed_records(harness)
+    assert not harness.get_proposed_records()
     harness.advance_time(1)
-    assert get_proposed_records(harness) == [update]
+    assert harness.get_proposed_records() == [update]
 
 
 def test_burst_is_proposed_once_no_update_follows():
     harness = create_harness()
-    become_leader(harness)
+    harness.become_leader()
     updates = [harness.create_update(index) for index in range(MIN_BURST_UPDATES + 1)]
     forward_records(harness, *updates[:-1])
     harness.advance_time(BURST_IDLE_MS - 1)
     forward_records(harness, updates[-1])
     harness.advance_time(BURST_IDLE_MS - 1)
-    assert not get_proposed_records(harness)
+    assert not harness.get_proposed_records()
     harness.advance_time(1)
-    assert get_proposed_records(harness) == updates
+    assert harness.get_proposed_records() == updates
     assert not harness.get_sent(CloseVote)
 
 
 def test_continuing_burst_is_proposed_at_the_limit():
     harness = create_harness(16)
-    become_leader(harness)
+    harness.become_leader()
     forward_records(harness, *map(harness.create_update, range(MIN_BURST_UPDATES)))
     for step in range(10):
-        assert not get_proposed_records(harness)
+        assert not harness.get_proposed_records()
         forward_records(harness, harness.create_update(MIN_BURST_UPDATES + step))
         harness.advance_time(MAX_BURST_MS // 10)
-    assert len(get_proposed_records(harness)) == MIN_BURST_UPDATES + 10
+    assert len(harness.get_proposed_records()) == MIN_BURST_UPDATES + 10
 
 
 def test_view_timer_starts_when_the_burst_ends():
@@ -115,14 +106,14 @@ def test_view_timer_starts_when_the_burst_ends():
 
 def test_complete_burst_and_its_close_share_a_block():
     harness = create_harness(4)
-    become_leader(harness)
+    harness.become_leader()
     updates = [harness.create_update(index) for index in range(4)]
     forward_records(harness, *updates)
     assert [vote.is_complete for vote in harness.get_sent(CloseVote)] == [True]
     for signer in (1, 2):
         signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True))
         harness.receive(signer, CloseVote(0, 1, True, signature))
-    *proposed_updates, close = get_proposed_records(harness)
+    *proposed_updates, close = harness.get_proposed_records()
     assert proposed_updates == updates
     assert isinstance(close, CloseRecord)
 
@@ -131,23 +122,23 @@ def test_revocation_ends_a_burst_and_precedes_the_close_vote():
     harness = create_harness()
     updates = [harness.create_update(index) for index in range(10)]
     harness.commit(updates[0])
-    become_leader(harness)
+    harness.become_leader()
     revocation = harness.consortium.create_revocation(harness.ledger.head, updates[0])
     forward_records(harness, revocation, *updates[1:])
-    assert get_proposed_records(harness) == [revocation, *updates[1:]]
+    assert harness.get_proposed_records() == [revocation, *updates[1:]]
     assert not harness.get_sent(CloseVote)
 
 
 def test_relocation_is_proposed_once_the_round_is_idle():
     harness = create_harness()
     relocation = create_relocation(harness)
-    become_leader(harness)
+    harness.become_leader()
     harness.handle_events(RecordSubmitted(b"repairer", relocation))
     harness.advance_time(ROUND_IDLE_MS - 1)
     assert not harness.get_sent(Proposal) and not harness.get_sent(PendingRecords)
     assert harness.replica.get_gauges()["pending_records"] == 1
     harness.advance_time(1)
-    assert get_proposed_records(harness) == [relocation]
+    assert harness.get_proposed_records() == [relocation]
 
 
 def test_pending_relocation_stays_out_of_a_block_with_an_update():
@@ -155,8 +146,8 @@ def test_pending_relocation_stays_out_of_a_block_with_an_update():
     relocation, update = create_relocation(harness), harness.create_update(1)
     harness.advance_time(ROUND_IDLE_MS)
     forward_records(harness, relocation, update)
-    become_leader(harness)
-    assert get_proposed_records(harness) == [update]
+    harness.become_leader()
+    assert harness.get_proposed_records() == [update]
 
 
 def test_postponed_relocation_does_not_start_the_view_timer():
@@ -195,10 +186,10 @@ def test_invalid_update_does_not_postpone_relocations():
     harness = create_harness()
     relocation = create_relocation(harness)
     harness.advance_time(ROUND_IDLE_MS)
-    become_leader(harness)
+    harness.become_leader()
     update = harness.create_update(1)
     forward_records(harness, type(update)(update.signed, ()), relocation)
-    assert get_proposed_records(harness) == [relocation]
+    assert harness.get_proposed_records() == [relocation]
 
 
 def test_uninterrupted_activity_leaves_part_of_each_cycle_to_relocations():

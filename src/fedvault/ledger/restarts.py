@@ -1,0 +1,54 @@
+"""The rule for restart records, and how a validator creates one.
+
+From version 2, a record's nonce ends with a sequence number: the usage of its key's budget. The uncommitted
+records of a validator's earlier starts, which anyone may have kept, could otherwise use up that budget.
+"""
+
+from fedvault.errors import RefusedError
+from fedvault.formats.config import Member
+from fedvault.formats.encoding import Tag
+from fedvault.formats.round_records import RestartRecord
+from fedvault.formats.signatures import SigningKey
+from fedvault.ledger.budgets import RESTARTS
+from fedvault.ledger.tables import Tables
+from fedvault.ledger.transition import Transition
+
+RANDOM_NONCE_BYTES = 24
+
+
+def _build_account(member_name: str, public_key: bytes) -> str:
+    return f"{member_name}-validator/{public_key.hex()}"
+
+
+def _build_nonce(nonce: bytes, sequence: int) -> bytes:
+    return nonce[:RANDOM_NONCE_BYTES] + sequence.to_bytes(8)
+
+
+def get_restart_balance(tables: Tables, round_number: int, member: Member) -> int:
+    return RESTARTS.get_balance(
+        tables, round_number, _build_account(member.name, member.validator.public_key)
+    )
+
+
+def create_restart_record(
+    consortium_id: bytes, tables: Tables, member_name: str, key: SigningKey, nonce: bytes
+) -> RestartRecord:
+    """Return a record that is valid until another restart record of `key` commits."""
+    nonce = _build_nonce(nonce, RESTARTS.get_usage(tables, _build_account(member_name, key.public_key)))
+    return RestartRecord(member_name, nonce, key.sign(Tag.RESTART, consortium_id, nonce))
+
+
+def apply_restart(transition: Transition, record: RestartRecord) -> None:
+    """The records of one start are duplicates, whatever their sequence numbers."""
+    member = transition.config.members_by_name.get(record.member)
+    if member is None or member.state == "removed":
+        raise RefusedError(f"{record.member!r} has no validator", "unauthorized")
+    transition.check_signature([member.validator.public_key], Tag.RESTART, record.nonce, record.signature)
+    has_sequence = transition.config.version > 1
+    nonce = _build_nonce(record.nonce, 0) if has_sequence else record.nonce
+    transition.claim_unique(0, f"restart/{nonce.hex()}/{record.member}")
+    account = _build_account(member.name, member.validator.public_key)
+    sequence = RESTARTS.get_usage(transition.tables, account)
+    if has_sequence and transition.has_history and record.nonce != _build_nonce(nonce, sequence):
+        raise RefusedError(f"the nonce does not end with the sequence number {sequence}", "replay")
+    RESTARTS.charge(transition, account)
