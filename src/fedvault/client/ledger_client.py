@@ -1,23 +1,22 @@
 """A verified view of the ledger for everything that is not a validator."""
 
 import asyncio
-from collections import Counter
-from collections.abc import AsyncIterator, Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections import Counter, OrderedDict
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+from fedvault.client.head_cache import HeadCache
 from fedvault.client.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorSet
-from fedvault.disk.files import create_directory, write_file
-from fedvault.errors import DurabilityError, FedvaultError, IntegrityError, InvalidInputError, RefusedError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import Anchor, Block, BlockBatch, Header, RecordProof
 from fedvault.formats.config import Config, Endpoint, compute_quorum
-from fedvault.formats.encoding import decode, encode
+from fedvault.formats.encoding import encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, get_record_kind, get_record_subject
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
@@ -30,6 +29,7 @@ T = TypeVar("T")
 
 HEDGE_SECONDS = 0.75
 QUERY_ATTEMPT_SECONDS = 15.0
+MAX_CACHED_CONFIGS = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,6 +61,21 @@ def _is_equivalent(submitted: Record, committed: Record) -> bool:
     )
 
 
+async def fetch_verified(
+    verifier: proofs.Verifier, call: Callable[[], Awaitable[Any]], verify: Callable[[Any], object]
+) -> Any:
+    """Return the reply of `call` if it is None or passes `verify`. Repeat it for each page of epochs."""
+    while (reply := await call()) is not None:
+        epoch = verifier.epoch
+        try:
+            verify(reply)
+            break
+        except IntegrityError:
+            if verifier.epoch == epoch:
+                raise
+    return reply
+
+
 class LedgerClient:
     """Every result is verified from the genesis. Methods retry until they are cancelled.
 
@@ -71,48 +86,55 @@ class LedgerClient:
     def __init__(
         self, genesis: Genesis, pool: ConnectionPool, organization: str, cache_path: Path | None = None
     ) -> None:
-        self.genesis, self._cache_path = genesis, cache_path
-        # One thread keeps the writes in order. The interpreter waits for it at exit.
-        self._cache_writer = ThreadPoolExecutor(1)
+        self.genesis = genesis
+        self._cache = HeadCache(cache_path) if cache_path else None
         self.verifier = proofs.Verifier(genesis)
         config = genesis.config
         self.head = Head(
             proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis), config, config
         )
         self.validators = ValidatorSet(pool, organization, config, self._refresh_config)
-        self._configs = {config.digest: config}
-        if cache_path:
-            with suppress(OSError, FedvaultError, KeyError):
-                proof, configs = decode(cache_path.read_bytes(), tuple[requests.HeadProof, list[Config]])
-                self._configs.update({config.digest: config for config in configs})
-                self._set_head(self._verify_head(proof), proof.state)
+        # The least recently used config is first.
+        self._configs = OrderedDict({config.digest: config})
+        self._stored_config_digest = config.digest
+        if self._cache:
+            with suppress(OSError, FedvaultError):
+                self._load_head(self._cache)
+
+    def _load_head(self, cache: HeadCache) -> None:
+        cached = cache.read_head()
+        self._verify_head(cached.proof)
+        _require([config.digest for config in cached.configs] == _list_config_digests(cached.proof.state))
+        self._set_head(cached.proof, cached.configs)
+        self._stored_config_digest = self.head.config.digest
 
     def _verify_head(self, proof: requests.HeadProof) -> Header:
         header = self.verifier.verify_anchor(proof.anchor)
         proofs.verify_state(header, proof.state)
         return header
 
-    def _set_head(self, header: Header, state: State) -> None:
-        self.head = Head(
-            header, state, self._configs[state.config_digest], self._configs[state.round.config_digest]
-        )
+    def _set_head(self, proof: requests.HeadProof, configs: list[Config]) -> None:
+        self.head = Head(proof.anchor.commit.header, proof.state, *map(self._remember_config, configs))
         self.validators.set_config(self.head.config)
 
+    def _remember_config(self, config: Config) -> Config:
+        self._configs[config.digest] = config
+        self._configs.move_to_end(config.digest)
+        if len(self._configs) > MAX_CACHED_CONFIGS:
+            self._configs.popitem(last=False)
+        return config
+
     async def _adopt_head(self, proof: requests.HeadProof) -> Head:
-        header = self._verify_head(proof)
-        anchor = Anchor(tuple(self.verifier.epoch_proofs), proof.anchor.commit)
-        configs = [
-            await self.get_config(digest)
-            for digest in (proof.state.config_digest, proof.state.round.config_digest)
-        ]
-        if header.height > self.head.header.height:
-            if self._cache_path and proof.state.config_digest != self.head.state.config_digest:
-                # On a disk that repair keeps busy, the write's syncs would delay the caller.
-                contents = encode((requests.HeadProof(anchor, proof.state), configs))
-                write = self._cache_writer.submit(_write_cache, self._cache_path, contents)
-                # Nobody waits for `write`. A future logs the exception that its callback raises.
-                write.add_done_callback(Future.result)
-            self._set_head(header, proof.state)
+        self._verify_head(proof)
+        proof = requests.HeadProof(
+            Anchor(tuple(self.verifier.epoch_proofs), proof.anchor.commit), proof.state
+        )
+        configs = [await self.get_config(digest) for digest in _list_config_digests(proof.state)]
+        if proof.anchor.commit.header.height > self.head.header.height:
+            if self._cache and proof.state.config_digest != self._stored_config_digest:
+                self._stored_config_digest = proof.state.config_digest
+                self._cache.store_head(proof, configs)
+            self._set_head(proof, configs)
         return self.head
 
     async def _refresh_config(self, address: str) -> None:
@@ -122,14 +144,17 @@ class LedgerClient:
         )
         # The server is not authenticated, so its refusals mean nothing.
         with suppress(FedvaultError):
-            proof = await call(requests.GetHead(self.verifier.epoch), requests.HeadProof)
+            proof = await fetch_verified(
+                self.verifier,
+                lambda: call(requests.GetHead(self.verifier.epoch), requests.HeadProof),
+                self._verify_head,
+            )
             if proof.anchor.commit.header.height <= self.head.header.height:
                 return
-            self._verify_head(proof)
-            for digest in {proof.state.config_digest, proof.state.round.config_digest} - self._configs.keys():
+            for digest in set(_list_config_digests(proof.state)) - self._configs.keys():
                 config = await call(requests.GetConfig(digest), Config)
                 _require(config.digest == digest)
-                self._configs[digest] = config
+                self._remember_config(config)
             await self._adopt_head(proof)
 
     async def _fetch(
@@ -143,21 +168,21 @@ class LedgerClient:
         """Return the first reply to `create_request(wait_ms)` that is not None and passes `verify`."""
 
         async def attempt(endpoint: Endpoint, wait_ms: int) -> Any:
-            reply = await self.validators.call(
-                endpoint, create_request(wait_ms), response_type | None, wait_ms
+            return await fetch_verified(
+                self.verifier,
+                lambda: self.validators.call(
+                    endpoint, create_request(wait_ms), response_type | None, wait_ms
+                ),
+                verify,
             )
-            if reply is not None:
-                verify(reply)
-            return reply
 
         return await self.validators.ask_any(attempt, hedge_seconds, refusal_count)
 
     async def get_config(self, digest: bytes) -> Config:
-        if digest not in self._configs:
-            self._configs[digest] = await self._fetch(
-                lambda _: requests.GetConfig(digest), Config, lambda config: _require(config.digest == digest)
-            )
-        return self._configs[digest]
+        config = self._configs.get(digest) or await self._fetch(
+            lambda _: requests.GetConfig(digest), Config, lambda config: _require(config.digest == digest)
+        )
+        return self._remember_config(config)
 
     async def wait_for_head(
         self, min_height: int = 0, min_round: int = 0, hedge_seconds: float = HEDGE_SECONDS
@@ -191,8 +216,13 @@ class LedgerClient:
                     replies.append(reply)
                     if reply.state.config_digest != config.digest:
                         # The validators of this config may have been replaced, and never form a quorum again.
-                        with suppress(IntegrityError):
+                        epoch = self.verifier.epoch
+                        try:
                             await self._adopt_head(reply)
+                        except IntegrityError:
+                            if self.verifier.epoch > epoch:
+                                # `reply` had one page of epoch proofs, and the others have the same page.
+                                break
                     if len(replies) == quorum or _get_endpoints(self.head.config) != _get_endpoints(config):
                         break
             for reply in sorted(replies, key=lambda reply: -reply.anchor.commit.header.height):
@@ -310,11 +340,8 @@ class LedgerClient:
                 first_height += 1
 
 
-def _write_cache(path: Path, contents: bytes) -> None:
-    # The cache only saves time, so a read-only home is not an error.
-    with suppress(OSError, DurabilityError):
-        create_directory(path.parent)
-        write_file(path, contents)
+def _list_config_digests(state: State) -> list[bytes]:
+    return [state.config_digest, state.round.config_digest]
 
 
 def _require(condition: bool) -> None:

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 
 from fedvault.client import results
-from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.client.ledger_client import Head, LedgerClient, fetch_verified
 from fedvault.client.validators import REPLY_TIMEOUT_SECONDS
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -88,9 +88,13 @@ async def _iterate_own_blocks(
     """
     verifier = Verifier(ledger.genesis)
     call = partial(ledger.validators.pool.call, endpoint, timeout=REPLY_TIMEOUT_SECONDS)
-    if (proof := await call(requests.GetRecord(first_index, verifier.epoch), RecordProof | None)) is None:
+    proof = await fetch_verified(
+        verifier,
+        lambda: call(requests.GetRecord(first_index, verifier.epoch), RecordProof | None),
+        verifier.verify_record,
+    )
+    if proof is None:
         return
-    verifier.verify_record(proof)
     if proof.ledger_index != first_index:
         raise IntegrityError(f"the proof is for ledger index {proof.ledger_index}, expected {first_index}")
     height = proof.header.height

@@ -70,7 +70,7 @@ class EpochProof(Struct, frozen=True):
 
 
 class Anchor(Struct, frozen=True):
-    """A committed header, with the proofs of every epoch that ended since the reader's epoch."""
+    """A committed header, with a page of the proofs of the epochs that ended since the reader's epoch."""
 
     epochs: tuple[EpochProof, ...]
     commit: CommitProof

@@ -137,14 +137,19 @@ class Verifier:
             self._verify_commit(proof.commit, self.epoch, self.validator_keys)
             if header.next_validators != compute_digest(Tag.VALIDATORS, proof.next_validator_keys):
                 raise IntegrityError(f"the validator keys after epoch {header.epoch} do not match its header")
-            self.validator_keys = proof.next_validator_keys
-            self.epoch_proofs.append(proof)
-            self._epoch_parent = self._last_verified = proof.commit
+            self.adopt_epoch(proof)
+
+    def adopt_epoch(self, proof: EpochProof) -> None:
+        """Enter the next epoch. `proof` ends the current one, and has been verified."""
+        self.validator_keys = proof.next_validator_keys
+        self.epoch_proofs.append(proof)
+        self._epoch_parent = self._last_verified = proof.commit
 
     def verify_anchor(self, anchor: Anchor) -> Header:
         """Return the anchor's header, which is then known to be committed.
 
         The finalization is checked even for a known header, because callers store it and pass it on.
+        Valid epoch proofs are adopted even if they end before the header's epoch.
         """
         self.advance_epochs(anchor.epochs)
         commit, header = anchor.commit, anchor.commit.header

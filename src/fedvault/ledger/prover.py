@@ -7,16 +7,25 @@ from typing import Any
 from fedvault.errors import UnavailableError
 from fedvault.formats import merkle
 from fedvault.formats.blocks import Anchor, Block, BlockBatch, RecordProof
-from fedvault.formats.encoding import decode
+from fedvault.formats.encoding import decode, encode
 from fedvault.formats.records import compute_record_digest
 from fedvault.formats.requests import MAX_BATCH_BYTES, HeadProof
 from fedvault.ledger.chain import Ledger
 
+MAX_EPOCH_PAGE_BYTES = 2**18
+
 
 def create_anchor(ledger: Ledger, epoch: int) -> Anchor:
+    """Return an anchor with one page of epoch proofs. A reader that needs more adopts them and asks again."""
     if ledger.is_catching_up:
         raise UnavailableError("the validator is catching up")
-    return Anchor(tuple(ledger.verifier.epoch_proofs[epoch : ledger.head.state.epoch]), ledger.head_commit)
+    page, byte_count = [], 0
+    for proof in ledger.verifier.epoch_proofs[epoch : ledger.head.state.epoch]:
+        if byte_count >= MAX_EPOCH_PAGE_BYTES:
+            break
+        page.append(proof)
+        byte_count += len(encode(proof))
+    return Anchor(tuple(page), ledger.head_commit)
 
 
 def create_head_proof(ledger: Ledger, epoch: int) -> HeadProof:

@@ -45,7 +45,9 @@ async def fetch_blocks_when_stalled(
                     ):
                         add_event(BatchFetched(batch))
                         await asyncio.sleep(0.01)
-                        if ledger.head.header.height < request.first_height or not ledger.is_catching_up:
+                        has_blocks = ledger.head.header.height >= request.first_height
+                        has_epochs = ledger.verifier.epoch > request.epoch
+                        if not (ledger.is_catching_up if has_blocks else has_epochs):
                             break
                         request = GetBlocks(
                             ledger.head.header.height + 1, ledger.verifier.epoch, max_bytes=request.max_bytes
