@@ -261,8 +261,8 @@ class Replica:
                 if self._is_current_epoch(sender, message, message.epoch):
                     simplex.receive_vote(signer, message)
             case Proposal(block):
-                if self._is_current_epoch(sender, message, block.header.epoch):
-                    simplex.receive_proposal(sender, message)
+                is_current = self._is_current_epoch(sender, message, block.header.epoch)
+                if is_current and simplex.receive_proposal(sender, message):
                     for record in block.records:
                         self._pool.detect_conflict(record)
             case Certificate():
@@ -296,7 +296,15 @@ class Replica:
         return epoch == self.validators.epoch
 
     def _apply_batch(self, batch: BlockBatch) -> None:
-        if snapshots := self.ledger.apply_batch(batch):
+        epoch = self.ledger.verifier.epoch
+        try:
+            snapshots = self.ledger.apply_batch(batch)
+        except IntegrityError:
+            if self.ledger.verifier.epoch > epoch:
+                # The batch had one page of the missing epoch proofs.
+                self._synchronizer.record_progress()
+            raise
+        if snapshots:
             self._apply_commit(snapshots)
             self._synchronizer.record_progress()
 

@@ -75,14 +75,16 @@ class Simplex:
                 )
                 self._add_certificate(certificate)
 
-    def receive_proposal(self, sender: bytes, proposal: Proposal) -> None:
+    def receive_proposal(self, sender: bytes, proposal: Proposal) -> bool:
+        """Return whether `proposal` was stored: at most one for each view."""
         view = proposal.block.header.view
         if sender != self._validators.get_leader(view) or view in self.proposals:
-            return
+            return False
         self.receive_certificates(proposal.certificates)
         if view > self.tree.committed_view and abs(view - self.tree.view) <= VIEW_WINDOW:
             self.proposals[view] = self.tree.add_block(proposal.block)
             self._context.timeout.record_proposal(view)
+        return view in self.proposals
 
     def count_own_votes(self) -> None:
         """Count the votes of the previous call. They are durable now, so a certificate may contain them."""

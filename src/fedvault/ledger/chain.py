@@ -101,6 +101,7 @@ class Ledger:
         self.head_commit = checkpoint.commit
         self.verifier = proofs.Verifier(genesis)
         self.verifier.advance_epochs(store.read_epoch_proofs(0))
+        self._stored_epoch_count = self.verifier.epoch
 
     def _store_genesis(self) -> bytes:
         header, state = proofs.create_genesis_header(self.genesis), proofs.create_genesis_state(self.genesis)
@@ -220,7 +221,7 @@ class Ledger:
         for parent, child in pairwise(snapshots):
             child.parent = parent
         return self._append(
-            snapshots[-1], batch.anchor.commit, self.verifier.epoch_proofs[self.head.state.epoch :]
+            snapshots[-1], batch.anchor.commit, self.verifier.epoch_proofs[self._stored_epoch_count :]
         )
 
     def _append(
@@ -239,6 +240,8 @@ class Ledger:
         writes = {key: value for item in chain for key, value in item.writes.items()}
         checkpoint = encode(Checkpoint(snapshot.header.height, snapshot.state, commit))
         self.store.append([item.block for item in chain], writes, epoch_proofs, checkpoint)
+        if epoch_proofs:
+            self._stored_epoch_count = max(self._stored_epoch_count, epoch_proofs[-1].commit.header.epoch + 1)
         for item in chain:
             item.parent, item.writes = None, {}
         self.head, self.head_commit = snapshot, commit
