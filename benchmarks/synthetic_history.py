@@ -20,7 +20,7 @@ from fedvault.disk.home import Home
 from fedvault.disk.ledger_database import LedgerDatabase
 from fedvault.disk.shard_files import ShardFiles, ShardKey, compute_file_size
 from fedvault.formats import merkle
-from fedvault.formats.blobs import Blob, BlobHeader, Receipt
+from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import Block, CommitProof, QuorumCertificate
 from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import Tag, decode, encode
@@ -29,9 +29,9 @@ from fedvault.formats.round_records import CloseRecord, ModelRecord, UpdateRecor
 from fedvault.formats.state import BlobEntry, State
 from fedvault.formats.statements import (
     AttestedManifest,
+    CertificationRequest,
     Exclusion,
     Manifest,
-    SignedStatement,
     Statement,
     ValidatorSignatures,
 )
@@ -94,7 +94,9 @@ class SyntheticHistory:
                     file.truncate(compute_file_size(header))
             statement = Statement(blob, os.urandom(32), parent, genesis.spec_digest, 0, bytes(80))
             selected = (receipts[0 if has_file else 1], *receipts[2:])
-            records.append(UpdateRecord(SignedStatement(statement, bytes(64)), selected))
+            records.append(
+                UpdateRecord(CertificationRequest(statement, bytes(64), list_holders(selected)), selected)
+            )
         signatures = dict.fromkeys(range(compute_quorum(len(members))), bytes(64))
         excluded = tuple(Exclusion(member, "non_finite") for member in members)
         manifest = Manifest(number, parent, config.rule, (), excluded, None)

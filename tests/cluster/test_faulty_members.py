@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError
-from fedvault.formats.round_records import UpdateRecord
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_members import CraftedUpdate
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
@@ -62,9 +61,7 @@ def announce_until_added(update, holders):
 def test_statement_with_another_key_or_consortium_is_refused(current, update, forgery):
     signed = update.sign_statement(**forgery)
     assert get_error_code(update.upload_shards, signed) == "unauthorized"
-    assert (
-        get_error_code(update.submit_record, UpdateRecord(signed, update.upload_shards())) == "unauthorized"
-    )
+    assert get_error_code(update.submit_record, update.create_record(**forgery)) == "unauthorized"
     finish_round(current)
     assert current.list_evidence() == []
 

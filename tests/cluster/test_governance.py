@@ -76,7 +76,7 @@ def test_stolen_submit_key(cluster, tmp_path):
         with pytest.raises((RefusedError, InvalidInputError)):
             thief.revoke_update(1, "test")
         signed = cluster.run_cli("audit", "signatures", "--member", "member-01", home="member-01")
-        assert [(item["round"], item["is_from_home"]) for item in signed] == [(1, True), (2, False)]
+        assert [(item["round"], item["is_from_home"]) for item in signed] == [(1, True), (2, None)]
         assert signed[1]["fingerprint"] == forged.fingerprint
         cluster.run_cli("revoke", "--round", 2, "--reason", "stolen key", home="member-01")
         cluster.run_cli("keys", "rotate", "submit", home="member-01")

@@ -11,7 +11,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
-from fedvault.formats.blobs import Blob, BlobHeader, Receipt, ReceiptClaim
+from fedvault.formats.blobs import Blob, BlobHeader, Receipt, ReceiptClaim, list_holders
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import ReadShard, StoreShard
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
@@ -20,9 +20,10 @@ from fedvault.formats.statements import (
     Manifest,
     ManifestInput,
     MemberSignature,
-    SignedStatement,
+    PublishedManifest,
     Statement,
     StoredModel,
+    sign_statement,
 )
 from fedvault.formats.storage_requests import ChallengeShard, StoreRepairedShard
 from fedvault.ledger.authorization import check_receipt
@@ -66,13 +67,16 @@ class EncodedBlob:
         self.blob = Blob(header, compute_shard_root(self.consortium_id, header, self.table))
         self.fingerprint = blake3(payload).digest()
 
-    def sign_statement(self, signer=SENDER):
+    def sign_statement(self, signer=SENDER, holders=None):
         genesis = self.cluster.genesis
         statement = Statement(
             self.blob, self.fingerprint, genesis.model_fingerprint, genesis.spec_digest, 0, bytes(80)
         )
         key = load_key(self.cluster, signer, "submit")
-        return SignedStatement(statement, key.sign(Tag.STATEMENT, self.consortium_id, statement))
+        return sign_statement(key, self.consortium_id, statement, holders)
+
+    def create_record(self, receipts):
+        return UpdateRecord(self.sign_statement(holders=list_holders(receipts)), receipts)
 
     def attest(self, count, inputs=()):
         config, model = self.cluster.genesis.config, StoredModel(self.fingerprint, self.blob, 0)
@@ -179,16 +183,16 @@ def test_only_readers_get_an_update(cluster):
         cluster.restart(NODE)
 
 
-def test_conflict_is_reported_and_abandoned_uploads_are_collected(create_cluster):
+def test_abandoned_uploads_are_collected_and_are_no_evidence(create_cluster):
     cluster = create_cluster(rounds={"deadline_seconds": 1})
     for seed in range(2):
         EncodedBlob(cluster, seed=seed).store()
     abandoned = {path.name for path in list_round_files(cluster)}
-    (evidence,) = wait_until(cluster.get_client().list_evidence)
-    assert (evidence.member, evidence.round_number, len(abandoned)) == (SENDER, 1, 2)
+    assert len(abandoned) == 2
     cluster.run_round(cluster.members[1:])
     wait_until(lambda: abandoned <= {path.name for path in list_round_files(cluster, directory="trash")})
     assert get_storage_status(cluster).degraded_count == 0
+    assert cluster.get_client().list_evidence() == []
 
 
 def test_model_is_served_only_once_certified(create_cluster):
@@ -219,9 +223,15 @@ def test_model_is_served_only_once_certified(create_cluster):
         return output
 
     async def read_during_certification():
+        name, value = attested.attestations[0].member, (winner.blob, list_holders(receipts))
+        signature = load_key(cluster, name, "aggregator").sign(Tag.MODEL_HOLDERS, winner.consortium_id, value)
+        published = PublishedManifest(
+            attested.manifest, attested.attestations, MemberSignature(name, signature)
+        )
+        record = ModelRecord(published, receipts)
         async with start_tasks(read_shard(winner), read_shard(loser)) as reads:
             assert not (await asyncio.wait(reads, timeout=1))[0]
-            await client.session.ledger.submit_record(ModelRecord(attested, receipts))
+            await client.session.ledger.submit_record(record)
             return await asyncio.gather(*reads, return_exceptions=True)
 
     served, refusal = client.run(read_during_certification(), TIMEOUT)
@@ -231,7 +241,7 @@ def test_model_is_served_only_once_certified(create_cluster):
 def test_inconsistent_blob_is_reported_and_never_rebuilt(cluster):
     update = EncodedBlob(cluster, is_consistent=False)
     receipts = update.store_all()
-    submit_record(cluster, UpdateRecord(update.sign_statement(), receipts))
+    submit_record(cluster, update.create_record(receipts))
     lost = cluster.genesis.config.nodes[receipts[0].node_id].name
     cluster.wipe(lost)
     set_node_states(cluster, [lost], "lost")
@@ -244,7 +254,7 @@ def test_shard_of_an_inconsistent_blob_is_no_evidence_against_its_holder(create_
     cluster = create_cluster(storage={"lost_after_seconds": 1})
     update = EncodedBlob(cluster, is_consistent=False)
     receipts = update.store_all()
-    submit_record(cluster, UpdateRecord(update.sign_statement(), receipts))
+    submit_record(cluster, update.create_record(receipts))
     cluster.run_round(cluster.members[1:])
     holder = cluster.genesis.config.nodes[receipts[0].node_id].name
     (path,) = (

@@ -101,7 +101,8 @@ class Simulation:
             blob = record.attested.manifest.model.blob
         for index, node_id in enumerate(holders):
             self.nodes[node_id].store(blob, index, 0)
-        self.records.append(replace(record, receipts=consortium.create_receipts(head, blob, holders)))
+        receipts = consortium.create_receipts(head, blob, holders)
+        self.records.append(consortium.sign_holders(head, replace(record, receipts=receipts)))
 
     def close_round(self):
         self.commit(self.consortium.create_close(self.ledger.head))

@@ -13,7 +13,7 @@ from fedvault.audit.rounds import list_payloads
 from fedvault.audit.verify import derive_rounds
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
-from fedvault.formats.round_records import ExclusionRecord, UpdateRecord
+from fedvault.formats.round_records import ExclusionRecord
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.formats.state import State
 from fedvault.formats.statements import Exclusion, ManifestInput, StoredModel
@@ -79,9 +79,7 @@ class AuditedConsortium(Consortium):
         fingerprint = self.add_payload(payload or self.create_payload())
         blob = self.create_sized_blob(member, fingerprint)
         statement = self.create_update(head, member, fingerprint=fingerprint).signed.statement
-        record = UpdateRecord(
-            self.sign_statement(head, replace(statement, blob=blob)), self.create_receipts(head, blob)
-        )
+        record = self.create_update_record(head, replace(statement, blob=blob))
         self.commit(self.ledger, record)
         return record
 

@@ -3,9 +3,10 @@
 from functools import cache
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from fedvault.formats import config as formats
-from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, Receipt, ReceiptClaim
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, Receipt, ReceiptClaim, list_holders
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
@@ -25,10 +26,11 @@ from fedvault.formats.statements import (
     Manifest,
     ManifestInput,
     MemberSignature,
-    SignedStatement,
+    PublishedManifest,
     Statement,
     StoredModel,
     ValidatorSignatures,
+    sign_statement,
 )
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_confirmation
@@ -145,9 +147,23 @@ class Consortium:
             for index, node_id in enumerate(holders)
         )
 
-    def sign_statement(self, snapshot, statement):
-        key = snapshot.config.members_by_name[statement.member].submit_key
-        return SignedStatement(statement, self.sign(key, Tag.STATEMENT, statement))
+    def sign_statement(self, snapshot, statement, holders=None):
+        key = _keys_by_public_key[snapshot.config.members_by_name[statement.member].submit_key]
+        return sign_statement(key, self.consortium_id, statement, holders)
+
+    def sign_holders(self, snapshot, record, publisher=None):
+        """Return the update or model `record` with a signature of the holders in its receipts."""
+        holders = list_holders(record.receipts)
+        if isinstance(record, UpdateRecord):
+            return replace(record, signed=self.sign_statement(snapshot, record.signed.statement, holders))
+        manifest, attestations = record.attested.manifest, record.attested.attestations
+        value, names = (manifest.model.blob, holders), [publisher or attestations[0].member]
+        (signature,) = self.sign_as_aggregators(snapshot, Tag.MODEL_HOLDERS, value, names)
+        return replace(record, attested=PublishedManifest(manifest, attestations, signature))
+
+    def create_update_record(self, snapshot, statement):
+        receipts = self.create_receipts(snapshot, statement.blob)
+        return UpdateRecord(self.sign_statement(snapshot, statement, list_holders(receipts)), receipts)
 
     def create_update(self, snapshot, member, variant=0, fingerprint=None):
         round_state = snapshot.state.round
@@ -156,7 +172,7 @@ class Consortium:
         generation = snapshot.round_config.get_group_key("updates").generation
         parent = round_state.parent.fingerprint
         statement = Statement(blob, fingerprint, parent, self.genesis.spec_digest, generation, bytes(80))
-        return UpdateRecord(self.sign_statement(snapshot, statement), self.create_receipts(snapshot, blob))
+        return self.create_update_record(snapshot, statement)
 
     def create_revocation(self, snapshot, update):
         statement = update.signed.statement
@@ -189,9 +205,10 @@ class Consortium:
     def create_model(self, snapshot, manifest=None):
         manifest = manifest or self.create_manifest(snapshot)
         attested = AttestedManifest(manifest, self.sign_as_aggregators(snapshot, Tag.ATTESTATION, manifest))
-        return ModelRecord(
-            attested, self.create_receipts(snapshot, manifest.model.blob) if manifest.model else ()
-        )
+        if manifest.model is None:
+            return ModelRecord(attested, ())
+        receipts = self.create_receipts(snapshot, manifest.model.blob)
+        return self.sign_holders(snapshot, ModelRecord(attested, receipts))
 
     def commit(self, ledger, *records):
         """Commit one block with exactly `records`, and return its snapshot."""

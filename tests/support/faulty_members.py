@@ -6,11 +6,10 @@ from msgspec.structs import replace
 from fedvault.adapters.reader import build_payload
 from fedvault.client.shard_writer import Upload, send_shard
 from fedvault.formats import requests
-from fedvault.formats.blobs import Blob, BlobHeader
+from fedvault.formats.blobs import Blob, BlobHeader, list_holders
 from fedvault.formats.blocks import RecordProof
-from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import UpdateRecord
-from fedvault.formats.statements import SignedStatement, Statement
+from fedvault.formats.statements import Statement, sign_statement
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import HASH_BYTES, Geometry
 from fedvault.shards.hashes import compute_shard_root, hash_chunk
@@ -55,10 +54,9 @@ class CraftedUpdate:
         assert len(self.table) == len(shards) * HASH_BYTES == Geometry(self.header).table_bytes
         self.change_statement(blob=self._create_blob())
 
-    def sign_statement(self, signer=None, consortium_id=None):
+    def sign_statement(self, signer=None, consortium_id=None, holders=None):
         key = self.cluster.get_client(signer or self.header.member).home.load_signing_key("submit")
-        signature = key.sign(Tag.STATEMENT, consortium_id or self.consortium_id, self.statement)
-        return SignedStatement(self.statement, signature)
+        return sign_statement(key, consortium_id or self.consortium_id, self.statement, holders)
 
     def upload_shards(self, signed=None):
         """Return the receipts."""
@@ -78,8 +76,9 @@ class CraftedUpdate:
         for aggregator in self.config.active_aggregators.values():
             self.client.run(self.client.session.pool.call(aggregator.endpoint, request, None), TIMEOUT)
 
-    def create_record(self):
-        return UpdateRecord(self.sign_statement(), self.upload_shards())
+    def create_record(self, **forgery):
+        receipts = self.upload_shards()
+        return UpdateRecord(self.sign_statement(holders=list_holders(receipts), **forgery), receipts)
 
     def submit_record(self, record=None):
         record = record or self.create_record()

@@ -31,9 +31,7 @@ def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, byt
             return [(Tag.REVOCATION, revocation, signature, revocation.fingerprint)]
         case _:
             return []
-    return [
-        (Tag.STATEMENT, item.statement, item.signature, item.statement.fingerprint) for item in statements
-    ]
+    return [(*item.get_signed_value(), item.signature, item.statement.fingerprint) for item in statements]
 
 
 def _list_fingerprints(record: Record) -> list[bytes]:

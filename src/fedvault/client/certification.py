@@ -10,26 +10,23 @@ from fedvault.formats.blocks import RecordProof
 from fedvault.formats.records import Record
 from fedvault.tasks import set_stage, start_tasks
 
-RECEIPT_CHECK_SECONDS = 2.0
+UPLOAD_STAGE = "sending shards to the storage nodes"
 
 
 async def _wait_for_invalid_receipt(ledger: LedgerClient, upload: Upload) -> None:
-    while True:
-        await asyncio.sleep(RECEIPT_CHECK_SECONDS)
-        head = await ledger.wait_for_head(ledger.head.header.height)
-        if upload.discard_invalid_receipts(head.config):
-            return
+    while not upload.discard_invalid_receipts(ledger.head.config):
+        await ledger.wait_for_head(ledger.head.header.height + 1)
 
 
 async def certify_blob(
     ledger: LedgerClient, upload: Upload, create_record: Callable[[tuple[Receipt, ...]], Record]
 ) -> RecordProof:
-    """Upload, then commit the record. A holder that is declared lost in between is replaced.
+    """Upload, then commit the record. A holder whose receipt becomes invalid in between is replaced.
 
     Raises the errors of `Upload.complete` and `LedgerClient.submit_record`.
     """
     while True:
-        set_stage("sending shards to the storage nodes")
+        set_stage(UPLOAD_STAGE)
         record = create_record(await upload.complete(ledger.head.config))
         async with (
             start_tasks(ledger.submit_record(record)) as (submission,),

@@ -66,6 +66,8 @@ class Upload:
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # The node that each shard was last sent to.
     targets: dict[int, int] = field(default_factory=dict)
+    # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
+    _avoided_members: set[str] = field(default_factory=set)
 
     def _check_receipt(self, config: Config, shard_index: int, receipt: Receipt) -> None:
         check_receipt(self.consortium_id, config, ReceiptClaim(self.blob, shard_index, 0), receipt)
@@ -78,6 +80,7 @@ class Upload:
                 self._check_receipt(config, shard_index, receipt)
             except UnavailableError:
                 del self.receipts[shard_index]
+                self._avoided_members.add(config.node_owners[receipt.node_id].name)
         return len(self.receipts) < previous_count
 
     async def _store_shard(self, config: Config, node_id: int, shard_index: int) -> Receipt:
@@ -109,6 +112,7 @@ class Upload:
         shard_indexes = range(header.code.shard_count)
         ranking = rank_upload_nodes(config, self.consortium_id, header.round_number, header.member)
         ranking.sort(key=lambda node_id: self.health.is_suspect(config.nodes[node_id].endpoint))
+        ranking.sort(key=lambda node_id: config.node_owners[node_id].name in self._avoided_members)
         pending: dict[asyncio.Task[Receipt], tuple[int, int]] = {}
         late_nodes: set[int] = set()
         errors: list[FedvaultError] = []

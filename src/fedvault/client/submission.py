@@ -1,6 +1,8 @@
 """Submitting and revoking a member's update."""
 
 import asyncio
+from collections import Counter
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any
 
@@ -8,8 +10,8 @@ from blake3 import blake3
 
 from fedvault.client import results
 from fedvault.client.blob_reads import find_certified
-from fedvault.client.certification import certify_blob
-from fedvault.client.ledger_client import HEDGE_SECONDS, Head
+from fedvault.client.certification import UPLOAD_STAGE, certify_blob
+from fedvault.client.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.send_queue import SendQueue
 from fedvault.client.session import Session
@@ -17,21 +19,22 @@ from fedvault.client.shard_writer import Upload
 from fedvault.disk.signing_log import reserve_round
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.blobs import Blob, BlobHeader, Receipt
-from fedvault.formats.config import Endpoint
+from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
+from fedvault.formats.config import Endpoint, compute_quorum
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import EvidenceRecord, Revocation, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
-from fedvault.formats.statements import SignedStatement, Statement
+from fedvault.formats.statements import SignedStatement, Statement, sign_statement
 from fedvault.ledger import authorization
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key, wrap_content_key
-from fedvault.tasks import set_stage
+from fedvault.tasks import set_stage, start_tasks
 
 UPLOAD_RETRY_SECONDS = 0.5
+RESERVATION_ATTEMPT_SECONDS = 15.0
 
 
 def _load_submit_key(session: Session, head: Head) -> SigningKey:
@@ -42,8 +45,27 @@ def _load_submit_key(session: Session, head: Head) -> SigningKey:
     return key
 
 
+async def _reserve_at_validators(ledger: LedgerClient, signed: SignedStatement) -> bool:
+    """Return True once a quorum reserves the round for `signed`, or False once it cannot.
+
+    Two quorums share a correct validator, so two copies of one home never both get True for different
+    fingerprints. The home's own signing log cannot tell what a copy has signed.
+    """
+    validators, counts = ledger.validators, Counter[bool]()
+    required_counts = {True: compute_quorum(len(validators.endpoints)), False: validators.honest_count}
+    request = requests.ReserveRound(signed, ledger.head.header.height)
+    async with aclosing(validators.ask_all(request, bool)) as replies:
+        async for is_reserved in replies:
+            counts[is_reserved] += 1
+            if counts[is_reserved] == required_counts[is_reserved]:
+                break
+    return counts[True] == required_counts[True]
+
+
 class _Submission:
-    """One payload for one round. `signed` is set once the payload is signed."""
+    """One payload for one round. `signed` is its upload authorization, once the payload is encoded."""
+
+    _key: SigningKey
 
     def __init__(self, session: Session, payload: memoryview, round_number: int, skip_checks: bool) -> None:
         self.session, self.ledger, self.member = session, session.ledger, session.home.name
@@ -52,10 +74,34 @@ class _Submission:
         self.signed: SignedStatement | None = None
         self._is_record_sent = False
 
-    def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
+    def _sign_request(self, holders: tuple[int, ...]) -> SignedStatement:
         assert self.signed is not None
+        return sign_statement(self._key, self.session.genesis.consortium_id, self.signed.statement, holders)
+
+    def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
         self._is_record_sent = True
-        return UpdateRecord(self.signed, receipts)
+        return UpdateRecord(self._sign_request(list_holders(receipts)), receipts)
+
+    async def _reserve_round(self, signed: SignedStatement) -> bool:
+        """Return whether a certification request for `signed` may be signed."""
+        while not self.skip_checks:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(RESERVATION_ATTEMPT_SECONDS):
+                    return await _reserve_at_validators(self.ledger, signed)
+            # The validators may have been replaced.
+            await self.ledger.wait_for_head(self.ledger.head.header.height)
+        return True
+
+    async def _certify_update(self, upload: Upload, signed: SignedStatement) -> results.Certificate | None:
+        """Return None if another update has reserved the round. The reservation overlaps the upload."""
+        async with start_tasks(self._reserve_round(signed)) as (reservation,):
+            set_stage(UPLOAD_STAGE)
+            await upload.complete(self.ledger.head.config)
+            set_stage("waiting for a quorum of validators to reserve the round", "no_quorum")
+            if not await reservation:
+                return None
+        proof = await certify_blob(self.ledger, upload, self._create_record)
+        return results.Certificate.from_statement(signed.statement, proof.ledger_index)
 
     async def _read_own_entry(self) -> tuple[Head, UpdateEntry | None]:
         """A member that is suspended or removed after its record was sent cannot learn the outcome."""
@@ -92,10 +138,12 @@ class _Submission:
                 return None
             # No node takes shards for an ended round, but evidence needs only the signed statement.
             await self._prepare_upload(head)
-        if self.signed:
+        if self.skip_checks:
             certified = (await self.ledger.get_record(entry.ledger_index)).record
             assert isinstance(certified, UpdateRecord)
-            await self.ledger.submit_record(EvidenceRecord(certified.signed, self.signed))
+            # A certificate under version 1 or a replaced submit key yields no evidence.
+            with suppress(RefusedError, InvalidInputError):
+                await self.ledger.submit_record(EvidenceRecord(certified.signed, self._sign_request(())))
         raise RefusedError(
             f"{self.member!r} already has update {entry.fingerprint.hex()} in round {round_number}",
             "conflict",
@@ -121,7 +169,7 @@ class _Submission:
         session, round_config, parent = self.session, head.round_config, head.state.round.parent
         consortium_id, fingerprint = session.genesis.consortium_id, self.fingerprint
         assert parent is not None
-        key = _load_submit_key(session, head)
+        self._key = _load_submit_key(session, head)
         if not self.skip_checks:
             await self._check_replay(head, parent.fingerprint)
         loop = asyncio.get_running_loop()
@@ -150,7 +198,7 @@ class _Submission:
                 "submit that adapter again, or wait for the next round",
                 "conflict",
             )
-        self.signed = signed = SignedStatement(statement, key.sign(Tag.STATEMENT, consortium_id, statement))
+        self.signed = signed = sign_statement(self._key, consortium_id, statement)
 
         sent_indexes: set[int] = set()
         # Not read through the Upload: that reference cycle would keep `buffer` from being reused.
@@ -201,8 +249,8 @@ class _Submission:
         assert signed is not None
         while True:
             try:
-                proof = await certify_blob(self.ledger, upload, self._create_record)
-                return results.Certificate.from_statement(signed.statement, proof.ledger_index)
+                certificate = await self._certify_update(upload, signed)
+                break
             except (RefusedError, InvalidInputError, UnavailableError) as error:
                 if certificate := await self._check_ledger():
                     return certificate
@@ -216,6 +264,13 @@ class _Submission:
                     raise
                 set_stage(f"retrying: {error}", "unavailable")
                 await asyncio.sleep(UPLOAD_RETRY_SECONDS)
+        if certificate := certificate or await self._check_ledger():
+            return certificate
+        raise RefusedError(
+            f"another copy of the submit key of {self.member!r} has begun to submit another update to round "
+            f"{self.round_number}; let that submission finish, or wait for the next round",
+            "conflict",
+        )
 
 
 def _check_member_home(session: Session) -> None:

@@ -29,7 +29,7 @@ from fedvault.formats.round_records import (
     RevocationRecord,
     UpdateRecord,
 )
-from fedvault.formats.statements import SignedStatement
+from fedvault.formats.statements import CertificationRequest, SignedStatement
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.authorization import check_sender
 from fedvault.ledger.chain import Snapshot
@@ -106,8 +106,9 @@ class RecordPool:
         self._activity = RoundActivity(context.now_ms)
         self._quotas: dict[Sender, Quota] = {}
         self._front_rank = 0
-        # By (round, member): the first statement seen, and the digest of the evidence against it.
-        self._statements: dict[tuple[int, str], SignedStatement] = {}
+        # By (round, submit key): the first certification request seen.
+        self._statements: dict[tuple[int, bytes | None], SignedStatement] = {}
+        # By (round, member): the digest of the pending evidence.
         self._evidence_digests: dict[tuple[int, str], bytes] = {}
 
     @property
@@ -306,15 +307,16 @@ class RecordPool:
         return entry is not None
 
     def detect_conflict(self, record: Record) -> None:
-        """Create evidence if `record` contradicts a statement seen earlier, even if neither is certified."""
-        if not isinstance(record, UpdateRecord):
+        """Create evidence if `record` contradicts a request seen earlier, even if neither is certified."""
+        if not isinstance(record, UpdateRecord) or not isinstance(record.signed, CertificationRequest):
             return
         ledger, statement = self._context.ledger, record.signed.statement
         if not 0 <= ledger.head.state.round.number - statement.round_number <= 1:
             return
         with suppress(FedvaultError):
             check_sender(ledger.genesis, ledger.head.config, record.signed)
-            first = self._statements.setdefault((statement.round_number, statement.member), record.signed)
+            key = ledger.head.config.members_by_name[statement.member].submit_key
+            first = self._statements.setdefault((statement.round_number, key), record.signed)
             if first.statement.fingerprint != statement.fingerprint:
                 self._add_evidence(first, record.signed)
 

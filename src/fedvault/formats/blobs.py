@@ -1,5 +1,6 @@
 """Identity and geometry of a stored blob: an update or a model."""
 
+from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Meta
@@ -47,6 +48,10 @@ class Receipt(Struct, frozen=True):
 
     node_id: Unsigned
     signature: Signature
+
+
+def list_holders(receipts: Iterable[Receipt]) -> tuple[int, ...]:
+    return tuple(receipt.node_id for receipt in receipts)
 
 
 class ReceiptClaim(Struct, frozen=True):

@@ -26,8 +26,8 @@ ZERO_DIGEST = bytes(32)
 class Struct(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Base of every encoded type: a MessagePack array of the fields, in order.
 
-    A stored type that gains trailing fields sets `omit_defaults=True`, so that its version 1 values keep
-    their encoding. That works only if version 1 gave its last field no default.
+    msgspec encodes trailing defaults too, so a new field changes every digest of a stored type. Add a
+    subclass with a new tag instead.
     """
 
 
@@ -70,6 +70,8 @@ class Tag(Enum):
     CONTENT_KEY_WRAP = b"fedvault/1/content-key-wrap\0"
     GROUP_KEY_WRAP = b"fedvault/1/group-key-wrap\0"
     CHUNK = b"fedvault/1/chunk\0"
+    CERTIFICATION = b"fedvault/2/certification\0"
+    MODEL_HOLDERS = b"fedvault/2/model-holders\0"
     KEY_GENERATION = b"fedvault/2/key-generation\0"
     SECRET_SHARES = b"fedvault/2/secret-shares\0"
     GROUP_PRIVATE_KEY = b"fedvault/2/group-private-key\0"

@@ -79,6 +79,16 @@ class SubmitRecord(Struct, frozen=True, tag="submit_record"):
     min_height: Unsigned = 0
 
 
+class ReserveRound(Struct, frozen=True, tag="reserve_round"):
+    """From a member. Reply: whether no other fingerprint has reserved the open round for its submit key.
+
+    The validator first waits until it has `min_height`.
+    """
+
+    signed: SignedStatement
+    min_height: Unsigned
+
+
 class FindRecord(Struct, frozen=True, tag="find_record"):
     """Reply: FoundRecord of the update or, for MODEL_MEMBER, of the record that ended the round; or None."""
 

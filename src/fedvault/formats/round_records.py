@@ -8,9 +8,11 @@ from fedvault.formats.blobs import MAX_SHARD_COUNT, Receipt
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
 from fedvault.formats.statements import (
     AttestedManifest,
+    CertificationRequest,
     Manifest,
     MemberSignature,
     MemberSignatures,
+    PublishedManifest,
     SignedStatement,
     ValidatorSignatures,
 )
@@ -20,7 +22,9 @@ Receipts: TypeAlias = Annotated[tuple[Receipt, ...], Meta(max_length=MAX_SHARD_C
 
 
 class UpdateRecord(Struct, frozen=True, tag="update"):
-    signed: SignedStatement
+    """A member's certification request, with the receipts of the holders that it names."""
+
+    signed: SignedStatement | CertificationRequest
     receipts: Receipts
 
 
@@ -59,17 +63,17 @@ class ExclusionRecord(Struct, frozen=True, tag="exclusion"):
 
 
 class ModelRecord(Struct, frozen=True, tag="model"):
-    """Ends a round. `receipts` is empty if the manifest has no model."""
+    """The record that ends a round. Without a model, it has no `receipts` and no publisher."""
 
-    attested: AttestedManifest
+    attested: AttestedManifest | PublishedManifest
     receipts: Receipts
 
 
 class EvidenceRecord(Struct, frozen=True, tag="evidence"):
-    """Two statements of one member for one round, with different fingerprints."""
+    """Two certification requests of one member for one round, with different fingerprints."""
 
-    first: SignedStatement
-    second: SignedStatement
+    first: SignedStatement | CertificationRequest
+    second: SignedStatement | CertificationRequest
 
 
 class AttestationEvidenceRecord(Struct, frozen=True, tag="attestation_evidence"):

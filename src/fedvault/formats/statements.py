@@ -4,9 +4,10 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
-from fedvault.formats.blobs import Blob
+from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob
 from fedvault.formats.config import Rule
-from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
+from fedvault.formats.encoding import Digest, Name, Signature, Struct, Tag, Unsigned
+from fedvault.formats.signatures import SigningKey
 
 MAX_MEMBER_COUNT = 1000
 
@@ -35,10 +36,32 @@ class Statement(Struct, frozen=True):
 
 
 class SignedStatement(Struct, frozen=True, tag="statement"):
-    """`signature` is the submit key's STATEMENT signature of `statement`."""
+    """An upload authorization: a submit key's signature that lets storage nodes take an update's shards."""
 
     statement: Statement
     signature: Signature
+
+    def get_signed_value(self) -> tuple[Tag, object]:
+        return Tag.STATEMENT, self.statement
+
+
+class CertificationRequest(SignedStatement, frozen=True, tag="certification_request"):
+    """A submit key's signature that lets the ledger certify the update on `holders`, in shard order."""
+
+    holders: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
+
+    def get_signed_value(self) -> tuple[Tag, object]:
+        return Tag.CERTIFICATION, (self.statement, self.holders)
+
+
+def sign_statement(
+    key: SigningKey, consortium_id: bytes, statement: Statement, holders: tuple[int, ...] | None = None
+) -> SignedStatement:
+    """Return an upload authorization or, with `holders`, a certification request."""
+    if holders is None:
+        return SignedStatement(statement, key.sign(Tag.STATEMENT, consortium_id, statement))
+    signature = key.sign(Tag.CERTIFICATION, consortium_id, (statement, holders))
+    return CertificationRequest(statement, signature, holders)
 
 
 class ManifestInput(Struct, frozen=True):
@@ -92,6 +115,12 @@ class AttestedManifest(Struct, frozen=True, tag="manifest"):
 
     manifest: Manifest
     attestations: MemberSignatures
+
+
+class PublishedManifest(AttestedManifest, frozen=True, tag="published_manifest"):
+    """An attested manifest with a model. An attester, `publisher`, signs (blob, holders) as MODEL_HOLDERS."""
+
+    publisher: MemberSignature
 
 
 class ValidatorSignatures(Struct, frozen=True):

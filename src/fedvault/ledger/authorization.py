@@ -28,9 +28,8 @@ def check_sender(genesis: Genesis, config: Config, signed: SignedStatement) -> N
     """Check the signature against the member's current submit key, so that disabling it acts at once."""
     statement = signed.statement
     key = config.get_active_member(statement.member).submit_key
-    if not key or not is_signature_valid(
-        key, Tag.STATEMENT, genesis.consortium_id, statement, signed.signature
-    ):
+    tag, value = signed.get_signed_value()
+    if not key or not is_signature_valid(key, tag, genesis.consortium_id, value, signed.signature):
         raise RefusedError(f"the statement lacks the signature of {statement.member!r}", "unauthorized")
 
 

@@ -1,21 +1,19 @@
-"""Rules for evidence: signed proof that a member or an aggregator misbehaved."""
+"""Rules for evidence: signed proof that a member or an aggregator misbehaved.
+
+Only a current key's signatures count, because a replaced key may be a thief's.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.config import Member
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
 from fedvault.formats.state import EvidenceEntry
+from fedvault.formats.statements import CertificationRequest, Manifest
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition, find_config
-
-
-def _get_member_versions(transition: Transition, round_number: int, name: str) -> list[Member]:
-    """Return the member as it is now and as it was when the round opened: either's keys may have signed."""
-    round_state = transition.find_round(round_number)
-    if round_state is None:
-        raise RefusedError(f"round {round_number} is not open yet", "round_not_open")
-    configs = [transition.config, find_config(transition.tables, round_state.config_digest)]
-    return [config.members_by_name[name] for config in configs if config and name in config.members_by_name]
 
 
 def _put_evidence(transition: Transition, entry: EvidenceEntry) -> None:
@@ -23,7 +21,8 @@ def _put_evidence(transition: Transition, entry: EvidenceEntry) -> None:
     transition.tables.put(build_key(Table.EVIDENCE, entry.ledger_index), entry)
 
 
-def apply_evidence(transition: Transition, record: EvidenceRecord) -> None:
+def record_conflict(transition: Transition, record: EvidenceRecord, signers: Sequence[Member]) -> None:
+    """`signers` are the config entries of the accused member whose keys count."""
     if not transition.has_history:
         return
     first, second = record.first.statement, record.second.statement
@@ -31,16 +30,19 @@ def apply_evidence(transition: Transition, record: EvidenceRecord) -> None:
         raise InvalidInputError("the statements are for different rounds or members")
     if first.fingerprint == second.fingerprint:
         raise InvalidInputError("the statements have the same fingerprint")
-    keys = [
-        member.submit_key for member in _get_member_versions(transition, first.round_number, first.member)
-    ]
+    if first.round_number > transition.state.round.number:
+        raise RefusedError(f"round {first.round_number} is not open yet", "round_not_open")
+    keys = [member.submit_key for member in signers]
     for signed in (record.first, record.second):
-        transition.check_signature(keys, Tag.STATEMENT, signed.statement, signed.signature)
+        transition.check_signature(keys, *signed.get_signed_value(), signed.signature)
     entry = EvidenceEntry("conflicting_updates", first.member, first.round_number, transition.ledger_index)
     _put_evidence(transition, entry)
 
 
-def apply_attestation_evidence(transition: Transition, record: AttestationEvidenceRecord) -> None:
+def record_wrong_attestation(
+    transition: Transition, record: AttestationEvidenceRecord, signers: Sequence[Member]
+) -> None:
+    """`signers` are the config entries of the accused member whose keys count."""
     if not transition.has_history:
         return
     manifest, name = record.manifest, record.attestation.member
@@ -53,8 +55,35 @@ def apply_attestation_evidence(transition: Transition, record: AttestationEviden
         or certified[1] != manifest.unreadable_members
     ):
         raise InvalidInputError("the attestation does not contradict the certified manifest")
-    versions = _get_member_versions(transition, manifest.round_number, name)
-    keys = [member.aggregator.endpoint.public_key for member in versions if member.aggregator]
+    keys = [member.aggregator.endpoint.public_key for member in signers if member.aggregator]
     transition.check_signature(keys, Tag.ATTESTATION, manifest, record.attestation.signature)
     entry = EvidenceEntry("conflicting_attestation", name, manifest.round_number, transition.ledger_index)
     _put_evidence(transition, entry)
+
+
+def _list_current_entries(transition: Transition, name: str) -> list[Member]:
+    return [member for member in transition.config.members if member.name == name]
+
+
+def apply_evidence(transition: Transition, record: EvidenceRecord) -> None:
+    if not all(isinstance(signed, CertificationRequest) for signed in (record.first, record.second)):
+        raise InvalidInputError("an upload authorization is no evidence; expected two certification requests")
+    record_conflict(transition, record, _list_current_entries(transition, record.first.statement.member))
+
+
+def _check_disputed_manifest(transition: Transition, manifest: Manifest) -> None:
+    """Bound the record's size, and refuse what a correct aggregator may have attested under another key."""
+    round_state = transition.find_round(manifest.round_number)
+    if not round_state or not (config := find_config(transition.tables, round_state.config_digest)):
+        return
+    names = [item.member for item in manifest.inputs] + [item.member for item in manifest.excluded]
+    if Counter(names) - Counter(entry.member for entry in round_state.updates):
+        raise InvalidInputError("the manifest repeats a member, or names one without an update in its round")
+    generation = config.get_group_key("models").generation
+    if config.version == 1 or (manifest.model and manifest.model.key_generation != generation):
+        raise InvalidInputError("the attestation is not under the version 2 `models` key of its round")
+
+
+def apply_attestation_evidence(transition: Transition, record: AttestationEvidenceRecord) -> None:
+    _check_disputed_manifest(transition, record.manifest)
+    record_wrong_attestation(transition, record, _list_current_entries(transition, record.attestation.member))

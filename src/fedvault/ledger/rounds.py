@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.blobs import Blob, Receipt
+from fedvault.formats.blobs import Blob, Receipt, list_holders
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_records import (
@@ -16,6 +16,7 @@ from fedvault.formats.round_records import (
     UpdateRecord,
 )
 from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, RoundState, UpdateEntry
+from fedvault.formats.statements import CertificationRequest, PublishedManifest
 from fedvault.ledger import authorization
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.tables import Table, build_key
@@ -40,12 +41,12 @@ def _certify_blob(
         authorization.check_receipts(
             consortium_id, transition.config, transition.round_config, blob, receipts
         )
-    holders = tuple(receipt.node_id for receipt in receipts)
+    holders = list_holders(receipts)
     entry = BlobEntry(transition.ledger_index, fingerprint, blob, holders, (0,) * len(holders))
     transition.tables.put(build_key(Table.BLOB, blob.header.round_number, blob.header.member), entry)
 
 
-def apply_update(transition: Transition, record: UpdateRecord) -> None:
+def certify_update(transition: Transition, record: UpdateRecord) -> None:
     statement, tables, round_state = record.signed.statement, transition.tables, transition.state.round
     member, fingerprint = statement.member, statement.fingerprint
     if transition.verify_signatures:
@@ -62,6 +63,15 @@ def apply_update(transition: Transition, record: UpdateRecord) -> None:
     tables.put(fingerprint_key, FingerprintEntry(round_state.number, statement.parent, is_revoked=False))
     entry = UpdateEntry(member, fingerprint, transition.ledger_index)
     transition.put_round(replace(round_state, updates=(*round_state.updates, entry)))
+
+
+def apply_update(transition: Transition, record: UpdateRecord) -> None:
+    """Any node can sign a receipt. Only the sender knows which nodes got a shard."""
+    certify_update(transition, record)
+    if not isinstance(record.signed, CertificationRequest) or record.signed.holders != list_holders(
+        record.receipts
+    ):
+        raise RefusedError(f"{record.signed.statement.member!r} has not signed the holders of the receipts")
 
 
 def _mark_revoked(transition: Transition, round_state: RoundState, member: str, fingerprint: bytes) -> None:
@@ -145,7 +155,7 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
     transition.put_round(replace(round_state, unreadable_members=members))
 
 
-def apply_model(transition: Transition, record: ModelRecord) -> None:
+def certify_model(transition: Transition, record: ModelRecord) -> None:
     manifest, round_state = record.attested.manifest, transition.state.round
     transition.claim_unique(manifest.round_number, "model")
     authorization.check_manifest(transition.genesis, round_state, transition.round_config, manifest)
@@ -156,10 +166,22 @@ def apply_model(transition: Transition, record: ModelRecord) -> None:
     if manifest.model:
         _certify_blob(transition, manifest.model.blob, manifest.model.fingerprint, record.receipts)
         next_parent = ModelReference(manifest.round_number, manifest.model.fingerprint)
-    elif record.receipts or round_state.parent is None:
-        raise InvalidInputError("a record without a model must have a parent and no receipts")
+    elif record.receipts or isinstance(record.attested, PublishedManifest) or round_state.parent is None:
+        raise InvalidInputError("a record without a model must have a parent, and no receipts or publisher")
     else:
         next_parent = round_state.parent
     summary = (compute_digest(Tag.ATTESTATION, manifest), manifest.unreadable_members)
     transition.tables.put(build_key(Table.MANIFEST, manifest.round_number), summary)
     transition.end_round(next_parent)
+
+
+def apply_model(transition: Transition, record: ModelRecord) -> None:
+    certify_model(transition, record)
+    if (model := record.attested.manifest.model) is None:
+        return
+    publisher = record.attested.publisher if isinstance(record.attested, PublishedManifest) else None
+    if publisher is None or publisher.member not in (item.member for item in record.attested.attestations):
+        raise RefusedError("no attesting aggregator has signed the holders of the model")
+    key = transition.config.active_aggregators[publisher.member].endpoint.public_key
+    value = (model.blob, list_holders(record.receipts))
+    transition.check_signature([key], Tag.MODEL_HOLDERS, value, publisher.signature)

@@ -11,7 +11,6 @@ from fedvault.formats.round_records import (
     EvidenceRecord,
     ExclusionRecord,
     RestartRecord,
-    UpdateRecord,
 )
 from fedvault.formats.statements import Exclusion
 from fedvault.ledger.rules import apply_record
@@ -70,19 +69,21 @@ def create_exclusion(consortium, ledger, member, signers=None):
 def test_statement_must_match_the_round(consortium, ledger, statement_changes, header_changes, expected):
     statement = consortium.create_update(ledger.head, MEMBER).signed.statement
     blob = replace(statement.blob, header=replace(statement.blob.header, **header_changes))
-    signed = consortium.sign_statement(ledger.head, replace(statement, blob=blob, **statement_changes))
-    assert (
-        get_outcome(ledger, UpdateRecord(signed, consortium.create_receipts(ledger.head, blob))) == expected
-    )
+    record = consortium.create_update_record(ledger.head, replace(statement, blob=blob, **statement_changes))
+    assert get_outcome(ledger, record) == expected
 
 
 def test_statement_needs_the_senders_submit_key_and_this_consortium(consortium, ledger):
     update = consortium.create_update(ledger.head, MEMBER)
     statement, foreign_id = update.signed.statement, Consortium(name="other").consortium_id
     signatures = [
-        get_key(MEMBERS[1], "submit").sign(Tag.STATEMENT, consortium.consortium_id, statement),
-        get_key(MEMBER, "client").sign(Tag.STATEMENT, consortium.consortium_id, statement),
-        get_key(MEMBER, "submit").sign(Tag.STATEMENT, foreign_id, statement),
+        get_key(MEMBERS[1], "submit").sign(
+            Tag.CERTIFICATION, consortium.consortium_id, (statement, update.signed.holders)
+        ),
+        get_key(MEMBER, "client").sign(
+            Tag.CERTIFICATION, consortium.consortium_id, (statement, update.signed.holders)
+        ),
+        get_key(MEMBER, "submit").sign(Tag.CERTIFICATION, foreign_id, (statement, update.signed.holders)),
         get_key(MEMBER, "submit").sign(Tag.REVOCATION, consortium.consortium_id, statement),
     ]
     forgeries = [replace(update.signed, signature=signature) for signature in signatures]
@@ -110,7 +111,8 @@ def test_every_shard_needs_its_own_receipt_within_the_caps(consortium, ledger):
         (consortium.create_receipts(ledger.head, blob, [0, 2, 4]), "valid"),
     ]
     for receipts, expected in cases:
-        assert get_outcome(ledger, replace(update, receipts=receipts)) == expected
+        record = consortium.sign_holders(ledger.head, replace(update, receipts=receipts))
+        assert get_outcome(ledger, record) == expected
 
 
 def test_region_cap_counts_different_members():
@@ -284,7 +286,7 @@ def test_exclusion_needs_the_threshold_and_invalidates_older_attestations(consor
 def test_evidence_needs_two_signed_fingerprints_of_one_member_and_round(consortium, ledger):
     first, second, third = (consortium.create_update(ledger.head, MEMBER, n).signed for n in range(3))
     other_member = consortium.create_update(ledger.head, MEMBERS[1]).signed
-    retry = consortium.sign_statement(ledger.head, replace(first.statement, wrapped_key=b"other"))
+    retry = consortium.sign_statement(ledger.head, replace(first.statement, wrapped_key=b"other"), ())
     end_round(consortium, ledger)
     next_round = consortium.create_update(ledger.head, MEMBER).signed
     for signed in (first, retry, other_member, next_round):

@@ -28,7 +28,7 @@ class Store:
         self.ledger = ledger = consortium.create_ledger()
         update = consortium.create_update(ledger.head, MEMBER)
         receipts = consortium.create_receipts(ledger.head, update.signed.statement.blob, [0, 2, 4])
-        self.commit(replace(update, receipts=receipts))
+        self.commit(consortium.sign_holders(ledger.head, replace(update, receipts=receipts)))
 
     @property
     def entry(self):

@@ -239,9 +239,12 @@ def signatures(member: str, first_round: int, home: Path, timeout: float) -> Non
         entries = msgspec.to_builtins(list_signatures(cluster, member, first_round))
     own_home = cluster.session.home
     for entry in entries:
-        # A home logs the updates that it signs, but not its revocations.
-        is_known = member == own_home.name and entry["kind"] != "revocation"
-        is_logged = read_reserved_fingerprint(own_home, entry["round"]) == entry["fingerprint"]
-        entry["is_from_home"] = is_logged if is_known else None
+        # A home logs the updates that it signs, but not its revocations. A restored home lacks some rounds.
+        is_own_update = member == own_home.name and entry["kind"] != "revocation"
+        logged = read_reserved_fingerprint(own_home, entry["round"]) if is_own_update else None
+        entry["is_from_home"] = None if logged is None else logged == entry["fingerprint"]
+    rows = [
+        entry | {"is_from_home": "unknown"} if entry["is_from_home"] is None else entry for entry in entries
+    ]
     columns = ["ledger_index", "kind", "round", "fingerprint", "is_from_home", "key"]
-    print_result(entries, format_records(entries, columns))
+    print_result(entries, format_records(rows, columns))

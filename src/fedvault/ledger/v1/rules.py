@@ -2,10 +2,10 @@
 
 from typing import Any
 
-from fedvault.formats import v1
-from fedvault.ledger import governance
+from fedvault.formats import round_records, v1
+from fedvault.ledger import governance, rounds
 from fedvault.ledger.transition import Rule, Transition
-from fedvault.ledger.v1 import group_keys
+from fedvault.ledger.v1 import evidence, group_keys
 from fedvault.ledger.v1.upgrade import apply_upgrade
 
 
@@ -17,6 +17,10 @@ def _apply_governance(transition: Transition, record: Any) -> None:
 
 VERSION_1_RULES: dict[type, Rule] = {
     **dict.fromkeys(governance.RULES, _apply_governance),
+    round_records.UpdateRecord: rounds.certify_update,
+    round_records.ModelRecord: rounds.certify_model,
+    round_records.EvidenceRecord: evidence.apply_evidence,
+    round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
     v1.GroupKeyRecord: group_keys.apply_group_key,
     v1.ShareRecord: group_keys.apply_shares,
     v1.ShareRejectionRecord: group_keys.apply_share_rejection,

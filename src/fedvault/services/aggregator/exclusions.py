@@ -20,6 +20,9 @@ PROBE_INTERVAL_SECONDS = 2.0
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
 OUTAGE_SECONDS = 300.0
+# A peer's report causes a read only this long into a closed round. Each such read doubles the input's delay.
+REPORT_DELAY_SECONDS = 4.0
+MAX_REPORT_DELAY_SECONDS = 64.0
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +43,8 @@ class Exclusions:
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._failing_since: dict[str, float] = {}
         self._signatures: dict[str, dict[str, bytes]] = {}
+        # By input: the start and the length of the delay before a report causes a read.
+        self._report_delays: dict[str, tuple[float, float]] = {}
 
     def _is_input(self, member: str) -> bool:
         round_state = self._context.ledger.head.state.round
@@ -57,7 +62,16 @@ class Exclusions:
         if report.round_number == self._round_number and self._is_input(report.member):
             if report.signature:
                 self._signatures.setdefault(report.member, {})[sender] = report.signature
-            self.start_probe(report.member)
+            if self._context.ledger.head.state.round.phase == "closed":
+                self._start_reported_probe(report.member)
+
+    def _start_reported_probe(self, member: str) -> None:
+        """A report may be false. A correct peer repeats its report, so an ignored one is only delayed."""
+        now = asyncio.get_running_loop().time()
+        start_time, delay = self._report_delays.setdefault(member, (now, REPORT_DELAY_SECONDS))
+        if now >= start_time + delay:
+            self._report_delays[member] = now, min(2 * delay, MAX_REPORT_DELAY_SECONDS)
+            self.start_probe(member)
 
     async def _is_readable(self, loader: BlobLoader) -> bool:
         if loader.blob.header.length != self._workers.update_layout.length:
@@ -94,8 +108,6 @@ class Exclusions:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             await loader.refresh_holders()
         self._failing_since.pop(member, None)
-        # This bounds the reads that a lying aggregator's reports can cause.
-        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     async def _submit_exclusion(self, member: str) -> None:
         context, value = self._context, (self._round_number, member)

@@ -12,11 +12,18 @@ from fedvault.aggregation.outcome import Outcome
 from fedvault.client.certification import certify_blob
 from fedvault.client.shard_writer import HEDGE_SLACK_SECONDS, Upload
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
-from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import Endpoint
+from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import StoreShard
 from fedvault.formats.round_records import ModelRecord
-from fedvault.formats.statements import AttestedManifest, Manifest, StoredModel
+from fedvault.formats.statements import (
+    AttestedManifest,
+    Manifest,
+    MemberSignature,
+    PublishedManifest,
+    StoredModel,
+)
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.context import Context
@@ -132,9 +139,16 @@ class Publisher:
                 is_own_part_stored.set()
             return receipt
 
+        def create_record(receipts: tuple[Receipt, ...]) -> ModelRecord:
+            signature = context.sign(Tag.MODEL_HOLDERS, (model.blob, list_holders(receipts)))
+            publisher = MemberSignature(context.home.name, signature)
+            return ModelRecord(
+                PublishedManifest(attested.manifest, attested.attestations, publisher), receipts
+            )
+
         storage = candidate.outcome.round_config.storage
         upload = Upload(self._workers.genesis.consortium_id, model.blob, storage, context.health, send)
-        await certify_blob(context.ledger, upload, partial(ModelRecord, attested))
+        await certify_blob(context.ledger, upload, create_record)
 
     async def _wait_for_takeover(self, earlier_signers: list[str]) -> None:
         """A signer that reports progress keeps its turn, but only for the time that a slow link needs."""

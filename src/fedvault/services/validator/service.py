@@ -31,11 +31,18 @@ from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.queries import LedgerQueries
+from fedvault.services.validator.reservations import Reservations
 from fedvault.services.validator.storage_monitor import StorageMonitor
 
 VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
 
-ClientRequest = requests.SubmitRecord | requests.ReadBarrier | requests.LedgerRead | StorageLedgerRequest
+ClientRequest = (
+    requests.SubmitRecord
+    | requests.ReserveRound
+    | requests.ReadBarrier
+    | requests.LedgerRead
+    | StorageLedgerRequest
+)
 
 logger = logging.getLogger(__name__)
 
@@ -96,6 +103,7 @@ class Validator:
         self._peers = Peers(self._signing_key)
         self._peers.set_config(self._config)
         self._queries = LedgerQueries(ledger)
+        self._reservations = Reservations(ledger)
         self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
         self._storage = StorageMonitor(ledger, self._queries, self._signing_key, self._driver.submit_record)
         self._stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -196,6 +204,9 @@ class Validator:
                     await self._queries.wait_for_height(min_height)
                     ledger_index = await self._driver.submit_record(sender, record)
                     return prover.create_record_proof(ledger, ledger_index, epoch)
+                case requests.ReserveRound(signed, min_height):
+                    await self._queries.wait_for_height(min_height)
+                    return self._reservations.reserve_round(sender, signed)
                 case requests.ReadBarrier(epoch):
                     await self._driver.wait_for_barrier()
                     return prover.create_head_proof(ledger, epoch)

@@ -1,0 +1,33 @@
+"""A home from a backup does not know what the original signed since. That never accuses its member."""
+
+import shutil
+
+import pytest
+
+from fedvault import Client, RefusedError, UnavailableError
+from tests.cluster.harness import TIMEOUT
+
+MEMBER = "member-03"
+
+
+def test_second_update_from_a_restored_home_is_refused_without_evidence(cluster, tmp_path):
+    backup = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "backup")
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    stopped = cluster.list_names("storage")[:3]
+    cluster.kill(*stopped)
+    with pytest.raises(UnavailableError):
+        cluster.get_client(MEMBER).submit_update(first, 1, timeout=5)
+    cluster.start(*stopped)
+    with Client(backup) as restored, pytest.raises(RefusedError, match="another copy") as caught:
+        restored.submit_update(second, 1, timeout=TIMEOUT)
+    assert caught.value.code == "conflict"
+    assert len(cluster.run_round().manifest.inputs) == 4
+    assert cluster.get_client().list_evidence() == []
+
+
+def test_restored_home_does_not_deny_the_updates_that_it_has_no_record_of(cluster):
+    cluster.run_round()
+    shutil.rmtree(cluster.get_home(MEMBER) / "signed")
+    cluster.run_round()
+    signed = cluster.run_cli("audit", "signatures", "--member", MEMBER, home=MEMBER)
+    assert [(item["round"], item["is_from_home"]) for item in signed] == [(1, None), (2, True)]

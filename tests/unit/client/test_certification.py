@@ -1,0 +1,63 @@
+"""A certification against a ledger in memory, while one member's nodes invalidate their receipts."""
+
+import asyncio
+
+from fedvault.client.certification import certify_blob
+from fedvault.client.hedging import NodeHealth
+from fedvault.client.shard_writer import Upload
+from fedvault.errors import UnavailableError
+from fedvault.formats.blobs import Receipt, ReceiptClaim
+from fedvault.formats.encoding import Tag
+from fedvault.ledger.authorization import check_receipts
+from fedvault.ledger.placement import rank_nodes
+from tests.support.consortium import Consortium
+from tests.support.governance import create_key_rotation
+
+MAX_LOOP_ITERATIONS = 1000
+
+
+class MemoryLedgerClient:
+    """A LedgerClient whose records are the receipts of `blob`. It retries invalid ones, like the real one."""
+
+    def __init__(self, ledger, blob):
+        self._ledger, self._blob, self.head = ledger, blob, ledger.head
+
+    async def wait_for_head(self, min_height, **options):
+        while self._ledger.head.header.height < min_height:
+            await asyncio.sleep(0)
+        self.head = self._ledger.head
+        return self.head
+
+    async def submit_record(self, receipts):
+        config = self._ledger.head.config
+        try:
+            check_receipts(self._ledger.genesis.consortium_id, config, config, self._blob, receipts)
+        except UnavailableError:
+            await asyncio.Event().wait()
+        return receipts
+
+
+def test_member_that_invalidates_its_receipt_is_replaced_once_and_without_a_timer():
+    consortium, rotated_nodes = Consortium(), []
+    ledger, consortium_id = consortium.create_ledger(), consortium.consortium_id
+    config, blob = ledger.head.config, consortium.create_blob(ledger.head, "member-00", bytes(32))
+    faulty = config.node_owners[rank_nodes(config, consortium_id, 1, "member-00")[0]].name
+
+    async def send(endpoint, shard_index):
+        identity = ledger.head.config.identities[endpoint.public_key]
+        if identity.organization == faulty:
+            rotated_nodes.append(identity.name.removeprefix(f"{faulty}-"))
+            consortium.commit(ledger, create_key_rotation(consortium, ledger.head, faulty, rotated_nodes[-1]))
+        claim = ReceiptClaim(blob, shard_index, 0)
+        return Receipt(0, consortium.sign(endpoint.public_key, Tag.RECEIPT, claim))
+
+    async def certify():
+        upload = Upload(consortium_id, blob, config.storage, NodeHealth(), send)
+        task = asyncio.create_task(certify_blob(MemoryLedgerClient(ledger, blob), upload, tuple))
+        for _ in range(MAX_LOOP_ITERATIONS):
+            await asyncio.sleep(0)
+        assert task.done()
+        return task.result()
+
+    assert faulty not in {config.node_owners[receipt.node_id].name for receipt in asyncio.run(certify())}
+    assert len(rotated_nodes) == 1
