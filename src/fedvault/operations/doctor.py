@@ -1,9 +1,11 @@
 """The checks of `fedvault doctor`. Each finding that is not ok says how to fix it."""
 
+import os
 import shutil
 import stat
 import statistics
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -72,6 +74,33 @@ def _check_key_files(home: Home) -> Iterator[Finding]:
         )
     else:
         yield Finding("permissions", "ok", f"only the owner has access to the {len(paths)} key files")
+
+
+def _is_usable_by_others(path: Path, mode: int) -> bool:
+    """A server writes to databases and directories, except that of the keys. It replaces other files."""
+    is_written = ".sqlite" in path.name or (stat.S_ISDIR(mode) and path.name != "keys")
+    return bool(mode & (0o022 if is_written else 0o044))
+
+
+def _check_file_owners(directory: Path) -> Iterator[Finding]:
+    """Root can use any file, so in a directory of root's, the user is whoever else owns files there."""
+    statuses = {}
+    for parent, directory_names, file_names in os.walk(directory):
+        directory_names[:] = [name for name in directory_names if name != "lost+found"]
+        for path in (Path(parent, name) for name in (*directory_names, *file_names)):
+            with suppress(OSError):
+                statuses[path] = path.stat()
+    user_id = directory.stat().st_uid
+    if user_id == 0:
+        user_id = max((status.st_uid for status in statuses.values()), default=0)
+    paths = [
+        str(path)
+        for path, status in sorted(statuses.items())
+        if status.st_uid != user_id and not _is_usable_by_others(path, status.st_mode)
+    ]
+    if paths:
+        message = f"{_join_names(paths)}: the owner is not uid={user_id}, so that user's servers may fail"
+        yield Finding("permissions", "error", message, f"As root, run chown -R {user_id} {directory}")
 
 
 def _check_registered_keys(home: Home, owner: Member | Auditor) -> Iterator[Finding]:
@@ -255,6 +284,8 @@ def diagnose_home(directory: Path, data_directories: Sequence[Path], timeout: fl
         *_check_key_files(home),
         *map(_check_disk, (directory, *data_directories)),
     ]
+    for checked_directory in (directory, *data_directories):
+        findings += _check_file_owners(checked_directory)
     if not any(item.level == "error" and item.check in ("genesis", "keys") for item in findings):
         with Client(directory) as client:
             findings += client.run(_check_consortium(client.session, timeout), None)

@@ -6,7 +6,7 @@ import os
 import secrets
 import time
 from collections.abc import Awaitable
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 
 from fedvault.consensus.events import MessageReceived
@@ -16,6 +16,7 @@ from fedvault.consensus.settings import Settings
 from fedvault.disk.home import Home
 from fedvault.disk.ledger_database import CorruptDatabaseError, LedgerDatabase
 from fedvault.disk.locks import lock_directory
+from fedvault.disk.owner_marker import check_marker, write_marker
 from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -25,7 +26,7 @@ from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.network.loop import stop_process
 from fedvault.network.server import Call, Server
-from fedvault.services.runtime import ServiceOptions
+from fedvault.services.runtime import KEY_POLL_SECONDS, ServiceOptions
 from fedvault.services.validator import data_directory as files
 from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
@@ -35,6 +36,8 @@ from fedvault.services.validator.reservations import Reservations
 from fedvault.services.validator.storage_monitor import StorageMonitor
 
 VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
+# Each corrupt database is kept, so a disk that corrupts every new one would fill up.
+MAX_CORRUPT_DATABASE_COUNT = 3
 
 ClientRequest = (
     requests.SubmitRecord
@@ -52,13 +55,19 @@ def initialize_validator(home: Home, data_directory: Path) -> None:
     with lock_directory(data_directory), closing(VoteLog(data_directory)) as log:
         if log.path.exists():
             raise InvalidInputError(f"the validator of {home.name!r} already has the vote log {log.path}")
+        owner = ServiceOptions(home, "validator", data_directory).directory_owner
+        if not check_marker(data_directory, owner):
+            write_marker(data_directory, owner)
         log.replace([])
 
 
 async def run_validator(options: ServiceOptions, settings: Settings | None = None) -> None:
     """Run until cancelled. A new key or address, or a corrupt database, restarts the replica."""
     settings = settings or Settings(votes_through_leader=os.environ.get(VOTES_THROUGH_LEADER_VARIABLE) == "1")
+    corrupt_count = 0
     with lock_directory(options.data_directory):
+        if not check_marker(options.data_directory, options.directory_owner):
+            _adopt_directory(options)
         while True:
             try:
                 with (
@@ -67,6 +76,8 @@ async def run_validator(options: ServiceOptions, settings: Settings | None = Non
                 ):
                     await Validator(options, settings, _open_ledger(options.home, database), log).run()
             except CorruptDatabaseError as error:
+                if (corrupt_count := corrupt_count + 1) > MAX_CORRUPT_DATABASE_COUNT:
+                    stop_process(DurabilityError(f"{corrupt_count} databases were corrupt: {error}"))
                 logger.error("discarding the ledger database and fetching the chain again: %s", error)
                 files.discard_database(options.data_directory)
             except DurabilityError as error:
@@ -78,6 +89,15 @@ def _open_ledger(home: Home, database: LedgerDatabase) -> Ledger:
         return Ledger(home.genesis, database)
     except IntegrityError as error:
         raise CorruptDatabaseError(f"{database.path}: {error}") from error
+
+
+def _adopt_directory(options: ServiceOptions) -> None:
+    """Write the marker, or raise InvalidInputError if the votes or the chain are not this validator's."""
+    directory = options.data_directory
+    files.check_vote_log_owner(VoteLog(directory), options.home)
+    with suppress(CorruptDatabaseError), closing(LedgerDatabase(directory / files.DATABASE_NAME)) as database:
+        _open_ledger(options.home, database)
+    write_marker(directory, options.directory_owner)
 
 
 class Validator:
@@ -135,6 +155,7 @@ class Validator:
             tasks = [
                 self._stopped,
                 asyncio.create_task(self._driver.run()),
+                asyncio.create_task(self._poll_key_file()),
                 asyncio.create_task(
                     fetch_blocks_when_stalled(self._replica, self._load_keys, self._driver.add_event)
                 ),
@@ -159,11 +180,21 @@ class Validator:
         is_key_current = self._signing_key.public_key in config.validator_keys
         if config is not self._identity_config and not (self._ledger.is_catching_up and is_key_current):
             self._identity_config = config
-            key, address = self._select_identity()
-            is_changed = (key.public_key, address) != (self._signing_key.public_key, self._address)
-            if is_changed and not self._stopped.done():
-                logger.info("restarting with public_key=%s, address=%s", key.public_key.hex(), address)
-                self._stopped.set_result(None)
+            self._restart_if_identity_changed()
+
+    async def _poll_key_file(self) -> None:
+        """Without the key in force, the validator sees no further commit that would make it look again."""
+        while True:
+            await asyncio.sleep(KEY_POLL_SECONDS)
+            if self._signing_key.public_key not in self._config.validator_keys:
+                self._restart_if_identity_changed()
+
+    def _restart_if_identity_changed(self) -> None:
+        key, address = self._select_identity()
+        is_changed = (key.public_key, address) != (self._signing_key.public_key, self._address)
+        if is_changed and not self._stopped.done():
+            logger.info("restarting with public_key=%s, address=%s", key.public_key.hex(), address)
+            self._stopped.set_result(None)
 
     def _handle_call(self, call: Call) -> requests.Status | Awaitable[object] | None:
         request, sender = call.request, call.peer_key
