@@ -7,15 +7,20 @@ from pathlib import Path
 import pytest
 
 from fedvault.audit.chain import ChainReplay, create_genesis_opening
-from fedvault.errors import UnavailableError
+from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.config import GroupKey
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.governance import ApprovalRecord, RevokeUpdate, RollBack
+from fedvault.formats.round_records import RevocationRecord
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_group_key_row
+from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.rules import RULES_BY_VERSION
+from fedvault.ledger.tables import Tables
+from fedvault.ledger.v1.upgrade import derive_upgrade_record
 from tests.support.consortium import Consortium, create_member, get_key
 from tests.support.governance import create_key_rotation
 from tests.support.memory_store import MemoryStore
@@ -39,6 +44,10 @@ def ledger():
     ledger = Ledger(GENESIS, MemoryStore())
     ledger.apply_batch(BATCH)
     return ledger
+
+
+def create_upgrade(ledger):
+    return derive_upgrade_record(Tables(ledger.tables.read_value), ledger.head.state.round)
 
 
 def test_chain_has_every_kind_of_record_and_keeps_its_encoding():
@@ -66,7 +75,7 @@ def test_validator_accepts_no_new_version_1_block():
 
 def test_upgrade_ends_the_epoch_and_the_round_and_keeps_updates_and_keys(consortium, ledger):
     before, saved = ledger.head, get_entry(ledger, 4, "member-00")
-    after = consortium.commit(ledger, UpgradeRecord(2))
+    after = consortium.commit(ledger, create_upgrade(ledger))
     assert (after.state.epoch, after.state.round.number) == (before.state.epoch + 1, 5)
     assert (after.state.round.parent, after.state.proposals) == (
         before.state.round.parent,
@@ -95,3 +104,22 @@ def test_upgrade_before_model_0_keeps_round_0(consortium):
     consortium.commit(ledger, consortium.create_model(ledger.head))
     consortium.run_round(ledger)
     assert ledger.head.state.round.parent.round_number == 1
+
+
+def test_upgrade_commits_to_the_revocations_and_rollbacks_of_version_1(consortium, ledger):
+    with pytest.raises(InvalidInputError, match="revocations and rollbacks"):
+        ledger.check_record(UpgradeRecord(2))
+    state = consortium.commit(ledger, create_upgrade(ledger)).state
+    records = [record for block in BATCH.blocks for record in block.records]
+    changes = {
+        item for record in records if isinstance(record, ApprovalRecord) for item in record.proposal.changes
+    }
+    expected = [record.revocation for record in records if isinstance(record, RevocationRecord)]
+    expected += [change for change in changes if isinstance(change, RevokeUpdate)]
+    entries = iterate_revocations(ledger.tables, state.last_revocation, 0)
+    assert {entry.fingerprint for entry in entries} == {item.fingerprint for item in expected}
+    (rollback,) = state.rollbacks
+    (change,) = (
+        item for item in records[rollback.ledger_index].proposal.changes if isinstance(item, RollBack)
+    )
+    assert rollback.restored_round == change.round_number

@@ -19,6 +19,7 @@ from fedvault.formats.state import State
 from fedvault.formats.statements import Exclusion, ManifestInput, StoredModel
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_config
 from tests.support.consortium import Consortium
@@ -169,6 +170,12 @@ class AuditedConsortium(Consortium):
     def get_opening_state(self, round_number):
         return self.ledger.tables.get(build_key(Table.OPENING, round_number), State)
 
+    def create_retractions(self, first_index):
+        state = self.head.state
+        return bundle.Retractions(
+            state, tuple(iterate_revocations(self.ledger.tables, state.last_revocation, first_index))
+        )
+
     def create_proof(self, kind, first_round, last_height):
         """Return the bundle's proof and its blocks."""
         ledger, opening = self.ledger, create_genesis_opening(self.genesis)
@@ -180,7 +187,9 @@ class AuditedConsortium(Consortium):
             opening = writer.create_opening(batch, state, [find_config(ledger.tables, d) for d in digests])
         batch = prover.create_batch(ledger, opening.header.height + 1, 0, 2**40, last_height)
         anchor = create_canonical_anchor(self.genesis, ledger.verifier.epoch_proofs, batch.anchor.commit)
-        return bundle.BundleProof(self.consortium_id, kind, opening, batch.history_path, anchor), batch.blocks
+        retractions = self.create_retractions(opening.state.record_count) if kind == "rounds" else None
+        proof = bundle.BundleProof(self.consortium_id, kind, opening, batch.history_path, anchor, retractions)
+        return proof, batch.blocks
 
     def export_rounds(self, output_directory, first_round, last_round=None):
         last_height = self.get_opening_state((last_round or first_round) + 1).round.open_height
@@ -201,7 +210,11 @@ class AuditedConsortium(Consortium):
 
     def export_record(self, output_file, ledger_index):
         proof = prover.create_record_proof(self.ledger, ledger_index, 0)
-        writer.write_record_file(output_file, self.genesis, self.ledger.verifier.epoch_proofs, proof)
+        epoch_proofs, retractions = (
+            self.ledger.verifier.epoch_proofs,
+            self.create_retractions(ledger_index + 1),
+        )
+        writer.write_record_file(output_file, self.genesis, epoch_proofs, proof, retractions)
         return output_file
 
 

@@ -16,9 +16,8 @@ from blake3 import blake3
 from msgspec.msgpack import decode, encode
 from nacl.signing import VerifyKey
 
-EPOCH, VIEW, HEIGHT, PARENT, _, _, RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = (
-    range(11)
-)
+EPOCH, VIEW, HEIGHT, PARENT = range(4)
+RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = range(6, 11)
 
 
 def require(condition, subject):
@@ -27,7 +26,7 @@ def require(condition, subject):
 
 
 def get_tag(name):
-    return f"fedvault/1/{name}\0".encode()
+    return f"fedvault/{name if name.startswith('2/') else '1/' + name}\0".encode()
 
 
 def compute_digest(name, value):
@@ -103,6 +102,20 @@ def read_committed_records(directory, header, history_path, committed):
     return records
 
 
+def report_retractions(retractions, committed, first_index):
+    """Check that no revocation from `first_index` on is missing, and print them and every rollback."""
+    state, revocations = retractions
+    require(compute_digest("state", state) == committed[STATE_DIGEST], "anchor state")
+    link, rollbacks = state[6] if len(state) > 6 else None, state[7] if len(state) > 7 else []
+    for entry in revocations:
+        require(link == [entry[0], compute_digest("2/revocation-entry", entry)], "revocation")
+        ledger_index, member, fingerprint, link = entry
+        print(f"record {ledger_index} revoked update {fingerprint.hex()} of {member}", file=sys.stderr)
+    require(link is None or link[0] < first_index, "revocation count")
+    for ledger_index, ended_round, restored_round in rollbacks:
+        print(f"record {ledger_index} rolled round {ended_round} back to {restored_round}", file=sys.stderr)
+
+
 def read_payload(directory, fingerprint, dtype):
     """Return the header's bytes, and the elements as float64."""
     data = (directory / "payloads" / f"{fingerprint.hex()}.safetensors").read_bytes()
@@ -145,10 +158,13 @@ def verify_bundle(directory, genesis_path):
     genesis = json.loads(json.dumps(genesis), object_hook=decode_base64_fields)
     version, _, data = (directory / "proof.bin").read_bytes().partition(b"\n")
     require(version == b"fedvault bundle 1", "version")
-    consortium_id, _, (header, state, configs, _), history_path, anchor = decode(data)
+    consortium_id, _, (header, state, configs, _), history_path, anchor, *retractions = decode(data)
     require(consortium_id == compute_digest("genesis", genesis), "consortium id")
     committed = verify_anchor(anchor, genesis, consortium_id)
     records = read_committed_records(directory, header, history_path, committed)
+    require(retractions or genesis["version"] == 1, "retractions")
+    if retractions:
+        report_retractions(*retractions, committed, state[1])
     require(compute_digest("state", state) == header[STATE_DIGEST], "state")
     config = {compute_digest("config", config): config for config in configs}[state[3][1]]
     total_weight = sum(member["weight"] for member in config["members"] if "state" not in member)

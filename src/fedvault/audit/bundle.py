@@ -9,12 +9,14 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import BinaryIO, Literal, TypeVar
 
+from msgspec.structs import astuple, replace
+
 from fedvault.audit.checks import Check, CheckError, run_check
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import MAX_BLOCK_BYTES, Anchor, Block, Header, MerklePath, RecordProof
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Digest, Struct, decode, encode
-from fedvault.formats.state import State
+from fedvault.formats.state import RevocationEntry, State
 
 T = TypeVar("T")
 
@@ -45,6 +47,16 @@ class Opening(Struct, frozen=True):
     history_peaks: MerklePath
 
 
+class Retractions(Struct, frozen=True):
+    """The proof of what was revoked or rolled back up to an export's anchor, whose state is `state`.
+
+    `revocations` are those after the bundle's opening or the file's record, newest first.
+    """
+
+    state: State
+    revocations: tuple[RevocationEntry, ...]
+
+
 class BundleProof(Struct, frozen=True):
     """`history_path` leads from the last block to `anchor`, which has every epoch proof since genesis.
 
@@ -57,6 +69,7 @@ class BundleProof(Struct, frozen=True):
     opening: Opening
     history_path: MerklePath
     anchor: Anchor
+    retractions: Retractions | None = None
 
 
 class RecordFile(Struct, frozen=True):
@@ -64,6 +77,23 @@ class RecordFile(Struct, frozen=True):
 
     consortium_id: Digest
     proof: RecordProof
+    retractions: Retractions | None = None
+
+
+def encode_canonical(value: object) -> bytes:
+    """Encode `value` as an export has it: without the empty trailing fields that release 0.1 lacks."""
+    if isinstance(value, BundleProof):
+        value = replace(
+            value, opening=replace(value.opening, state=value.opening.state.get_canonical_fields())
+        )
+    if isinstance(value, BundleProof | RecordFile):
+        *fields, retractions = astuple(value)
+        value = (
+            [*fields, (retractions.state.get_canonical_fields(), retractions.revocations)]
+            if retractions
+            else fields
+        )
+    return encode(value)
 
 
 def get_payload_name(fingerprint: bytes) -> str:
@@ -86,7 +116,7 @@ def open_regular_file(path: Path) -> BinaryIO:
 def _decode_canonical(data: bytes, value_type: type[T], subject: str) -> T:
     with run_check(Check.FORMAT, subject):
         value = decode(data, value_type)
-    if encode(value) != data:
+    if encode_canonical(value) != data:
         raise CheckError(Check.FORMAT, f"{subject} is not in the canonical encoding")
     return value
 

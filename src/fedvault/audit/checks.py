@@ -20,6 +20,7 @@ class Check(IntEnum):
     EXCLUSIONS = 10
     CLIP_FACTORS = 11
     MODEL = 12
+    RETRACTIONS = 13
 
     @property
     def label(self) -> str:

@@ -7,6 +7,8 @@ from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedvault.audit import bundle, writer
 from fedvault.audit.anchors import create_canonical_anchor
 from fedvault.audit.chain import EndedRound, create_genesis_opening
@@ -17,20 +19,19 @@ from fedvault.audit.verify import derive_rounds
 from fedvault.client import blob_reads, ledger_reads
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.blocks import CommitProof, RecordProof
+from fedvault.formats.blocks import CommitProof, Header, RecordProof
 
 
 def _write_blocks(
     cluster: LiveCluster, directory: Path, first_height: int, last_height: int
-) -> tuple[tuple[bytes, ...], CommitProof | None]:
-    """Return the path from the last block to a committed header, and that header's proof."""
-    history_path: tuple[bytes, ...] = ()
-    commit = None
+) -> Header | None:
+    """Return the last block's header."""
+    header = None
     with writer.open_blocks_file(directory) as file:
         for batch in cluster.iterate_batches(first_height, last_height):
             file.writelines(map(bundle.encode_frame, batch.blocks))
-            history_path, commit = batch.history_path, batch.anchor.commit
-    return history_path, commit
+            header = batch.blocks[-1].header
+    return header
 
 
 def write_round_ledger(
@@ -41,11 +42,14 @@ def write_round_ledger(
     genesis, head = cluster.genesis, cluster.get_head_after(last_round)
     opening = cluster.fetch_opening(head, first_round)
     last_height = cluster.get_round_state(head, last_round + 1).open_height
-    history_path, commit = _write_blocks(cluster, directory, opening.header.height + 1, last_height)
-    if commit is None:
+    last = _write_blocks(cluster, directory, opening.header.height + 1, last_height)
+    if last is None:
         raise IntegrityError(f"the validators name no block for round {first_round}")
-    anchor = create_canonical_anchor(genesis, cluster.ledger.verifier.epoch_proofs, commit)
-    proof = bundle.BundleProof(genesis.consortium_id, "rounds", opening, history_path, anchor)
+    recent, retractions = cluster.fetch_retractions(last, opening.state.record_count)
+    anchor = create_canonical_anchor(genesis, cluster.ledger.verifier.epoch_proofs, recent.head.anchor.commit)
+    proof = bundle.BundleProof(
+        genesis.consortium_id, "rounds", opening, recent.history_path, anchor, retractions
+    )
     writer.write_proof(directory, proof)
     rounds = derive_rounds(directory, genesis, proof)
     if (rounds[0].state.number, rounds[-1].state.number) != (first_round, last_round):
@@ -96,7 +100,11 @@ def export_ledger(cluster: LiveCluster, output_directory: Path) -> int:
 
 def _write_record(cluster: LiveCluster, proof: RecordProof, output_file: Path) -> int:
     """Return the record's ledger index."""
-    writer.write_record_file(output_file, cluster.genesis, cluster.ledger.verifier.epoch_proofs, proof)
+    recent, retractions = cluster.fetch_retractions(proof.header, proof.ledger_index + 1)
+    proof = replace(proof, history_path=recent.history_path, anchor=recent.head.anchor)
+    writer.write_record_file(
+        output_file, cluster.genesis, cluster.ledger.verifier.epoch_proofs, proof, retractions
+    )
     return proof.ledger_index
 
 

@@ -8,16 +8,17 @@ from functools import partial
 from typing import Any, TypeVar
 
 from fedvault.audit import writer
-from fedvault.audit.bundle import Opening
+from fedvault.audit.bundle import Opening, Retractions
 from fedvault.audit.chain import create_genesis_opening
 from fedvault.client import ledger_reads
 from fedvault.client.api import DEFAULT_TIMEOUT_SECONDS, Client
 from fedvault.client.ledger_client import HEDGE_SECONDS, Head
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
-from fedvault.formats.blocks import BlockBatch
+from fedvault.formats.blocks import BlockBatch, Header
 from fedvault.formats.config import Endpoint
 from fedvault.formats.state import RoundState
+from fedvault.ledger import proofs
 from fedvault.tasks import cancel_tasks, run_with_timeout, set_stage
 
 T = TypeVar("T")
@@ -114,6 +115,29 @@ class LiveCluster:
         return writer.create_opening(
             batch, state, [self.run(ledger.get_config(digest)) for digest in digests]
         )
+
+    def fetch_retractions(
+        self, header: Header, first_index: int
+    ) -> tuple[requests.AncestorProof, Retractions | None]:
+        """Return a recent anchor of `header` and, in version 2, its retractions from `first_index` on."""
+        ledger = self.ledger
+        recent = self.run(ledger_reads.read_recent_head(ledger))
+
+        async def fetch_proof(endpoint: Endpoint, wait_ms: int) -> requests.AncestorProof | None:
+            request = requests.GetAncestorProof(header.height, ledger.verifier.epoch)
+            proof: requests.AncestorProof | None = await ledger.validators.call(
+                endpoint, request, requests.AncestorProof | None
+            )
+            if proof is None or proof.head.anchor.commit.header.height < recent.header.height:
+                return None
+            committed = ledger.verifier.verify_anchor(proof.head.anchor)
+            proofs.verify_state(committed, proof.head.state)
+            proofs.verify_ancestor(header, proof.history_path, committed)
+            return proof
+
+        proof = self.run(ledger.validators.ask_any(fetch_proof, HEDGE_SECONDS))
+        revocations = self.run(ledger_reads.fetch_revocations(ledger, proof.head.state, first_index))
+        return proof, Retractions(proof.head.state, tuple(revocations)) if recent.config.version > 1 else None
 
     def iterate_batches(self, first_height: int, last_height: int) -> Iterator[BlockBatch]:
         while first_height <= last_height:

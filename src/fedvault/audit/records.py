@@ -6,6 +6,7 @@ from fedvault.audit.anchors import verify_trust_root
 from fedvault.audit.bundle import RECORD_MAGIC, RecordFile, read_versioned_file
 from fedvault.audit.checks import Check, run_check
 from fedvault.audit.reports import RecordReport, describe_anchor
+from fedvault.audit.retractions import verify_retractions
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, get_record_kind, get_record_subject
@@ -18,6 +19,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.ledger.proofs import Verifier
+from fedvault.ledger.retractions import find_revocation_index, find_rollback_index
 
 
 def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, bytes]]:
@@ -67,6 +69,15 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
     with run_check(Check.INCLUSION):
         Verifier(genesis).verify_record(proof)
     round_number, member = get_record_subject(proof.record)
+    record, retractions, revoked_index, rolled_back_index = proof.record, file.retractions, None, None
+    verify_retractions(genesis, proof.anchor, retractions, proof.ledger_index + 1)
+    if retractions and isinstance(record, UpdateRecord):
+        statement = record.signed.statement
+        revoked_index = find_revocation_index(
+            retractions.revocations, statement.member, statement.fingerprint
+        )
+    if retractions and isinstance(record, ModelRecord) and (manifest := record.attested.manifest).model:
+        rolled_back_index = find_rollback_index(retractions.state.rollbacks, manifest.round_number)
     return RecordReport(
         record_kind=get_record_kind(proof.record),
         round=round_number,
@@ -74,5 +85,7 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
         fingerprints=[fingerprint.hex() for fingerprint in _list_fingerprints(proof.record)],
         ledger_index=proof.ledger_index,
         signed_by_genesis_key=_is_signed_by_genesis_key(genesis, proof.record, member),
-        anchor=describe_anchor(genesis, proof.anchor),
+        revoked_index=revoked_index,
+        rolled_back_index=rolled_back_index,
+        anchor=describe_anchor(genesis, proof.anchor, retractions is not None),
     )

@@ -27,7 +27,8 @@ from fedvault.audit.export import write_round_ledger
 from fedvault.audit.live import LiveCluster
 from fedvault.audit.payloads import RANGE_ELEMENTS, Computation, PayloadFile, Workers
 from fedvault.audit.readers import PayloadKey, Readers
-from fedvault.audit.reports import RoundsReport, create_rounds_report
+from fedvault.audit.reports import RoundsReport
+from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import list_payloads, verify_model_layout, verify_round
 from fedvault.buffers import create_memory_file
 from fedvault.errors import InvalidInputError
@@ -193,4 +194,4 @@ def replay_rounds(cluster: LiveCluster, readers: Readers, first_round: int, last
         proof, rounds = write_round_ledger(cluster, Path(name), first_round, last_round)
     measurer = LiveMeasurer(cluster, readers)
     reports = [verify_round(cluster.genesis, ended, measurer.measure_updates) for ended in rounds]
-    return create_rounds_report(cluster.genesis, proof.anchor, reports)
+    return create_rounds_report(cluster.genesis, proof, rounds, reports)

@@ -9,13 +9,18 @@ from fedvault.formats.genesis import Genesis
 
 
 class AnchorReport(msgspec.Struct, frozen=True):
-    """The committed header on which the result rests."""
+    """The committed header on which the result rests.
+
+    The report has the revocations and rollbacks of its `record_count` records, if `has_retractions`.
+    """
 
     consortium: str
     consortium_id: str
     epoch: int
     height: int
     digest: str
+    record_count: int
+    has_retractions: bool
 
 
 class InputReport(msgspec.Struct, frozen=True):
@@ -35,7 +40,7 @@ class ExclusionReport(msgspec.Struct, frozen=True):
 
 
 class RevocationReport(msgspec.Struct, frozen=True):
-    """A revocation before the end of the round. One after the close does not change the input set."""
+    """A revocation of one of the round's updates. One after the close does not change the input set."""
 
     member: str
     ledger_index: int
@@ -54,6 +59,7 @@ class RoundReport(msgspec.Struct, frozen=True):
     inputs: list[InputReport]
     excluded: list[ExclusionReport]
     revoked: list[RevocationReport]
+    rolled_back_index: int | None = None
 
 
 class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="rounds"):
@@ -87,6 +93,8 @@ class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
     fingerprints: list[str]
     ledger_index: int
     signed_by_genesis_key: bool
+    revoked_index: int | None
+    rolled_back_index: int | None
     anchor: AnchorReport
 
 
@@ -113,15 +121,14 @@ class SignatureReport(msgspec.Struct, frozen=True):
 Report: TypeAlias = RoundsReport | LedgerReport | RecordReport
 
 
-def describe_anchor(genesis: Genesis, anchor: Anchor) -> AnchorReport:
+def describe_anchor(genesis: Genesis, anchor: Anchor, has_retractions: bool = False) -> AnchorReport:
     header = anchor.commit.header
     return AnchorReport(
-        genesis.name, genesis.consortium_id.hex(), header.epoch, header.height, header.compute_digest().hex()
-    )
-
-
-def create_rounds_report(genesis: Genesis, anchor: Anchor, rounds: list[RoundReport]) -> RoundsReport:
-    last = rounds[-1]
-    return RoundsReport(
-        round=last.round, fingerprint=last.fingerprint, rounds=rounds, anchor=describe_anchor(genesis, anchor)
+        genesis.name,
+        genesis.consortium_id.hex(),
+        header.epoch,
+        header.height,
+        header.compute_digest().hex(),
+        header.first_index + header.record_count,
+        has_retractions,
     )

@@ -10,7 +10,8 @@ from fedvault.audit.chain import EndedRound, verify_chain
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Workers
 from fedvault.audit.records import verify_record_file
-from fedvault.audit.reports import LedgerReport, Report, RoundsReport, create_rounds_report, describe_anchor
+from fedvault.audit.reports import LedgerReport, Report, RoundsReport, describe_anchor
+from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import BundleMeasurer, list_payloads, verify_round
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import Block
@@ -52,7 +53,7 @@ def _verify_rounds(
     with Workers(genesis, worker_count) as workers:
         measurer = BundleMeasurer(genesis, directory, workers)
         reports = [verify_round(genesis, ended, measurer.measure_updates) for ended in rounds]
-    return create_rounds_report(genesis, proof.anchor, reports)
+    return create_rounds_report(genesis, proof, rounds, reports)
 
 
 def _verify_ledger(directory: Path, genesis: Genesis, proof: bundle.BundleProof) -> LedgerReport:

@@ -15,7 +15,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import BlockBatch, EpochProof, RecordProof
 from fedvault.formats.config import Config
-from fedvault.formats.encoding import Buffer, encode
+from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.state import State
 
@@ -78,7 +78,11 @@ def create_opening(batch: BlockBatch, state: State, configs: Iterable[Config]) -
 
 
 def write_proof(directory: Path, proof: bundle.BundleProof) -> None:
-    write_file(directory / bundle.PROOF_FILE_NAME, bundle.BUNDLE_MAGIC + encode(proof), mode=FILE_MODE)
+    write_file(
+        directory / bundle.PROOF_FILE_NAME,
+        bundle.BUNDLE_MAGIC + bundle.encode_canonical(proof),
+        mode=FILE_MODE,
+    )
 
 
 def write_payload(directory: Path, fingerprint: bytes, payload: Buffer) -> None:
@@ -99,11 +103,17 @@ def write_readme(directory: Path, payloads: Mapping[tuple[int, str], bytes]) -> 
 
 
 def write_record_file(
-    output_file: Path, genesis: Genesis, epoch_proofs: Sequence[EpochProof], proof: RecordProof
+    output_file: Path,
+    genesis: Genesis,
+    epoch_proofs: Sequence[EpochProof],
+    proof: RecordProof,
+    retractions: bundle.Retractions | None,
 ) -> None:
     """`epoch_proofs` start at genesis. `output_file` must not exist."""
     anchor = create_canonical_anchor(genesis, epoch_proofs, proof.anchor.commit)
-    data = encode(bundle.RecordFile(genesis.consortium_id, replace(proof, anchor=anchor)))
+    data = bundle.encode_canonical(
+        bundle.RecordFile(genesis.consortium_id, replace(proof, anchor=anchor), retractions)
+    )
     if output_file.exists():
         raise InvalidInputError(f"{output_file} exists")
     create_directory(output_file.parent)

@@ -38,9 +38,11 @@ def _format_round(report: RoundReport) -> Iterator[str]:
         yield f"  Excluded {exclusion.member}: {exclusion.reason} ({status})"
     for revocation in report.revoked:
         effect = (
-            "before the close, so left out" if revocation.before_close else "after the close, so no effect"
+            "before the close, so left out" if revocation.before_close else "after the close, so not left out"
         )
         yield f"  Revoked {revocation.member}: at ledger index {revocation.ledger_index}, {effect}"
+    if report.rolled_back_index is not None:
+        yield f"  Rolled back at ledger index {report.rolled_back_index}"
     yield ""
 
 
@@ -63,7 +65,26 @@ def _format_record(report: RecordReport) -> Iterator[str]:
         yield f"  Fingerprint  {fingerprint}"
     if report.signed_by_genesis_key:
         yield "  Signed with the key that the member has in the genesis file"
+    if report.revoked_index is not None:
+        yield f"  Revoked at ledger index {report.revoked_index}"
+    if report.rolled_back_index is not None:
+        yield f"  Rolled back at ledger index {report.rolled_back_index}"
     yield ""
+
+
+def _format_conclusion(report: RoundsReport | RecordReport) -> Iterator[str]:
+    if isinstance(report, RecordReport):
+        is_revoked, is_rolled_back = report.revoked_index is not None, report.rolled_back_index is not None
+    else:
+        is_revoked = any(not entry.before_close for item in report.rounds for entry in item.revoked)
+        is_rolled_back = any(item.rolled_back_index is not None for item in report.rounds)
+    yield (
+        f"Revocations and rollbacks are shown up to ledger index {report.anchor.record_count - 1}."
+        if report.anchor.has_retractions
+        else "This export has the format of release 0.1, and does not show later revocations or rollbacks."
+    )
+    remarks = ["an update was revoked"] * is_revoked + ["a model was rolled back"] * is_rolled_back
+    yield f"All checks passed, but {' and '.join(remarks)}." if remarks else "All checks passed."
 
 
 def format_report(report: Report) -> Iterator[str]:
@@ -78,7 +99,7 @@ def format_report(report: Report) -> Iterator[str]:
     anchor = report.anchor
     yield f"Consortium  {anchor.consortium_id} ({anchor.consortium})"
     yield f"Anchor      {anchor.digest} (height {anchor.height}, epoch {anchor.epoch})"
-    yield "All checks passed."
+    yield from ["All checks passed."] if isinstance(report, LedgerReport) else _format_conclusion(report)
 
 
 def _format_ranges(numbers: Sequence[int]) -> str:

@@ -10,16 +10,19 @@ from blake3 import blake3
 
 from fedvault.client import results
 from fedvault.client.ledger_client import Head, LedgerClient
+from fedvault.client.ledger_reads import read_recent_head
 from fedvault.client.session import Session
 from fedvault.client.shard_reader import BlobSource, get_endpoints
+from fedvault.disk.training_log import TrainingLog
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.statements import Statement, StoredModel
+from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.ledger.mirrors import READ_WINDOW_BYTES, assign_pieces
+from fedvault.ledger.retractions import find_rollback_index
 from fedvault.network.sockets import get_remote_host
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
@@ -162,14 +165,13 @@ async def read_model_payload(
     return await try_content_keys(content_keys, read)
 
 
-async def get_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
-    """Return that round's model; by default the one that the current round starts from."""
-    if round_number is None:
-        current = (await session.ledger.read_barrier()).state.round
-        round_number, next_round = (current.parent.round_number, current.number) if current.parent else (0, 1)
-        wait = current.parent is None
-    else:
-        next_round = round_number + 1
+async def _reach_height(ledger: LedgerClient, height: int) -> None:
+    if ledger.head.header.height < height:
+        await ledger.wait_for_head(height)
+
+
+async def read_model(session: Session, round_number: int, wait: bool = False) -> tuple[Manifest, memoryview]:
+    """Return the round's manifest and model. The session's head is then as new as the manifest's proof."""
     found = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
     assert isinstance(found.proof.record, ModelRecord)
     manifest = found.proof.record.attested.manifest
@@ -178,21 +180,45 @@ async def get_model(session: Session, round_number: int | None, wait: bool = Fal
             f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
             "not_found",
         )
-    payload = await read_model_payload(session, model, found.holders, wait)
+    height = found.proof.anchor.commit.header.height
+    async with start_tasks(_reach_height(session.ledger, height)) as (head_read,):
+        payload = await read_model_payload(session, model, found.holders, wait)
+        await head_read
     if wait:
         session.keep_connections()
     if not session.model_layout.matches(payload):
         raise IntegrityError(f"the certified model of round {round_number} does not match the adapter spec")
-    tensors = session.model_layout.get_tensors(payload)
-    public_manifest = results.Manifest.from_certified(manifest)
+    return manifest, payload
+
+
+async def get_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
+    """Return that round's model; by default the one that the current round starts from."""
+    if round_number is None:
+        state = (await session.ledger.read_barrier()).state
+        if state.round.parent is None:
+            return await get_model(session, 0, wait=True)
+        manifest, payload = await read_model(session, state.round.parent.round_number)
+    else:
+        if not wait:
+            await read_recent_head(session.ledger)
+        manifest, payload = await read_model(session, round_number, wait)
+        state = session.ledger.head.state
+    assert manifest.model
+    number, parent = manifest.round_number, state.round.parent
+    is_parent = parent is not None and parent.round_number == number
+    if session.home.identity.kind == "member":
+        TrainingLog(session.home).record_read(
+            number, state.rollbacks[-1] if is_parent and state.rollbacks else None
+        )
     return results.Model(
-        round_number,
-        model.fingerprint.hex(),
-        next_round,
-        public_manifest,
+        number,
+        manifest.model.fingerprint.hex(),
+        state.round.number if is_parent else number + 1,
+        results.Manifest.from_certified(manifest),
         payload,
-        tensors,
+        session.model_layout.get_tensors(payload),
         session.genesis.spec,
+        find_rollback_index(state.rollbacks, number),
     )
 
 

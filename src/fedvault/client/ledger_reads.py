@@ -1,11 +1,13 @@
 """Reads of rounds, evidence and the log. Each reflects everything committed before the call."""
 
+import asyncio
 from collections.abc import AsyncIterator
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from fedvault.client import results
-from fedvault.client.ledger_client import Head, LedgerClient, fetch_verified
+from fedvault.client.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
 from fedvault.client.validators import REPLY_TIMEOUT_SECONDS
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -13,12 +15,39 @@ from fedvault.formats.blocks import Block, BlockBatch, RecordProof
 from fedvault.formats.config import Endpoint
 from fedvault.formats.records import compute_record_digest, get_record_kind, get_record_subject
 from fedvault.formats.round_records import ModelRecord
-from fedvault.formats.state import EvidenceEntry, RoundState
+from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.proofs import Verifier
+from fedvault.ledger.retractions import find_rollback_index, verify_revocations
 from fedvault.tasks import wait_at_most
 
 STATUS_TIMEOUT_SECONDS = 1.0
 HEAD_TIMEOUT_SECONDS = 5.0
+OPTIONAL_BARRIER_SECONDS = 2.0
+
+
+async def read_recent_head(ledger: LedgerClient) -> Head:
+    """Return the head after a read barrier or, if no quorum answers in time, that of one validator."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(OPTIONAL_BARRIER_SECONDS):
+            return await ledger.read_barrier()
+    return await ledger.wait_for_head(ledger.head.header.height)
+
+
+async def fetch_revocations(ledger: LedgerClient, state: State, first_index: int) -> list[RevocationEntry]:
+    """Return every revocation of `state` from the ledger index `first_index` on, newest first."""
+
+    async def fetch_page(link: RevocationLink, endpoint: Endpoint, _: int) -> list[RevocationEntry] | None:
+        request = requests.GetRevocations(link, first_index)
+        page: list[RevocationEntry] = await ledger.validators.call(endpoint, request, list[RevocationEntry])
+        verify_revocations(link, page, first_index)
+        return page or None
+
+    entries: list[RevocationEntry] = []
+    link = state.last_revocation
+    while link and link.ledger_index >= first_index:
+        entries += await ledger.validators.ask_any(partial(fetch_page, link), HEDGE_SECONDS)
+        link = entries[-1].previous
+    return entries
 
 
 async def get_round_state(ledger: LedgerClient, head: Head, round_number: int) -> RoundState:
@@ -59,7 +88,10 @@ async def get_round(
     manifest = (
         results.Manifest.from_certified(record.attested.manifest) if isinstance(record, ModelRecord) else None
     )
-    return results.Round.from_state(state, deadline_at, manifest)
+    result = results.Round.from_state(state, deadline_at, manifest)
+    if result.model:
+        return replace(result, rolled_back_index=find_rollback_index(head.state.rollbacks, state.number))
+    return result
 
 
 async def list_evidence(

@@ -113,7 +113,10 @@ class RoundUpdate:
 
 @dataclass(frozen=True)
 class Round(_Result):
-    """`model` is None until the round ends with a model; `excluded` also explains a round without one."""
+    """A round. `model` is None until it ends with a model; `excluded` also explains a round without one.
+
+    `rolled_back_index` is the ledger index of the rollback that abandoned the model.
+    """
 
     round_number: int
     state: str
@@ -122,6 +125,7 @@ class Round(_Result):
     updates: list[RoundUpdate]
     model: Manifest | None
     excluded: list[Exclusion]
+    rolled_back_index: int | None = None
 
     @classmethod
     def from_state(cls, state: RoundState, deadline_at: float | None, manifest: Manifest | None) -> "Round":
@@ -136,7 +140,10 @@ class Round(_Result):
 
 @dataclass(frozen=True, eq=False)
 class Model:
-    """A verified global model. Updates that start from it belong in `next_round`."""
+    """A verified global model. Updates that start from it belong in `next_round`.
+
+    `rolled_back_index` is the ledger index of the rollback that abandoned it. `next_round` has then ended.
+    """
 
     round_number: int
     fingerprint: str
@@ -145,6 +152,7 @@ class Model:
     payload: memoryview = field(repr=False)
     tensors: "dict[str, Array]" = field(repr=False)
     spec: AdapterSpec = field(repr=False)
+    rolled_back_index: int | None = None
 
     @check_arguments
     def save(self, directory: str | os.PathLike[str]) -> None:
@@ -154,7 +162,11 @@ class Model:
         save_adapter(directory, self.payload, self.spec)
 
     def to_json(self) -> dict[str, Any]:
-        return {**self.manifest.to_json(), "next_round": self.next_round}
+        return {
+            **self.manifest.to_json(),
+            "next_round": self.next_round if self.rolled_back_index is None else None,
+            "rolled_back_index": self.rolled_back_index,
+        }
 
 
 @dataclass(frozen=True, eq=False)

@@ -12,11 +12,13 @@ from fedvault.client import results
 from fedvault.client.blob_reads import find_certified
 from fedvault.client.certification import UPLOAD_STAGE, certify_blob
 from fedvault.client.ledger_client import HEDGE_SECONDS, Head, LedgerClient
-from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.ledger_reads import fetch_revocations, get_round_state
+from fedvault.client.lineage import Origin, check_lineage
 from fedvault.client.send_queue import SendQueue
 from fedvault.client.session import Session
 from fedvault.client.shard_writer import Upload
-from fedvault.disk.signing_log import reserve_round
+from fedvault.disk.signing_log import read_reserved_fingerprint, reserve_round
+from fedvault.disk.training_log import TrainingLog
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
@@ -27,6 +29,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
 from fedvault.formats.statements import SignedStatement, Statement, sign_statement
 from fedvault.ledger import authorization
+from fedvault.ledger.retractions import find_revocation_index
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
@@ -67,10 +70,12 @@ class _Submission:
 
     _key: SigningKey
 
-    def __init__(self, session: Session, payload: memoryview, round_number: int, skip_checks: bool) -> None:
+    def __init__(
+        self, session: Session, payload: memoryview, round_number: int, origin: Origin, skip_checks: bool
+    ) -> None:
         self.session, self.ledger, self.member = session, session.ledger, session.home.name
         self.payload, self.round_number, self.skip_checks = payload, round_number, skip_checks
-        self.fingerprint = blake3(payload).digest()
+        self.fingerprint, self.origin = blake3(payload).digest(), origin
         self.signed: SignedStatement | None = None
         self._is_record_sent = False
 
@@ -150,7 +155,7 @@ class _Submission:
         )
 
     async def _check_replay(self, head: Head, parent: bytes) -> None:
-        """Refuse a replay before it is signed, which leaves the member free to submit another update."""
+        """Refuse an update of another model before it is signed, so that the member can submit a new one."""
         query = requests.FingerprintQuery(self.member, self.fingerprint)
         validators = self.ledger.validators
 
@@ -164,6 +169,11 @@ class _Submission:
             )
             if earlier and earlier.round_number != self.round_number:
                 authorization.check_replay(earlier, self.member, self.fingerprint, parent)
+            if earlier:
+                return
+        is_doubtful = head.state.rollbacks and not self.origin.has_known_parent
+        if is_doubtful and read_reserved_fingerprint(self.session.home, self.round_number) is None:
+            await check_lineage(self.session, head, self.payload, self.fingerprint, self.origin)
 
     async def _prepare_upload(self, head: Head) -> Upload:
         session, round_config, parent = self.session, head.round_config, head.state.round.parent
@@ -279,7 +289,7 @@ def _check_member_home(session: Session) -> None:
 
 
 async def submit_update(
-    session: Session, payload: memoryview, round_number: int, skip_checks: bool = False
+    session: Session, payload: memoryview, round_number: int, skip_checks: bool, origin: Origin | None = None
 ) -> results.Certificate:
     """Return the certificate of the canonical `payload` once it is saved. A retry returns the same one."""
     _check_member_home(session)
@@ -287,7 +297,14 @@ async def submit_update(
         raise InvalidInputError(
             f"the payload has {len(payload)} bytes, more than twice the size of the adapter spec"
         )
-    return await _Submission(session, payload, round_number, skip_checks).run()
+    submission, log = (
+        _Submission(session, payload, round_number, origin or Origin(True, 0), skip_checks),
+        TrainingLog(session.home),
+    )
+    log.record_attempt(submission.fingerprint, round_number)
+    certificate = await submission.run()
+    log.delete_attempt(submission.fingerprint)
+    return certificate
 
 
 async def find_round_of_parent(session: Session, payload: memoryview, parent: bytes) -> int:
@@ -323,6 +340,12 @@ async def revoke_update(session: Session, round_number: int, reason: str) -> res
     assert isinstance(found.proof.record, UpdateRecord)
     revocation = Revocation(round_number, member, found.proof.record.signed.statement.fingerprint, reason)
     head = await session.ledger.wait_for_head(found.proof.anchor.commit.header.height)
+    # The record of an earlier revocation may be a proposal's last approval, which by itself proves nothing.
+    earlier = await fetch_revocations(session.ledger, head.state, found.proof.ledger_index)
+    if find_revocation_index(earlier, member, revocation.fingerprint) is not None:
+        entry = (await get_round_state(session.ledger, head, round_number)).find_update(member)
+        if entry and entry.revoked_index is not None:
+            return results.Revocation(round_number, member, entry.revoked_index)
     while True:
         key = _load_revocation_key(session, head)
         signature = key.sign(Tag.REVOCATION, session.genesis.consortium_id, revocation)

@@ -41,8 +41,9 @@ from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.config import Member
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
-from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.chain import Ledger, Snapshot
+from fedvault.ledger.tables import Tables
+from fedvault.ledger.v1.upgrade import derive_upgrade_record
 
 
 class Replica:
@@ -81,8 +82,13 @@ class Replica:
         # A response is expensive, so each sender gets at most one per call.
         self._sync_requests: dict[bytes, SyncRequest] = {}
         self._next_heartbeat_ms = now_ms
-        if ledger.head.config.version == 1:
-            self._pool.add_own_record(UpgradeRecord(2))
+        self._request_upgrade()
+
+    def _request_upgrade(self) -> None:
+        ledger = self.ledger
+        if ledger.head.config.version == 1 and not ledger.is_catching_up:
+            tables = Tables(ledger.tables.read_value)
+            self._pool.add_own_record(derive_upgrade_record(tables, ledger.head.state.round))
 
     @property
     def is_voting(self) -> bool:
@@ -203,6 +209,7 @@ class Replica:
             self._next_heartbeat_ms = context.now_ms
         self._pool.apply_commit(snapshots)
         self._closer.apply_commit()
+        self._request_upgrade()
         for sender, messages in buffered_messages.items():
             for message in messages:
                 self._receive_message(sender, message)

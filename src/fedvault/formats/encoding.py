@@ -72,6 +72,7 @@ class Tag(Enum):
     CHUNK = b"fedvault/1/chunk\0"
     CERTIFICATION = b"fedvault/2/certification\0"
     MODEL_HOLDERS = b"fedvault/2/model-holders\0"
+    REVOCATION_ENTRY = b"fedvault/2/revocation-entry\0"
     KEY_GENERATION = b"fedvault/2/key-generation\0"
     SECRET_SHARES = b"fedvault/2/secret-shares\0"
     GROUP_PRIVATE_KEY = b"fedvault/2/group-private-key\0"

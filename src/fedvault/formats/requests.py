@@ -9,11 +9,11 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta
 
 from fedvault.formats.blobs import Blob
-from fedvault.formats.blocks import Anchor, RecordProof
+from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId
 from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
 from fedvault.formats.records import Record
-from fedvault.formats.state import State
+from fedvault.formats.state import RevocationLink, State
 from fedvault.formats.statements import AttestedManifest, SignedStatement, Statement
 
 MAX_WAIT_MS = 60_000
@@ -128,6 +128,27 @@ class GetOpeningState(Struct, frozen=True, tag="get_opening_state"):
     round_number: Unsigned
 
 
+class GetAncestorProof(Struct, frozen=True, tag="get_ancestor_proof"):
+    """Reply: the AncestorProof of the block at `height`, or None."""
+
+    height: Unsigned
+    epoch: Unsigned
+
+
+class AncestorProof(Struct, frozen=True):
+    """A validator's head, and the path to it from an earlier block."""
+
+    head: HeadProof
+    history_path: MerklePath
+
+
+class GetRevocations(Struct, frozen=True, tag="get_revocations"):
+    """Reply: a page of the RevocationEntry values from `link` back to `first_index`, newest first."""
+
+    link: RevocationLink
+    first_index: Unsigned
+
+
 class RoundQuery(Struct, frozen=True, tag="round"):
     """Answer: the RoundState of an ended round, with its later revocations; or None."""
 
@@ -180,7 +201,17 @@ class RunQuery(Struct, frozen=True, tag="run_query"):
     record_count: Unsigned
 
 
-LedgerRead: TypeAlias = GetHead | GetConfig | FindRecord | GetRecord | GetBlocks | GetOpeningState | RunQuery
+LedgerRead: TypeAlias = (
+    GetHead
+    | GetConfig
+    | FindRecord
+    | GetRecord
+    | GetBlocks
+    | GetOpeningState
+    | GetAncestorProof
+    | GetRevocations
+    | RunQuery
+)
 
 
 class StoreShard(Struct, frozen=True, tag="store_shard"):

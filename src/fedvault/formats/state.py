@@ -2,9 +2,11 @@
 
 from typing import Literal
 
+from msgspec.structs import astuple
+
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Group
-from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
+from fedvault.formats.encoding import Digest, Name, Struct, Tag, Unsigned, compute_digest
 
 
 class ModelReference(Struct, frozen=True):
@@ -68,8 +70,35 @@ class PendingGroupKey(Struct, frozen=True):
     confirmers: tuple[Name, ...]
 
 
+class RollbackEntry(Struct, frozen=True):
+    """A rollback: the record at `ledger_index` ended `ended_round`, and restored model `restored_round`."""
+
+    ledger_index: Unsigned
+    ended_round: Unsigned
+    restored_round: Unsigned
+
+
+class RevocationLink(Struct, frozen=True):
+    """A reference to a RevocationEntry: its `ledger_index` and its REVOCATION_ENTRY digest."""
+
+    ledger_index: Unsigned
+    digest: Digest
+
+
+class RevocationEntry(Struct, frozen=True):
+    """An element of the hash chain of all revocations, by senders and by governance."""
+
+    ledger_index: Unsigned
+    member: Name
+    fingerprint: Digest
+    previous: RevocationLink | None
+
+
 class State(Struct, frozen=True):
-    """`epoch` is that of the next block, and `record_count` the ledger index of the next record."""
+    """What a header commits to. `epoch` is that of the next block, and `record_count` the next ledger index.
+
+    `rollbacks` and `last_revocation` let a reader prove that it knows every one, without the history.
+    """
 
     epoch: Unsigned
     record_count: Unsigned
@@ -77,6 +106,15 @@ class State(Struct, frozen=True):
     round: RoundState
     proposals: tuple[OpenProposal, ...] = ()
     pending_keys: tuple[PendingGroupKey, ...] = ()
+    last_revocation: RevocationLink | None = None
+    rollbacks: tuple[RollbackEntry, ...] = ()
+
+    def get_canonical_fields(self) -> tuple[object, ...]:
+        """Omit the last two fields while they are empty, as they always are in version 1."""
+        return astuple(self) if self.last_revocation or self.rollbacks else astuple(self)[:-2]
+
+    def compute_digest(self) -> bytes:
+        return compute_digest(Tag.STATE, self.get_canonical_fields())
 
 
 class BlobEntry(Struct, frozen=True):

@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from fedvault.formats.config import Group, GroupKey, WrappedSecret
 from fedvault.formats.encoding import PublicKey, Signature, Struct, Unsigned
+from fedvault.formats.state import RevocationLink, RollbackEntry
 
 
 class GroupKeyRecord(Struct, frozen=True, tag="group_key"):
@@ -47,9 +48,14 @@ class ShareRejectionRecord(Struct, frozen=True, tag="key_share_rejection"):
 
 
 class UpgradeRecord(Struct, frozen=True, tag="upgrade"):
-    """The last record of version 1. It needs no signature: only validators that know `version` commit it."""
+    """The last record of version 1. It needs no signature: only validators that know `version` commit it.
+
+    The other fields initialize those of State, which a replay without history could not derive.
+    """
 
     version: Literal[2]
+    last_revocation: RevocationLink | None = None
+    rollbacks: tuple[RollbackEntry, ...] = ()
 
 
 Version1Record: TypeAlias = GroupKeyRecord | ShareRecord | ShareRejectionRecord | UpgradeRecord

@@ -293,7 +293,7 @@ def _create_snapshot(
         first_index=parent.state.record_count,
         record_count=len(records),
         records_root=proofs.compute_records_root(records) if records else ZERO_DIGEST,
-        state_digest=compute_digest(Tag.STATE, state),
+        state_digest=state.compute_digest(),
         history_root=merkle.combine_peaks(parent.history_peaks),
         next_validators=compute_digest(Tag.VALIDATORS, config.validator_keys) if ends_epoch else None,
         is_trailer=parent.state.epoch != epoch,

@@ -11,7 +11,7 @@ from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
-from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, State
+from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, RollbackEntry, State
 from fedvault.ledger import budgets
 from fedvault.ledger.config_rules import check_config
 from fedvault.ledger.governance_changes import (
@@ -81,6 +81,9 @@ def _roll_back(transition: Transition, change: formats.RollBack) -> None:
         entry = transition.tables.get(build_key(Table.BLOB, change.round_number, MODEL_MEMBER), BlobEntry)
         if entry is None or entry.fingerprint != change.fingerprint:
             raise RefusedError(f"round {change.round_number} has no such certified model", "not_found")
+    if transition.config.version > 1:
+        rollback = RollbackEntry(transition.ledger_index, transition.state.round.number, change.round_number)
+        transition.state = replace(transition.state, rollbacks=(*transition.state.rollbacks, rollback))
     transition.end_round(ModelReference(change.round_number, change.fingerprint))
 
 

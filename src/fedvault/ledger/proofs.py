@@ -31,7 +31,7 @@ def create_genesis_state(genesis: Genesis) -> State:
 
 
 def create_genesis_header(genesis: Genesis) -> Header:
-    state_digest = compute_digest(Tag.STATE, create_genesis_state(genesis))
+    state_digest = create_genesis_state(genesis).compute_digest()
     return Header(0, 0, 0, genesis.consortium_id, 0, 0, ZERO_DIGEST, state_digest, ZERO_DIGEST)
 
 
@@ -62,7 +62,7 @@ def verify_certificate(
 
 
 def verify_state(header: Header, state: State) -> None:
-    if compute_digest(Tag.STATE, state) != header.state_digest:
+    if state.compute_digest() != header.state_digest:
         raise IntegrityError(f"the state does not match the header at height {header.height}")
 
 

@@ -9,7 +9,7 @@ from fedvault.formats import merkle
 from fedvault.formats.blocks import Anchor, Block, BlockBatch, RecordProof
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.records import compute_record_digest
-from fedvault.formats.requests import MAX_BATCH_BYTES, HeadProof
+from fedvault.formats.requests import MAX_BATCH_BYTES, AncestorProof, HeadProof
 from fedvault.ledger.chain import Ledger
 
 MAX_EPOCH_PAGE_BYTES = 2**18
@@ -37,6 +37,12 @@ def _create_history_path(ledger: Ledger, height: int) -> tuple[bytes, ...]:
     if height == head_height:
         return ()
     return merkle.create_path(ledger.read_history_node, height, head_height)
+
+
+def create_ancestor_proof(ledger: Ledger, height: int, epoch: int) -> AncestorProof | None:
+    if height > ledger.head.header.height:
+        return None
+    return AncestorProof(create_head_proof(ledger, epoch), _create_history_path(ledger, height))
 
 
 @lru_cache(maxsize=2)

@@ -19,6 +19,7 @@ from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, 
 from fedvault.formats.statements import CertificationRequest, PublishedManifest
 from fedvault.ledger import authorization
 from fedvault.ledger.proofs import verify_quorum
+from fedvault.ledger.retractions import append_revocation
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 
@@ -86,6 +87,12 @@ def _mark_revoked(transition: Transition, round_state: RoundState, member: str, 
 
 def revoke_update(transition: Transition, round_number: int, member: str, fingerprint: bytes) -> None:
     """Mark a certified update as revoked. The caller has checked the authority."""
+    if transition.config.version > 1:
+        # Also for a proposal that repeats a revocation: without history, a replay could not tell.
+        link = append_revocation(
+            transition.tables, transition.state.last_revocation, transition.ledger_index, member, fingerprint
+        )
+        transition.state = replace(transition.state, last_revocation=link)
     round_state = transition.find_round(round_number)
     # After a round without a model, the same update may have been certified again in the current round.
     _mark_revoked(transition, transition.state.round, member, fingerprint)

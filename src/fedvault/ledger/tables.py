@@ -25,6 +25,7 @@ class Table(Enum):
     UNIQUE = b"u"  # round, record kind and subject: ledger index
     EPOCH = b"v"  # epoch: validator keys
     SHARE = b"w"  # digest of generation, reader key and signer: ledger index
+    REVOCATION = b"x"  # digest: RevocationEntry
 
 
 def build_key(table: Table, *parts: int | str | bytes) -> bytes:

@@ -12,7 +12,7 @@ from fedvault.audit.bundle import BundleProof, RecordFile
 from fedvault.disk.home import write_json_file
 from fedvault.formats.blobs import ReceiptClaim
 from fedvault.formats.blocks import Block
-from fedvault.formats.encoding import Tag, compute_digest, encode
+from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.governance import AddMember
 from fedvault.ledger.proofs import create_genesis_state
@@ -117,7 +117,7 @@ def test_page_has_the_digest_vector_and_the_genesis_state():
     digest = genesis.config.digest
     assert '`[0, 0, c, [0, c, nil, 0, "closed", [], nil, [], nil], [], []]`' in page
     expected = [0, 0, digest, [0, digest, None, 0, "closed", [], None, [], None], [], []]
-    assert encode(create_genesis_state(genesis)) == encode(expected)
+    assert create_genesis_state(genesis).compute_digest() == compute_digest(Tag.STATE, expected)
 
 
 def test_independent_verifier_rejects_a_wrong_model_and_another_genesis(tmp_path):

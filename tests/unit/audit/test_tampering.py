@@ -119,8 +119,8 @@ def test_readme_is_ignored(consortium, directory):
 def test_non_canonical_encoding_fails(consortium, directory):
     path = directory / bundle.PROOF_FILE_NAME
     data = path.read_bytes().removeprefix(bundle.BUNDLE_MAGIC)
-    assert data[0] == 0x95
-    path.write_bytes(bundle.BUNDLE_MAGIC + b"\xdc\x00\x05" + data[1:])
+    assert data[0] == 0x96
+    path.write_bytes(bundle.BUNDLE_MAGIC + b"\xdc\x00\x06" + data[1:])
     assert get_failed_check(directory, consortium) == Check.FORMAT
 
 

@@ -34,6 +34,8 @@ def _format_round(value: "Round") -> Iterator[str]:
         yield f"Model: {value.model.fingerprint} ({value.model.rule} of {len(value.model.inputs)} inputs)"
     elif value.state == "ended":
         yield "Model: none"
+    if value.rolled_back_index is not None:
+        yield f"The model was rolled back at ledger index {value.rolled_back_index}"
     inputs = {item.member: item for item in value.model.inputs} if value.model else {}
     exclusions = {item.member: item.reason for item in value.excluded}
     rows = []

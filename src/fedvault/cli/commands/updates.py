@@ -139,6 +139,8 @@ def get_model(round_number: int | None, wait: bool, output: Path, home: Path, ti
         result.to_json(),
         [
             f"Wrote model {result.fingerprint} of round {result.round_number} to {output}",
-            f"Submit what you train from it to round {result.next_round}",
+            f"Submit what you train from it to round {result.next_round}"
+            if result.rolled_back_index is None
+            else f"Do not train from it: it was rolled back at ledger index {result.rolled_back_index}",
         ],
     )

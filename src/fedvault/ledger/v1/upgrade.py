@@ -2,12 +2,15 @@
 
 from msgspec.structs import replace
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.config import GROUPS, Config
 from fedvault.formats.records import Record
 from fedvault.formats.round_records import RestartRecord
+from fedvault.formats.state import RollbackEntry, RoundState
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.group_keys import put_group_keys
+from fedvault.ledger.retractions import append_revocation
+from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 
 
@@ -20,12 +23,39 @@ def check_upgraded(config: Config, record: Record) -> None:
         raise UnavailableError("the ledger has version 1, and takes records once a quorum has upgraded it")
 
 
+def derive_upgrade_record(tables: Tables, current: RoundState) -> UpgradeRecord:
+    """Return the only valid upgrade record in the round `current`, and put its revocations into `tables`."""
+    rollbacks: list[RollbackEntry] = []
+    revocations: set[tuple[int, str, bytes]] = set()
+    round_state: RoundState | None = current
+    while round_state:
+        revocations.update(
+            (entry.revoked_index, entry.member, entry.fingerprint)
+            for entry in round_state.updates
+            if entry.revoked_index is not None
+        )
+        if (parent := round_state.parent) is None:
+            break
+        number = round_state.number - 1
+        round_state = tables.get(build_key(Table.ROUND, number), RoundState)
+        if round_state and not tables.read_value(build_key(Table.MANIFEST, number)):
+            rollbacks.insert(0, RollbackEntry(round_state.end_index or 0, number, parent.round_number))
+    link = None
+    for revocation in sorted(revocations):
+        link = append_revocation(tables, link, *revocation)
+    return UpgradeRecord(2, link, tuple(rollbacks))
+
+
 def apply_upgrade(transition: Transition, record: UpgradeRecord) -> None:
     """End the epoch, and the round without a model. The next round awaits new generations of both keys."""
+    if transition.has_history and record != derive_upgrade_record(transition.tables, transition.state.round):
+        raise InvalidInputError("the upgrade record does not have the ledger's revocations and rollbacks")
     config, parent = transition.config, transition.state.round.parent
     put_group_keys(transition.tables, *config.group_keys)
     config = replace(config, version=record.version, group_keys=tuple(map(config.get_group_key, GROUPS)))
-    transition.state = replace(transition.state, pending_keys=())
+    transition.state = replace(
+        transition.state, pending_keys=(), last_revocation=record.last_revocation, rollbacks=record.rollbacks
+    )
     transition.put_config(config.request_rotation(*GROUPS))
     if parent:
         transition.end_round(parent)

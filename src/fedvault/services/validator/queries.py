@@ -1,6 +1,7 @@
 """Answers to clients' reads of the committed ledger."""
 
 from collections.abc import Callable
+from itertools import islice
 
 from msgspec import Raw
 from msgspec.structs import replace
@@ -13,12 +14,14 @@ from fedvault.formats.state import BlobEntry, EvidenceEntry, FingerprintEntry, R
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_group_key_row
+from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_config
 from fedvault.tasks import ConditionWaiters
 
 EVIDENCE_PAGE_SIZE = 10_000
 GROUP_KEY_PAGE_BYTES = 2**18
+REVOCATION_PAGE_SIZE = 2_000
 QUERY_WAIT_MS = 10_000
 
 
@@ -65,6 +68,12 @@ class LedgerQueries:
                 return prover.create_batch(ledger, first_height, epoch, max_bytes, last_height, Raw)
             case requests.GetOpeningState(round_number):
                 return ledger.tables.get(build_key(Table.OPENING, round_number), State)
+            case requests.GetAncestorProof(height, epoch):
+                return prover.create_ancestor_proof(ledger, height, epoch)
+            case requests.GetRevocations(link, first_index):
+                return list(
+                    islice(iterate_revocations(ledger.tables, link, first_index), REVOCATION_PAGE_SIZE)
+                )
             case requests.RunQuery(query, record_count):
                 if not await self.wait_until(
                     lambda: ledger.head.state.record_count >= record_count, QUERY_WAIT_MS

@@ -1,0 +1,53 @@
+"""The revocations and rollbacks that follow an export's records, up to its anchor."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fedvault.audit.bundle import BundleProof, Retractions
+from fedvault.audit.chain import EndedRound
+from fedvault.audit.checks import Check, CheckError, run_check
+from fedvault.audit.reports import RevocationReport, RoundReport, RoundsReport, describe_anchor
+from fedvault.formats.blocks import Anchor
+from fedvault.formats.genesis import Genesis
+from fedvault.ledger.proofs import verify_state
+from fedvault.ledger.retractions import find_revocation_index, find_rollback_index, verify_revocations
+
+
+def verify_retractions(
+    genesis: Genesis, anchor: Anchor, retractions: Retractions | None, first_index: int
+) -> None:
+    """Check `retractions` against the verified `anchor`, with every revocation from `first_index` on."""
+    if retractions is None:
+        if genesis.version > 1:
+            raise CheckError(Check.RETRACTIONS, "the export lacks the state of its anchor")
+        return
+    with run_check(Check.RETRACTIONS):
+        verify_state(anchor.commit.header, retractions.state)
+        if not verify_revocations(retractions.state.last_revocation, retractions.revocations, first_index):
+            raise CheckError(Check.RETRACTIONS, "the export omits a revocation")
+
+
+def _add_retractions(report: RoundReport, ended: EndedRound, retractions: Retractions) -> RoundReport:
+    later = [
+        RevocationReport(entry.member, index, before_close=False)
+        for entry in ended.state.updates
+        if entry.revoked_index is None
+        and (index := find_revocation_index(retractions.revocations, entry.member, entry.fingerprint))
+    ]
+    index = find_rollback_index(retractions.state.rollbacks, report.round) if report.fingerprint else None
+    return replace(report, revoked=report.revoked + later, rolled_back_index=index)
+
+
+def create_rounds_report(
+    genesis: Genesis, proof: BundleProof, rounds: Sequence[EndedRound], reports: list[RoundReport]
+) -> RoundsReport:
+    """Run the retractions check, and add its result to `reports`, which are those of `rounds`."""
+    retractions = proof.retractions
+    verify_retractions(genesis, proof.anchor, retractions, proof.opening.state.record_count)
+    if retractions:
+        reports = [_add_retractions(*pair, retractions) for pair in zip(reports, rounds, strict=True)]
+    anchor = describe_anchor(genesis, proof.anchor, retractions is not None)
+    return RoundsReport(
+        round=reports[-1].round, fingerprint=reports[-1].fingerprint, rounds=reports, anchor=anchor
+    )

@@ -1,0 +1,72 @@
+"""Retractions: the revocations and rollbacks that a State commits to."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from fedvault.errors import IntegrityError
+from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.state import RevocationEntry, RevocationLink, RollbackEntry
+from fedvault.ledger.tables import Table, Tables, build_key
+
+
+def _create_link(entry: RevocationEntry) -> RevocationLink:
+    return RevocationLink(entry.ledger_index, compute_digest(Tag.REVOCATION_ENTRY, entry))
+
+
+def append_revocation(
+    tables: Tables, previous: RevocationLink | None, ledger_index: int, member: str, fingerprint: bytes
+) -> RevocationLink:
+    entry = RevocationEntry(ledger_index, member, fingerprint, previous)
+    link = _create_link(entry)
+    tables.put(build_key(Table.REVOCATION, link.digest), entry)
+    return link
+
+
+def iterate_revocations(
+    tables: Tables, link: RevocationLink | None, first_index: int
+) -> Iterator[RevocationEntry]:
+    """Yield the entries from `link` back to the ledger index `first_index`."""
+    while link and link.ledger_index >= first_index:
+        if (entry := tables.get(build_key(Table.REVOCATION, link.digest), RevocationEntry)) is None:
+            return
+        yield entry
+        link = entry.previous
+
+
+def verify_revocations(
+    link: RevocationLink | None, entries: Iterable[RevocationEntry], first_index: int
+) -> bool:
+    """Raise IntegrityError unless `entries` are a prefix of `iterate_revocations`; return whether all."""
+    for entry in entries:
+        if link != _create_link(entry) or entry.ledger_index < first_index:
+            raise IntegrityError(
+                f"the revocation at ledger index {entry.ledger_index} is not the expected one"
+            )
+        link = entry.previous
+    return link is None or link.ledger_index < first_index
+
+
+def find_revocation_index(entries: Iterable[RevocationEntry], member: str, fingerprint: bytes) -> int | None:
+    """Return the ledger index of the update's first revocation in `entries`."""
+    indexes = (
+        item.ledger_index for item in entries if item.fingerprint == fingerprint and item.member == member
+    )
+    return min(indexes, default=None)
+
+
+def _is_abandoned(rollbacks: Sequence[RollbackEntry], round_number: int) -> bool:
+    """Follow the current model's ancestors, which skip the rounds that each rollback on the way undid."""
+    ancestor = None
+    for rollback in reversed(rollbacks):
+        if ancestor is None or rollback.ended_round < ancestor:
+            if round_number > rollback.restored_round:
+                return round_number <= rollback.ended_round
+            ancestor = rollback.restored_round
+    return False
+
+
+def find_rollback_index(rollbacks: Sequence[RollbackEntry], round_number: int) -> int | None:
+    """Return the ledger index of the rollback that abandoned the round's model, unless one restored it."""
+    count = len(rollbacks)
+    while _is_abandoned(rollbacks[:count], round_number):
+        count -= 1
+    return rollbacks[count].ledger_index if count < len(rollbacks) else None
