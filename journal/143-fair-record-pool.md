@@ -48,6 +48,9 @@ read a CPU clock, so each failed check drains a token bucket by that size. 32 Ki
 member has four buckets, two of them twice as large. Background records have their own, so that an honest member's outdated
 relocations never delay its update. Duplicates are free, because every hedged submission produces them.
 
+Valid records had a similar cost. A member can sign 256 variants of its update for each validator, and all are valid until one
+commits, so 40 validators would each check 10,240. In a test, all of 100 variants were forwarded. A sender may now have 4.
+
 Not limited: reads, and the signature checks of a validator's votes and certificates.
 
 ## Idle ledgers

@@ -209,15 +209,15 @@ class RecordPool:
         # The validator's own records are bounded by the others' quotas, and evidence must never be dropped.
         if sender != context.own_key:
             try:
-                quota.check_capacity(byte_count, context.now_ms)
+                quota.check_capacity(record, byte_count, context.now_ms)
             except UnavailableError as error:
                 if is_submitted:
                     context.effects.append(RecordRefused(digest, error))
                 return None
         rank = self._front_rank + quota.record_count + 1 if quota.sender.is_background else 0
         if entry and not entry.is_deferred:
-            entry.quota.remove_record(byte_count)
-            quota.add_record(byte_count)
+            entry.quota.remove_record(record, byte_count)
+            quota.add_record(record, byte_count)
             entry.quota, entry.rank = quota, min(rank, entry.rank)
             entry.is_local, entry.is_submitted = True, is_submitted
             if digest in self.entries:
@@ -236,7 +236,7 @@ class RecordPool:
             is_local=is_local,
             is_submitted=is_submitted,
         )
-        quota.add_record(byte_count)
+        quota.add_record(record, byte_count)
         if isinstance(record, POSTPONED_TYPES) and self._is_postponing():
             self._postponed_entries[digest] = entry
             return entry
@@ -257,7 +257,7 @@ class RecordPool:
 
     def _remove_entry(self, entry: PendingRecord) -> None:
         del (self.entries if entry.digest in self.entries else self._postponed_entries)[entry.digest]
-        entry.quota.remove_record(entry.byte_count)
+        entry.quota.remove_record(entry.record, entry.byte_count)
 
     def _resolve_entry(self, entry: PendingRecord, effect: RecordCommitted | RecordRefused) -> None:
         self._remove_entry(entry)

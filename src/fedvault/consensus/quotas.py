@@ -1,5 +1,6 @@
 """What one organization's records may take of a validator's memory and CPU time."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 from fedvault.consensus.settings import (
@@ -8,8 +9,10 @@ from fedvault.consensus.settings import (
     MAX_INVALID_BYTES,
     MAX_PENDING_BYTES_PER_SENDER,
     MAX_PENDING_RECORDS_PER_SENDER,
+    MAX_PENDING_VARIANTS,
 )
 from fedvault.errors import UnavailableError
+from fedvault.formats.records import Record, get_record_kind, get_record_subject
 from fedvault.ledger.budgets import RECORD_OVERHEAD_BYTES
 
 REFILL_MS = 1000 * MAX_INVALID_BYTES // INVALID_BYTES_PER_SECOND
@@ -28,6 +31,10 @@ class Sender:
     is_background: bool
 
 
+def _get_slot(record: Record) -> object:
+    return type(record), get_record_subject(record)
+
+
 class Quota:
     """A sender's count of pending records, and a token bucket that each failed check of a record drains."""
 
@@ -35,6 +42,7 @@ class Quota:
         self.sender = sender
         self._factor = FORWARDER_QUOTA_FACTOR if sender.is_forwarder else 1
         self.record_count = self._byte_count = 0
+        self._variant_counts: Counter[object] = Counter()
         # The time at which the token bucket is full again.
         self._refilled_ms = now_ms
 
@@ -45,8 +53,8 @@ class Quota:
         cost_ms = 1000 * (byte_count + RECORD_OVERHEAD_BYTES) // (self._factor * INVALID_BYTES_PER_SECOND)
         self._refilled_ms = max(self._refilled_ms, now_ms) + cost_ms
 
-    def check_capacity(self, byte_count: int, now_ms: int) -> None:
-        """Raise UnavailableError unless the sender may add a record of `byte_count` bytes."""
+    def check_capacity(self, record: Record, byte_count: int, now_ms: int) -> None:
+        """Raise UnavailableError unless the sender may add `record`, which has `byte_count` bytes."""
         if self.is_throttled(now_ms):
             raise UnavailableError(
                 f"{self.sender.organization} has exceeded its limit of {INVALID_BYTES_PER_SECOND} bytes "
@@ -60,11 +68,24 @@ class Quota:
                 f"{self.sender.organization} has reached its limit of {MAX_PENDING_RECORDS_PER_SENDER} "
                 f"pending records or {MAX_PENDING_BYTES_PER_SENDER} pending bytes"
             )
+        if (
+            not self.sender.is_background
+            and self._variant_counts[_get_slot(record)] >= self._factor * MAX_PENDING_VARIANTS
+        ):
+            raise UnavailableError(
+                f"{self.sender.organization} has {MAX_PENDING_VARIANTS} pending variants "
+                f"of this {get_record_kind(record)}"
+            )
 
-    def add_record(self, byte_count: int) -> None:
+    def add_record(self, record: Record, byte_count: int) -> None:
+        self._variant_counts[_get_slot(record)] += 1
         self.record_count += 1
         self._byte_count += byte_count
 
-    def remove_record(self, byte_count: int) -> None:
+    def remove_record(self, record: Record, byte_count: int) -> None:
+        slot = _get_slot(record)
+        self._variant_counts[slot] -= 1
+        if not self._variant_counts[slot]:
+            del self._variant_counts[slot]
         self.record_count -= 1
         self._byte_count -= byte_count

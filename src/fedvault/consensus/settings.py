@@ -25,6 +25,8 @@ POSTPONEMENT_CYCLE_MS = 5000
 # The limits of a `quotas.Sender`.
 MAX_PENDING_RECORDS_PER_SENDER = 256
 MAX_PENDING_BYTES_PER_SENDER = 4 * 2**20
+# Of a round's records with one kind, round and member, only one commits, but every validator checks each.
+MAX_PENDING_VARIANTS = 4
 # A check takes up to about 1 ms of CPU time per KiB (journal/143).
 MAX_INVALID_BYTES = 2**19
 INVALID_BYTES_PER_SECOND = 2**15

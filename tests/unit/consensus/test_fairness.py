@@ -9,7 +9,7 @@ from fedvault.consensus.events import RecordSubmitted
 from fedvault.consensus.messages import PendingRecords
 from fedvault.formats.encoding import encode
 from fedvault.formats.governance import RollBack, SetWeight
-from fedvault.formats.round_records import Revocation, RevocationRecord
+from fedvault.formats.round_records import Revocation, RevocationRecord, UpdateRecord
 from tests.support import governance
 from tests.support.consortium import create_digest, get_key
 from tests.support.replica_harness import ReplicaHarness
@@ -55,7 +55,7 @@ def create_invalid_proposals(harness, count):
 
 
 def create_invalid_revocation(index=0):
-    return RevocationRecord(Revocation(1, "member-00", create_digest(index), ""), bytes(64))
+    return RevocationRecord(Revocation(1, f"member-{index:02}", create_digest(index), ""), bytes(64))
 
 
 @pytest.mark.parametrize("is_valid", [False, True])
@@ -121,6 +121,13 @@ def test_one_submitter_cannot_fill_the_quota_of_its_forwarder(harness):
     records = create_proposals(harness, "member-01", settings.MAX_PENDING_RECORDS_PER_SENDER)
     harness.receive(3, PendingRecords(0, (*records, create_large_proposal(harness))))
     assert harness.replica.get_gauges()["pending_records"] == len(records) + 1
+
+
+def test_few_variants_of_one_update_are_checked_and_forwarded(harness):
+    submit_records(harness, "member-01", *(harness.create_update(1, variant) for variant in range(100)))
+    submit_records(harness, "member-01", harness.create_update(2))
+    forwarded = {record for message in harness.get_sent(PendingRecords) for record in message.records}
+    assert sum(isinstance(record, UpdateRecord) for record in forwarded) == settings.MAX_PENDING_VARIANTS + 1
 
 
 def test_invalid_records_throttle_only_their_organization_until_the_refill(harness):
