@@ -213,6 +213,21 @@ class Flooding(Behavior):
         self.transmit_message(recipients, message)
 
 
+class Padding(Behavior):
+    """Proposes an empty block whenever it leads an idle ledger, and votes to nullify every other view."""
+
+    def send_message(self, recipients, message):
+        replica = self.node.replica
+        if isinstance(message, messages.Heartbeat):
+            epoch, view = replica.validators.epoch, replica.view
+            if replica.validators.get_leader(view) != self.node.key.public_key:
+                self.transmit_vote(recipients, VoteKind.NULLIFY, epoch, view, ZERO_DIGEST)
+            elif parent := replica._simplex.tree.find_parent():
+                snapshot = replica.ledger.build_block(parent, epoch, view, ())
+                self.transmit_proposal(recipients, Proposal(snapshot.block, ()), snapshot)
+        self.transmit_message(recipients, message)
+
+
 class Fuzzing(Behavior):
     """Sends a copy of each message with one value changed, if that copy still parses."""
 
@@ -249,5 +264,6 @@ BEHAVIORS = {
     "withholding": Withholding,
     "hoarding": Hoarding,
     "flooding": Flooding,
+    "padding": Padding,
     "fuzzing": Fuzzing,
 }

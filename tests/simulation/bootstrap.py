@@ -27,22 +27,24 @@ class Bootstrap:
         if not members or self.node.height != height:
             return self._wait_for_stall()
         name = members[self._attempt % len(members)].name
-        self._fetch_batch(next(node for node in self.simulation.nodes if node.member == name), -1)
+        self._fetch_batch(next(node for node in self.simulation.nodes if node.member == name), None)
 
-    def _fetch_batch(self, server, previous_height):
+    def _fetch_batch(self, server, previous_position):
         node, simulation = self.node, self.simulation
         if node.replica is not self.replica:
             return
-        if node.height == previous_height or not self._is_serving(server):
-            return self._wait_for_stall()
         epoch = self.replica.ledger.verifier.epoch
+        if (node.height, epoch) == previous_position or not self._is_serving(server):
+            return self._wait_for_stall()
         # A Byzantine server proves its head with a single block, and then stops.
         max_bytes = 1 if server.behavior else sync.MAX_SYNC_BATCH_BYTES
         if batch := create_batch(server.replica.ledger, node.height + 1, epoch, max_bytes):
             node.deliver_event(simulation.now_ms + 1, BatchFetched(batch))
         if server.behavior:
             return self._wait_for_stall()
-        simulation.schedule_call(simulation.now_ms + FETCH_MS, self._fetch_batch, server, node.height)
+        simulation.schedule_call(
+            simulation.now_ms + FETCH_MS, self._fetch_batch, server, (node.height, epoch)
+        )
 
     def _is_serving(self, server):
         return (

@@ -7,6 +7,7 @@ from fedvault.consensus.log_entries import VoteEntry
 from fedvault.consensus.messages import Vote, VoteKind
 from fedvault.formats.records import get_record_subject
 from fedvault.formats.round_records import (
+    AttestationEvidenceRecord,
     CloseRecord,
     EvidenceRecord,
     ModelRecord,
@@ -23,12 +24,22 @@ def count_tolerated_faults(validator_count):
     return (validator_count - 1) // 3
 
 
+def get_certified_blob(record):
+    """Return the blob of an update or model record, or None."""
+    if isinstance(record, UpdateRecord):
+        return record.signed.statement.blob
+    model = record.attested.manifest.model if isinstance(record, ModelRecord) else None
+    return model and model.blob
+
+
 class Checker:
     """`chain` holds the first snapshot that any validator committed at each height."""
 
     def __init__(self, simulation, genesis_snapshot):
         self.simulation, self.chain, self.records = simulation, [genesis_snapshot], []
         self.forged_records, self.evidence_slots = set(), set()
+        # Each (round, member) with two signed updates, and each (blob, receipts) that a sender chose.
+        self.conflicting_slots, self._placements = set(), set()
         self.certified = defaultdict(dict)
         self.revoked, self.input_sets = set(), {}
         self.round_opened_ms = 0
@@ -51,6 +62,10 @@ class Checker:
         assert not is_new or VoteEntry(message) in reversed(node.log or ()), (
             f"vote not durable: {node} sent {message.kind.name} for view {message.view} before logging it"
         )
+
+    def record_submission(self, record):
+        if blob := get_certified_blob(record):
+            self._placements.add((blob, record.receipts))
 
     def record_disk_fault(self, node):
         """An undetected old disk is one of the f faults, so it may contradict its earlier votes."""
@@ -102,6 +117,8 @@ class Checker:
     def _check_record(self, record, parent):
         assert record not in self.forged_records, f"forged record: {type(record).__name__} committed"
         round_number, member = get_record_subject(record)
+        if blob := get_certified_blob(record):
+            assert (blob, record.receipts) in self._placements, f"replaced holder: {blob.header}"
         match record:
             case UpdateRecord(signed):
                 assert member not in self.certified[round_number], f"promise 3: {member} is certified twice"
@@ -109,7 +126,10 @@ class Checker:
                 self.certified[round_number][member] = signed.statement.fingerprint
             case RevocationRecord(revocation):
                 self.revoked.add((member, revocation.fingerprint))
+            case AttestationEvidenceRecord():
+                raise AssertionError(f"false accusation: the aggregator of {member}")
             case EvidenceRecord():
+                assert (round_number, member) in self.conflicting_slots, f"false accusation: {member}"
                 self.evidence_slots.add((round_number, member))
             case RestartRecord(nonce=nonce):
                 self._nonce_heights[nonce[:RANDOM_NONCE_BYTES]] = len(self.chain)
@@ -168,5 +188,8 @@ class Checker:
     def check_proofs(self, node):
         """A reader that knows only the genesis must accept what the validator would answer."""
         ledger = node.replica.ledger
-        header = Verifier(ledger.genesis).verify_anchor(create_anchor(ledger, 0))
+        verifier = Verifier(ledger.genesis)
+        while (anchor := create_anchor(ledger, verifier.epoch)).epochs:
+            verifier.advance_epochs(anchor.epochs)
+        header = verifier.verify_anchor(anchor)
         assert header == self.chain[node.height].header, f"{node} proves another head than it stores"

@@ -12,12 +12,15 @@ from fedvault.consensus.messages import VoteKind
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.consensus.restart import RestartProtocol
+from fedvault.consensus.settings import BACKGROUND_BYTES_PER_ROUND_BLOCK
 from fedvault.formats.config import compute_quorum
+from fedvault.formats.encoding import encode
+from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import RoundState
-from fedvault.ledger import authorization, proofs, rounds
+from fedvault.ledger import authorization, proofs, rounds, rules
 from fedvault.ledger.tables import Table, Tables
-from fedvault.ledger.transition import DuplicateRecordError
-from tests.simulation.scenario import SMALL_LIMITS, Crash, DropMessages, Scenario
+from fedvault.ledger.transition import DuplicateRecordError, Transition
+from tests.simulation.scenario import SMALL_LIMITS, Crash, DropMessages, Maintenance, Scenario
 
 
 def ignore_call(*arguments):
@@ -69,6 +72,21 @@ def list_sources_unless_ready(replica):
     return [] if replica.is_ready else replica.ledger.head.config.validators
 
 
+def omit_large_records_behind_deferred(pool, *arguments, select=RecordPool.select_candidates):
+    records = select(pool, *arguments)
+    if not any(entry.is_deferred for entry in pool.entries.values()):
+        return records
+    return [record for record in records if len(encode(record)) <= BACKGROUND_BYTES_PER_ROUND_BLOCK]
+
+
+def replace_rule(record_type, rule):
+    return (
+        rules,
+        "RULES_BY_VERSION",
+        rules.RULES_BY_VERSION | {2: rules.RULES_BY_VERSION[2] | {record_type: rule}},
+    )
+
+
 NO_PROBES = (RestartProtocol, "_has_enough_replies", lambda self: True)
 FINALIZE_AFTER_NULLIFY = voter._EXCLUDED_KINDS | {VoteKind.FINALIZE: (VoteKind.FINALIZE,)}
 
@@ -114,11 +132,24 @@ PLANTED_BUGS = {
     "deadline_ignored": ("early close", (RoundCloser, "deadline_ms", 0)),
     "close_ignores_pending_records": ("censored record", (RoundCloser, "_has_pending_record", ignore_call)),
     "barrier_does_not_wait": ("stale read", (Replica, "_begin_barrier", answer_barrier_at_once)),
+    "deferred_records_take_the_budget": (
+        "no progress: a key rotation",
+        (RecordPool, "select_candidates", omit_large_records_behind_deferred),
+    ),
+    "update_holders_unsigned": ("replaced holder", replace_rule(UpdateRecord, rounds.certify_update)),
+    "model_holders_unsigned": ("replaced holder", replace_rule(ModelRecord, rounds.certify_model)),
+    "evidence_signatures_unchecked": ("false accusation", (Transition, "check_signature", ignore_call)),
 }
 
 
-# The generated scenarios reach these bugs in 1 of 500 seeds or fewer. These reach them within a few seeds.
+# The generated scenarios reach these bugs rarely. These reach them within a few seeds.
 FOCUSED_SCENARIOS = {
+    "update_holders_unsigned": Scenario(4, 1500, behaviors={3: "rewriting"}),
+    "model_holders_unsigned": Scenario(4, 1500, behaviors={3: "rewriting"}),
+    "evidence_signatures_unchecked": Scenario(4, 1500, behaviors={3: "accusing"}),
+    "deferred_records_take_the_budget": Scenario(
+        4, 1500, (Maintenance(1000, "proposal"),), {3: "deferring"}, progress_timeout_ms=10_000
+    ),
     "own_logged_vote_not_counted": Scenario(
         4,
         3000,

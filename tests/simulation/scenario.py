@@ -18,6 +18,8 @@ BEHAVIOR_NAMES = (
     "flooding",
     "fuzzing",
 )
+MAINTENANCE_BEHAVIOR_NAMES = ("deferring", "rewriting", "spamming", "front_running", "accusing", "padding")
+MAINTENANCE_ACTIONS = ("edit", "proposal", "repair")
 DISK_FAULTS = ("wipe", "corrupt_log", "corrupt_ledger", "rollback", "rollback_log")
 MESSAGE_KINDS = ("NOTARIZE", "NULLIFY", "FINALIZE", "Proposal", "PendingRecords", "SyncResponse", "CloseVote")
 
@@ -28,6 +30,7 @@ SMALL_LIMITS = {
     "fedvault.consensus.block_tree.MAX_CERTIFICATES_PER_MESSAGE": 5,
     "fedvault.ledger.chain.MAX_BLOCK_RECORDS": 2,
     "fedvault.consensus.pool.BACKGROUND_BYTES_PER_BLOCK": 200,
+    "fedvault.ledger.prover.MAX_EPOCH_PAGE_BYTES": 1,
 }
 
 
@@ -85,10 +88,20 @@ class ValidatorChange:
 
 
 @dataclass(frozen=True)
+class Maintenance:
+    """The honest member at `index` starts an "edit" of a key, a "proposal", or the "repair" of a node."""
+
+    time_ms: int
+    action: str
+    index: int = 0
+
+
+@dataclass(frozen=True)
 class Scenario:
     """Faults stop at `fault_duration_ms`, except that `offline_indexes` never start.
 
     Messages that arrive within one `tick_ms` are handled as one batch. `clock_rates` are percentages.
+    `version` is that of the genesis.
     """
 
     validator_count: int = 4
@@ -102,6 +115,7 @@ class Scenario:
     deadline_ms: int = 1000
     tick_ms: int = 10
     progress_timeout_ms: int = 60_000
+    version: int = 2
 
 
 def generate_scenario(validator_count, seed):
@@ -153,11 +167,21 @@ def generate_scenario(validator_count, seed):
         ]
     byzantine_count = generator.choice((0, fault_limit, fault_limit, generator.randint(0, fault_limit)))
     names = generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))
+    behaviors = {index: generator.choice(names) for index in generator.sample(indexes, byzantine_count)}
+    if generator.random() < 0.25:
+        honest_indexes = [index for index in indexes if index not in behaviors]
+        faults += [
+            Maintenance(generator.randrange(duration_ms), action, generator.choice(honest_indexes))
+            for action in generator.sample(MAINTENANCE_ACTIONS, generator.randint(1, 3))
+        ]
+        behaviors = {
+            index: generator.choice((name, *MAINTENANCE_BEHAVIOR_NAMES)) for index, name in behaviors.items()
+        }
     return Scenario(
         validator_count,
         duration_ms,
         tuple(sorted(faults, key=lambda fault: fault.time_ms)),
-        {index: generator.choice(names) for index in generator.sample(indexes, byzantine_count)},
+        behaviors,
         clock_rates={index: generator.choice((50, 90, 100, 100, 110, 200)) for index in select_subset()},
         settings=Settings(
             votes_through_leader=generator.random() < 0.3, min_view_timeout_ms=generator.choice((100, 500))
@@ -165,4 +189,5 @@ def generate_scenario(validator_count, seed):
         limits={name: value for name, value in SMALL_LIMITS.items() if generator.random() < 0.3},
         deadline_ms=generator.choice((300, 700, 1500)),
         tick_ms=generator.choice((5, 10, 20, 20) if validator_count < 20 else (10, 20)),
+        version=1 if generator.random() < 0.15 else 2,
     )

@@ -13,6 +13,8 @@ from fedvault.ledger.chain import Ledger
 from tests.simulation import scenario as faults
 from tests.simulation.behaviors import BEHAVIORS
 from tests.simulation.checker import Checker, count_tolerated_faults
+from tests.simulation.lying_members import LYING_MEMBERS
+from tests.simulation.maintenance import Maintainer
 from tests.simulation.network import Network
 from tests.simulation.node import Node
 from tests.simulation.validator_changes import ValidatorChanger
@@ -42,8 +44,8 @@ def use_hash_signatures():
 
 
 @cache
-def _get_consortium(validator_count, deadline_ms):
-    return Consortium(validator_count, deadline_seconds=deadline_ms / 1000)
+def _get_consortium(validator_count, deadline_ms, version):
+    return Consortium(validator_count, deadline_seconds=deadline_ms / 1000, version=version)
 
 
 class Simulation:
@@ -53,16 +55,22 @@ class Simulation:
         self.scenario, self.generator, self.trace = scenario, random.Random(seed), trace
         self.now_ms = self.step_count = self.recovery_time_ms = 0
         self._queue, self._sequence = [], count()
-        self.consortium = _get_consortium(scenario.validator_count, scenario.deadline_ms)
-        self.has_validator_changes = any(isinstance(item, faults.ValidatorChange) for item in scenario.faults)
+        self.consortium = _get_consortium(scenario.validator_count, scenario.deadline_ms, scenario.version)
+        self.has_validator_changes = scenario.version == 1 or any(
+            isinstance(item, faults.ValidatorChange) for item in scenario.faults
+        )
         self.checker = Checker(self, Ledger(self.consortium.genesis, MemoryStore()).head)
         self.nodes, self.network = [], Network(self, encodes_messages)
         self.workload, self._changer = Workload(self), ValidatorChanger(self)
+        self._maintainer = Maintainer(self)
         for index, member in enumerate(self.consortium.genesis.config.members):
             name = scenario.behaviors.get(index)
             for _ in range(1 + (name == "twins")):
                 node = self.add_node(index, member.name, get_key(member.name, "validator"))
-                node.is_correct, node.behavior = name is None, name and BEHAVIORS[name](node)
+                node.is_correct, node.behavior = (
+                    name is None,
+                    name and (BEHAVIORS | LYING_MEMBERS)[name](node),
+                )
         for fault in scenario.faults:
             self.schedule_call(fault.time_ms, self._inject_fault, fault)
         self.workload.observe_commit(None, self.checker.head)
@@ -123,6 +131,8 @@ class Simulation:
                 self.network.conditions = fault
             case faults.ValidatorChange():
                 self._changer.begin_change(fault)
+            case faults.Maintenance():
+                self._maintainer.begin_task(fault)
 
     def handle_crash(self, node, fault):
         if fault.disk_fault and self._is_disk_fault_tolerated(node, fault.disk_fault):
@@ -178,6 +188,9 @@ class Simulation:
         self.wait_until(lambda: checker.head.header.height > height, "no block commits")
         self.recovery_time_ms = self.now_ms - start_ms
         self.wait_until(lambda: checker.head.state.round.number > round_number, "the round does not end")
+        self.wait_until(
+            lambda: not self._maintainer.task_count, "a key rotation, proposal or repair does not finish"
+        )
         workload.is_stopped, height = True, checker.head.header.height
         self.wait_until(
             lambda: all(

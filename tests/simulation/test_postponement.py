@@ -1,4 +1,4 @@
-"""The generated scenarios have no relocations, so here every background record is postponed like one."""
+"""Few generated scenarios have relocations, so here every background record is postponed like one."""
 
 from typing import get_args
 

@@ -97,6 +97,8 @@ class Workload:
         if len(self._submitters) == len(head.config.members) - 1 and self.generator.random() < 0.3:
             self._revoke_before_close()
         self._submitters.add(member)
+        if variant:
+            self.checker.conflicting_slots.add((round_number, member))
         self.submit_until(
             self.consortium.create_update(head, member, variant),
             lambda: (
@@ -167,6 +169,7 @@ class Workload:
         nodes = [node for node in self.simulation.list_responsive_nodes() if node.key.public_key in keys]
         count = count or (count_tolerated_faults(len(keys)) + 1 if self.generator.random() < 0.3 else 1)
         digest = compute_record_digest(record)
+        self.checker.record_submission(record)
         for node in () if self.is_stopped else self.generator.sample(nodes, min(count, len(nodes))):
             request = (node, node.start_count, digest)
             if node.is_correct:

@@ -1,0 +1,22 @@
+# 146: Lying members in the simulator
+
+## Problem
+
+The simulator's faulty validators attacked votes and blocks, and its workload had no repair and no large record. A review then
+found two faults that need no false vote: starved background records (journal 143), and a leader that replaces an update's
+holders. No seed could have shown either.
+
+## Decision
+
+A quarter of the seeds now start honest tasks: a rotation of a decryption key, a proposal of over 4 KiB, or the repair of a
+node. Each must finish after the faults end. Most faulty validators of those seeds get a behavior that misuses records. 15% of
+all seeds start from a version 1 genesis.
+
+| Option | Why not, or why |
+| --- | --- |
+| Tasks in every seed | They keep blocks flowing, which would hide bugs that need an idle ledger |
+| Fixed records that are retried | A front-runner invalidates them; real servers then build new ones |
+| A generator per task, which yields the records that the current head needs | Chosen |
+
+On the code without the signed holder list, the new check reported `replaced holder` in 2 of the first 200 seeds, once for an
+update and once for a model. The review had tested only updates.

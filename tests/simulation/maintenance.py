@@ -1,0 +1,103 @@
+"""Honest members' key rotations, proposals and repairs. Each must finish, whatever the others send."""
+
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.governance import MAX_CHANGE_COUNT, RotateGroupKey, SetWeight
+from fedvault.ledger.placement import rank_nodes
+from fedvault.ledger.repair import select_new_holder
+from tests.simulation.workload import RETRY_INTERVAL_MS
+from tests.support import governance, repair
+
+POLL_INTERVAL_MS = 50
+
+
+class Maintainer:
+    """The runner of the tasks. Each is a generator that yields the records that it needs on the ledger."""
+
+    def __init__(self, simulation):
+        self.simulation, self.checker, self.consortium = simulation, simulation.checker, simulation.consortium
+        self.task_count = 0
+
+    def begin_task(self, maintenance):
+        name = self.checker.head.config.members[maintenance.index].name
+        task = {"edit": self._rotate_key, "proposal": self._execute_proposal, "repair": self._repair_node}[
+            maintenance.action
+        ](name)
+        self.task_count += 1
+        self._poll_task(task, name, {})
+
+    def _poll_task(self, task, name, retry_times_ms):
+        simulation = self.simulation
+        records = next(task, None) if name in self.checker.head.config.active_members else None
+        if records is None:
+            self.task_count -= 1
+            return
+        for record in records:
+            if retry_times_ms.get(record, 0) <= simulation.now_ms:
+                retry_times_ms[record] = simulation.now_ms + RETRY_INTERVAL_MS
+                simulation.workload.submit_record(record)
+        simulation.schedule_call(
+            simulation.now_ms + POLL_INTERVAL_MS, self._poll_task, task, name, retry_times_ms
+        )
+
+    def _get_member(self, name):
+        return self.checker.head.config.members_by_name[name]
+
+    def _wait_for_generation(self, group):
+        """The workload's aggregators submit each generation that is due."""
+        while self.checker.head.config.get_group_key(group).needs_rotation:
+            yield []
+
+    def _rotate_key(self, name):
+        old_key = self._get_member(name).decryption_key
+        while self._get_member(name).decryption_key == old_key:
+            yield [governance.create_key_rotation(self.consortium, self.checker.head, name, "decryption")]
+        yield from self._wait_for_generation("models")
+
+    def _execute_proposal(self, name):
+        """The proposal and its approvals exceed the background budget of a block with a round's records."""
+        checker, weights = (
+            self.checker,
+            [SetWeight(name, self._get_member(name).weight)] * (MAX_CHANGE_COUNT - 1),
+        )
+        record = governance.create_proposal(
+            self.consortium, checker.head, *weights, RotateGroupKey("updates"), proposer=name
+        )
+        while record not in checker.records:
+            yield [record]
+        digest = record.proposal.compute_digest()
+        while entry := next((item for item in checker.head.state.proposals if item.digest == digest), None):
+            config = checker.head.config
+            approvers = [name, *(other for other in config.active_members if other != name)]
+            yield [
+                governance.create_approval(self.consortium, checker.head, record, approver)
+                for approver in approvers[: config.governance_threshold]
+                if approver not in entry.approvers
+            ]
+        yield from self._wait_for_generation("updates")
+
+    def _repair_node(self, name):
+        node_id = self._get_member(name).storage_nodes[0].node_id
+        while self.checker.head.config.nodes[node_id].state != "lost":
+            yield [repair.create_state_record(self.consortium, self.checker.head, node_id, "lost")]
+        while True:
+            ledgers = (node.replica.ledger for node in self.simulation.nodes if node.replica)
+            ledger = next((item for item in ledgers if item.head.digest == self.checker.head.digest), None)
+            records = list(self._create_relocations(ledger, node_id)) if ledger else []
+            if ledger and not records:
+                return
+            yield records
+
+    def _create_relocations(self, ledger, node_id):
+        consortium, head = self.consortium, ledger.head
+        for round_number in range(head.state.round.number + 1):
+            for member in (MODEL_MEMBER, *self.checker.certified[round_number]):
+                entry = repair.get_entry(ledger, round_number, member)
+                if entry and node_id in entry.holders:
+                    shard_index = entry.holders.index(node_id)
+                    ranking = rank_nodes(head.config, consortium.consortium_id, round_number, member)
+                    holder = select_new_holder(head.config, entry.holders, shard_index, ranking)
+                    move = repair.create_move(consortium, head, entry, shard_index, holder)
+                    repairer_id = entry.holders[shard_index - 1]
+                    yield repair.create_relocation_record(
+                        consortium, head, entry, move, repairer_id=repairer_id
+                    )
