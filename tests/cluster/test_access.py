@@ -47,7 +47,7 @@ def get_error_code(key, endpoint, request):
     return run_event_loop(call())
 
 
-@pytest.mark.parametrize("key_name", [None, "submit", "admin"], ids=["outsider", "submit key", "admin key"])
+@pytest.mark.parametrize("key_name", [None, "submit"], ids=["outsider", "submit key"])
 def test_key_without_a_network_role_gets_nothing(ended, key_name):
     cluster, config = ended.cluster, ended.cluster.genesis.config
     key = load_key(cluster, SENDER, key_name) if key_name else SigningKey(bytes(range(32)))
@@ -71,6 +71,8 @@ def test_requests_need_their_role(ended):
     read = requests.ReadShard(blob, 0, 0, 0, True)
     keys = {
         "member": load_key(cluster, COMPETITOR, "client"),
+        "admin": load_key(cluster, SENDER, "admin"),
+        "auditor's admin": load_key(cluster, "auditor-0", "admin"),
         "auditor": load_key(cluster, "auditor-0", "client"),
         "validator": load_key(cluster, "member-01", "validator"),
         "storage": load_key(cluster, "member-01", "storage-0"),

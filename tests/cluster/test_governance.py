@@ -59,10 +59,23 @@ def test_proposal_commands(cluster):
         (("--set", "min_updates", "5"), "from 1 to 4"),
         (("--set", "data_shards", "10"), "slots"),
         (("--weight", "member-00", 2**70), "invalid"),
+        (("--weight", "member-00", 7815, "--set", "rule", "mean"), "recover the update of member-00"),
+        (("--set", "min_updates", "2"), "a min_updates of 3 prevents that"),
         (("--remove", "member-03"), "member count is 3"),
         (("--replace-key", "member-03", "admin", "abcd"), "64 hex digits"),
     ]:
         assert expected in run("propose", *invalid, "--reason", "test", expected_status=2)["message"]
+
+
+def test_newcomer_gets_the_common_weight_or_needs_its_own(create_cluster):
+    cluster = create_cluster([{"name": f"member-0{index}", "weight": 5000} for index in range(4)])
+    public_file = create_newcomer(cluster, "member-04", "region-e")
+    arguments = ("governance", "propose", "--add", public_file, "--reason", "test")
+    assert cluster.run_cli(*arguments, home="member-00")["changes"][-1]["member"]["weight"] == 5000
+    execute_proposal(cluster, "--weight", "member-00", 9000)
+    assert (
+        "--weight member-04 N" in cluster.run_cli(*arguments, home="member-00", expected_status=2)["message"]
+    )
 
 
 def test_stolen_submit_key(cluster, tmp_path):
@@ -132,7 +145,9 @@ def test_interrupted_rotations_lock_nobody_out(cluster):
         entry = read_head(cluster).config.members_by_name[name]
         for key_name in get_public_keys(entry):
             own_keys.create_key(home, key_name)
-        edits = [SetKey(key_name, own_keys.create_key(home, key_name)) for key_name in get_public_keys(entry)]
+        edits = [
+            SetKey(key_name, *own_keys.create_key(home, key_name)) for key_name in get_public_keys(entry)
+        ]
         client.run(own_keys._submit_edits(client.session, entry, edits), TIMEOUT)
     cluster.run_round()
     # Without caches, these processes know only the genesis, in which every key is now outdated.

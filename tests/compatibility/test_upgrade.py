@@ -5,14 +5,16 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fedvault.audit.chain import ChainReplay, create_genesis_opening
 from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.formats.blobs import Code
 from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.config import GroupKey
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.governance import ApprovalRecord, RevokeUpdate, RollBack
+from fedvault.formats.governance import ApprovalRecord, RevokeUpdate, RollBack, SetParameters
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.chain import Ledger
@@ -21,8 +23,9 @@ from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.rules import RULES_BY_VERSION
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
+from fedvault.operations.doctor import check_risks
 from tests.support.consortium import Consortium, create_member, get_key
-from tests.support.governance import create_key_rotation
+from tests.support.governance import commit_changes, create_key_rotation
 from tests.support.memory_store import MemoryStore
 from tests.support.repair import get_entry
 
@@ -123,3 +126,20 @@ def test_upgrade_commits_to_the_revocations_and_rollbacks_of_version_1(consortiu
         item for item in records[rollback.ledger_index].proposal.changes if isinstance(item, RollBack)
     )
     assert rollback.restored_round == change.round_number
+
+
+def test_upgrade_records_exactly_the_codes_of_stored_blobs(consortium, ledger):
+    upgrade = create_upgrade(ledger)
+    for codes in (upgrade.codes[1:], (*upgrade.codes, Code(32, 32))):
+        with pytest.raises(InvalidInputError, match="codes"):
+            ledger.check_record(replace(upgrade, codes=codes))
+    assert consortium.commit(ledger, upgrade).config.earlier_codes == (Code(2, 1),)
+
+
+def test_risks_of_a_version_1_config_are_reported_and_block_no_other_change(consortium, ledger):
+    consortium.commit(ledger, create_upgrade(ledger))
+    commit_changes(consortium, ledger, SetParameters(deadline_seconds=60.0))
+    commit_changes(consortium, ledger, SetParameters(min_updates=3))
+    privacy, redundancy = check_risks(ledger.head.config)
+    assert "the update of member-00 from" in privacy.message
+    assert "2+1 keep 3 of their 3 shards on active nodes, and survive the loss of 0" in redundancy.message

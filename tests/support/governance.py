@@ -1,10 +1,11 @@
 """Builders of valid governance records for a `Consortium`. `snapshot` is the state that they follow."""
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Auditor
+from fedvault.formats.config import Auditor, Endpoint
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import SecretSharesRecord
 from fedvault.ledger.governance_changes import get_organization
+from fedvault.ledger.governance_checks import prove_possession
 from tests.support.consortium import create_digest, create_encryption_key, get_key
 
 
@@ -58,11 +59,29 @@ def create_edit(consortium, snapshot, name, *edits):
     return formats.EditRecord(*value, _sign_as_admin(consortium, snapshot, name, Tag.EDIT, value))
 
 
+def build_key_edit(name, key_name, key):
+    return formats.SetKey(key_name, key.public_key, prove_possession(key, name, key_name))
+
+
+def list_node_additions(name, indexes, address=None):
+    additions = []
+    for index in indexes:
+        key = get_key(name, f"storage-{index}")
+        endpoint = Endpoint(address or f"127.0.0.1:{9000 + index}", key.public_key)
+        additions.append(
+            formats.AddStorageNode(index, endpoint, prove_possession(key, name, f"storage-{index}"))
+        )
+    return additions
+
+
 def create_key_rotation(consortium, snapshot, name, key_name):
     """Return an edit to the key `get_key(name, f"{key_name}/{sequence}")`. "validator" ends the epoch."""
     parts = name, f"{key_name}/{get_organization(snapshot.config, name).sequence}"
-    key = create_encryption_key(*parts) if key_name.endswith("decryption") else get_key(*parts).public_key
-    return create_edit(consortium, snapshot, name, formats.SetKey(key_name, key))
+    if key_name.endswith("decryption"):
+        edit = formats.SetKey(key_name, create_encryption_key(*parts))
+    else:
+        edit = build_key_edit(name, key_name, get_key(*parts))
+    return create_edit(consortium, snapshot, name, edit)
 
 
 def create_shares(consortium, snapshot, signer, *shares):

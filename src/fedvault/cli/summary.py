@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 from dataclasses import asdict
 
-from fedvault.cli.output import format_bytes, format_table
+from fedvault.cli.output import format_bytes, format_table, print_progress
 from fedvault.formats.genesis import Genesis
 from fedvault.founding.planning import Tolerances, compute_tolerances
+from fedvault.ledger.risks import compute_exposure, describe_risk
 
 
 def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
@@ -29,6 +30,7 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
         "Auditors": ", ".join(auditor.name for auditor in config.auditors),
         "Aggregators": f"{config.aggregator_threshold} of {', '.join(config.aggregators)} must agree",
         "Update readers": f"the aggregators and auditors{member_readers}",
+        "Models reveal": f"the update of {', '.join(compute_exposure(config).members) or 'no member'}",
         "Rounds": f"{config.rule} of at least {rounds.min_updates} updates; deadline "
         f"{rounds.deadline_seconds:g} s, grace {rounds.grace_seconds:g} s, close_early={rounds.close_early}",
         "Governance": f"{config.governance_threshold} of {len(config.members)} members approve a change",
@@ -50,8 +52,11 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
 
 
 def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str]]:
-    """Return the JSON result and the lines of text."""
+    """Return the JSON result and the lines of text. A risk is also printed to standard error."""
     config, tolerances = genesis.config, compute_tolerances(genesis)
+    exposure = compute_exposure(config)
+    if exposure.members:
+        print_progress(f"RISK: {describe_risk(exposure)}")
     result: dict[str, object] = {
         "name": genesis.name,
         "consortium_id": genesis.consortium_id.hex() if config.group_keys else None,
@@ -64,5 +69,6 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
         "member_cap": config.storage.member_cap,
         "region_cap": config.storage.region_cap,
         "tolerances": asdict(tolerances),
+        "exposed_members": exposure.members,
     }
     return result, _format_genesis(genesis, tolerances)

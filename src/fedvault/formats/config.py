@@ -13,7 +13,7 @@ from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsign
 
 Rule: TypeAlias = Literal["clipped_mean", "mean", "trimmed_mean"]
 Group: TypeAlias = Literal["updates", "models"]
-Role: TypeAlias = Literal["member", "auditor", "validator", "storage", "aggregator"]
+Role: TypeAlias = Literal["member", "auditor", "admin", "validator", "storage", "aggregator"]
 Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 
@@ -146,6 +146,7 @@ class Config(Document, frozen=True, dict=True):
     """The members, keys and parameters in force. `version` selects the ledger's rules.
 
     `group_keys` has each group's generation in force, and in version 1 also the earlier ones before it.
+    Every stored blob has `storage.code` or, from version 2, one of `earlier_codes`.
     """
 
     members: tuple[Member, ...]
@@ -159,6 +160,7 @@ class Config(Document, frozen=True, dict=True):
     storage: StorageParameters
     group_keys: tuple[GroupKey, ...]
     version: Literal[1, 2] = 1
+    earlier_codes: tuple[Code, ...] = ()
 
     @cached_property
     def digest(self) -> bytes:
@@ -202,10 +204,11 @@ class Config(Document, frozen=True, dict=True):
 
     @cached_property
     def identities(self) -> dict[bytes, Identity]:
-        """Every TLS key that may connect to a server."""
+        """Every TLS key that may connect to a server. An admin key reads the ledger, but no blob."""
         identities = {}
         for member in self.active_members.values():
             identities[member.client_key] = Identity("member", member.name, member.name)
+            identities[member.admin_key] = Identity("admin", f"{member.name}-admin", member.name)
         for member in self.validators:
             name = f"{member.name}-validator"
             identities[member.validator.public_key] = Identity("validator", name, member.name)
@@ -218,6 +221,7 @@ class Config(Document, frozen=True, dict=True):
         for auditor in self.auditors:
             if auditor.state == "active":
                 identities[auditor.client_key] = Identity("auditor", auditor.name, auditor.name)
+                identities[auditor.admin_key] = Identity("admin", f"{auditor.name}-admin", auditor.name)
         return identities
 
     def get_active_member(self, name: str) -> Member:

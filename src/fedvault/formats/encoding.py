@@ -77,6 +77,7 @@ class Tag(Enum):
     SECRET_SHARES = b"fedvault/2/secret-shares\0"
     GROUP_PRIVATE_KEY = b"fedvault/2/group-private-key\0"
     SECRET_WRAP = b"fedvault/2/secret-wrap\0"
+    KEY_POSSESSION = b"fedvault/2/key-possession\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -33,10 +33,15 @@ MAX_CHANGE_COUNT = 128
 
 
 class SetKey(Document, frozen=True, tag="set_key"):
-    """`key_name` is the name of the key's file in a home. A `public_key` of None disables the submit key."""
+    """`key_name` is the name of the key's file in a home. A `public_key` of None disables the submit key.
+
+    `proof`, here and in the other edits, is the new signing key's KEY_POSSESSION signature of
+    (organization, key name). A proposal needs none.
+    """
 
     key_name: Name
     public_key: PublicKey | None
+    proof: Signature | None = None
 
 
 class SetAddress(Document, frozen=True, tag="set_address"):
@@ -51,12 +56,14 @@ class AddStorageNode(Document, frozen=True, tag="add_storage_node"):
 
     node_index: Annotated[int, Meta(ge=0, le=9999)]
     endpoint: Endpoint
+    proof: Signature | None = None
 
 
 class RegisterAggregator(Document, frozen=True, tag="register_aggregator"):
     """Makes the member eligible for SetAggregators."""
 
     aggregator: Aggregator
+    proof: Signature | None = None
 
 
 Edit: TypeAlias = SetKey | SetAddress | AddStorageNode | RegisterAggregator
@@ -135,6 +142,24 @@ class RollBack(Document, frozen=True, tag="roll_back"):
     fingerprint: Digest
 
 
+class Redundancy(Document, frozen=True, tag="accept_redundancy"):
+    """The shards that a stored blob of `code` lacks on active nodes, and the losses that it survives."""
+
+    code: Code
+    missing_shards: Unsigned
+    member_losses: Unsigned
+    region_losses: Unsigned
+
+
+class Exposure(Document, frozen=True, tag="accept_exposure"):
+    """The members whose update a model can reveal, and the largest share that one of them has in it."""
+
+    members: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+    share_percent: Unsigned
+
+
+# As a change, a risk has no effect: it is the worst result that the approvers accept.
+Risk: TypeAlias = Redundancy | Exposure
 ConfigChange: TypeAlias = (
     AddMember
     | AddAuditor
@@ -145,7 +170,7 @@ ConfigChange: TypeAlias = (
     | EditOrganization
     | RotateGroupKey
 )
-Change: TypeAlias = ConfigChange | RevokeUpdate | RollBack
+Change: TypeAlias = ConfigChange | RevokeUpdate | RollBack | Risk
 
 
 class Proposal(Struct, frozen=True):

@@ -4,6 +4,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
+from fedvault.formats.blobs import Code
 from fedvault.formats.config import Group, GroupKey, WrappedSecret
 from fedvault.formats.encoding import PublicKey, Signature, Struct, Unsigned
 from fedvault.formats.state import RevocationLink, RollbackEntry
@@ -50,12 +51,14 @@ class ShareRejectionRecord(Struct, frozen=True, tag="key_share_rejection"):
 class UpgradeRecord(Struct, frozen=True, tag="upgrade"):
     """The last record of version 1. It needs no signature: only validators that know `version` commit it.
 
-    The other fields initialize those of State, which a replay without history could not derive.
+    The other fields initialize those of State and Config, which a replay without history could not derive.
+    `codes` are the distinct erasure codes of the earlier rounds, without that of the current one.
     """
 
     version: Literal[2]
     last_revocation: RevocationLink | None = None
     rollbacks: tuple[RollbackEntry, ...] = ()
+    codes: tuple[Code, ...] = ()
 
 
 Version1Record: TypeAlias = GroupKeyRecord | ShareRecord | ShareRejectionRecord | UpgradeRecord

@@ -24,6 +24,12 @@ from fedvault.founding.planning import choose_aggregators, choose_storage
 from fedvault.founding.settings import MemberSettings, Settings
 from fedvault.ledger.config_rules import check_config, check_unique
 from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.risks import (
+    MIN_PRIVATE_INPUT_COUNT,
+    compute_exposure,
+    describe_risk,
+    suggest_private_settings,
+)
 from fedvault.shards import keys
 
 T = TypeVar("T")
@@ -62,7 +68,7 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
         nodes = tuple(
             replace(node, node_id=next(node_ids), reinstatement_count=0) for node in member.storage_nodes
         )
-        members.append(replace(member, weight=entry.weight, storage_nodes=nodes))
+        members.append(replace(member, weight=entry.weight or 1, storage_nodes=nodes))
     return tuple(members)
 
 
@@ -99,6 +105,13 @@ def assemble_draft(
         version=2,
     )
     check_config(config)
+    # A smaller min_updates is an explicit choice, whose consequence the summary states to every signer.
+    exposure = compute_exposure(config, max(config.rounds.min_updates, MIN_PRIVATE_INPUT_COUNT))
+    if exposure.members and not aggregation.accept_exposed_updates:
+        raise InvalidInputError(
+            f"with these weights, {describe_risk(exposure)}; {suggest_private_settings(config)}, "
+            "and aggregation.accept_exposed_updates = true accepts it"
+        )
     return Genesis(
         config.version, settings.name, config, spec, PayloadLayout(spec).length, blake3(model).digest()
     )

@@ -33,6 +33,7 @@ class AggregationSettings(Document, frozen=True):
     rule: Rule = "clipped_mean"
     aggregators: tuple[Name, ...] | None = None
     threshold: Positive | None = None
+    accept_exposed_updates: bool = False
 
 
 class StorageSettings(Document, frozen=True):
@@ -49,7 +50,7 @@ class GovernanceSettings(Document, frozen=True):
 class MemberSettings(Document, frozen=True):
     name: Name
     region: Name | None = None
-    weight: Positive = 1
+    weight: Positive | None = None
     storage_nodes: Annotated[int, Meta(ge=0, le=MAX_STORAGE_NODE_COUNT)] | None = None
 
 
@@ -104,6 +105,11 @@ def convert_settings(table: dict[str, Any]) -> Settings:
     for key, name in names.items():
         check_name(name, key)
     check_unique("value", ((f"{key} ({name!r})", name.lower()) for key, name in names.items()))
+    unweighted = [member.name for member in settings.members if member.weight is None]
+    if 0 < len(unweighted) < len(settings.members):
+        raise InvalidInputError(
+            f"members.weight is missing for {', '.join(unweighted)}, expected it for all members or for none"
+        )
     return settings
 
 

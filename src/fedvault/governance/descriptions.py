@@ -9,6 +9,7 @@ from fedvault.client.ledger_client import Head
 from fedvault.formats import governance as formats
 from fedvault.formats.config import GROUPS, Config
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
+from fedvault.ledger.risks import describe_risk
 
 _STATE_VERBS = {"active": "reinstate", "suspended": "suspend", "removed": "remove"}
 
@@ -105,3 +106,5 @@ def describe_change(change: formats.Change) -> list[str]:
             return [f"revoke update {fingerprint.hex()} of {name} in round {round_number}"]
         case formats.RollBack(round_number, fingerprint):
             return [f"end the current round, and continue from model {round_number}, {fingerprint.hex()}"]
+        case formats.Redundancy() | formats.Exposure():
+            return [f"RISK: {describe_risk(change)}"]

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from fedvault.client.blob_reads import locate_blob
 from fedvault.client.ledger_client import LedgerClient
@@ -14,6 +15,7 @@ from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import Config, Group, Member
 from fedvault.founding.identity import read_public_file
 from fedvault.governance.descriptions import get_parameters
+from fedvault.governance.own_keys import NewKey
 from fedvault.ledger.config_rules import check_name, check_unique
 
 
@@ -29,7 +31,7 @@ class Draft:
     removed_aggregators: Sequence[str] = ()
     weights: Sequence[tuple[str, int]] = ()
     parameters: Sequence[tuple[str, str]] = ()
-    replaced_keys: Sequence[tuple[str, str, bytes]] = ()
+    replaced_keys: Sequence[tuple[str, str, NewKey]] = ()
     rotated_groups: Sequence[Group] = ()
     revoked: Sequence[tuple[int, str]] = ()
     rollback_round: int | None = None
@@ -53,12 +55,27 @@ def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> 
         raise InvalidInputError(f"invalid parameters {text}: {error}") from error
 
 
+def _get_common_weight(config: Config, newcomer: str) -> int:
+    """The weight in a public file is the newcomer's own claim, so it is never used."""
+    weights = {member.weight for member in config.active_members.values()}
+    if len(weights) > 1:
+        raise InvalidInputError(
+            f"the members have weights from {min(weights)} to {max(weights)}, expected --weight {newcomer} N"
+        )
+    return weights.pop()
+
+
 async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Change]:
     """Return the changes in an order in which each can rely on the earlier ones."""
-    changes: list[formats.Change] = [
-        formats.AddMember(item) if isinstance(item, Member) else formats.AddAuditor(item)
-        for item in map(read_public_file, draft.public_files)
-    ]
+    newcomers, weights = list(map(read_public_file, draft.public_files)), dict(draft.weights)
+    config = (await ledger.read_barrier()).config
+    changes: list[formats.Change] = []
+    for item in newcomers:
+        if isinstance(item, Member):
+            weight = weights.pop(item.name) if item.name in weights else _get_common_weight(config, item.name)
+            changes.append(formats.AddMember(replace(item, weight=weight)))
+        else:
+            changes.append(formats.AddAuditor(item))
     changes += [formats.SetState(name, "active") for name in draft.reinstated]
     if draft.added_aggregators or draft.removed_aggregators:
         changes.append(
@@ -66,14 +83,14 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         )
     changes += [formats.SetState(name, "suspended") for name in draft.suspended]
     changes += [formats.SetState(name, "removed") for name in draft.removed]
-    changes += [formats.SetWeight(name, weight) for name, weight in draft.weights]
+    changes += [formats.SetWeight(name, weight) for name, weight in weights.items()]
     changes += [
-        formats.EditOrganization(name, (formats.SetKey(key_name, public_key),))
-        for name, key_name, public_key in draft.replaced_keys
+        formats.EditOrganization(name, (formats.SetKey(key_name, new_key.public_key),))
+        for name, key_name, new_key in draft.replaced_keys
     ]
     changes += [formats.RotateGroupKey(group) for group in draft.rotated_groups]
     if draft.parameters:
-        changes.append(parse_parameters((await ledger.read_barrier()).config, draft.parameters))
+        changes.append(parse_parameters(config, draft.parameters))
     for round_number, member in draft.revoked:
         check_name(member, "the member of a revoked update")
         _, entry = await locate_blob(ledger, round_number, member)

@@ -10,6 +10,7 @@ import secrets
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from fedvault.client.session import Session
 from fedvault.disk.home import Home
@@ -27,6 +28,7 @@ from fedvault.ledger.governance_changes import (
     get_organization,
     get_public_keys,
 )
+from fedvault.ledger.governance_checks import prove_possession
 from fedvault.shards.keys import KEY_BYTES, derive_encryption_public_key
 
 
@@ -37,6 +39,22 @@ class KeyStatus:
     name: str
     public_key: str | None
     is_in_home: bool
+
+
+class NewKey(NamedTuple):
+    """A public key that the ledger is to name. Only a signing key has a `proof` of possession."""
+
+    public_key: bytes
+    proof: bytes | None
+
+    def to_hex(self) -> str:
+        return (self.public_key + (self.proof or b"")).hex()
+
+    @classmethod
+    def from_hex(cls, text: str) -> "NewKey":
+        if len(data := bytes.fromhex(text)) not in (32, 96):
+            raise ValueError(f"a public key has 64 hex digits, or 192 with its proof, not {2 * len(data)}")
+        return cls(data[:32], data[32:] or None)
 
 
 def _derive_public_key(key_name: str, secret: bytes) -> bytes:
@@ -70,13 +88,15 @@ def _edit_secrets(home: Home, key_name: str) -> Iterator[list[bytes]]:
         ) from error
 
 
-def create_key(home: Home, key_name: str) -> bytes:
+def create_key(home: Home, key_name: str) -> NewKey:
     """Add a secret to the key's file, behind the current one, and return its public key."""
     check_name(key_name, "the key name")
     secret = secrets.token_bytes(KEY_BYTES)
     with _edit_secrets(home, key_name) as values:
         values.insert(-1, secret)
-    return _derive_public_key(key_name, secret)
+    is_decryption_key = key_name.endswith("decryption")
+    proof = None if is_decryption_key else prove_possession(SigningKey(secret), home.name, key_name)
+    return NewKey(_derive_public_key(key_name, secret), proof)
 
 
 def _promote_key(home: Home, key_name: str, public_key: bytes | None) -> None:
@@ -116,7 +136,7 @@ async def list_keys(session: Session) -> list[KeyStatus]:
     ]
 
 
-async def rotate_keys(session: Session, public_keys: Mapping[str, bytes | None]) -> int:
+async def rotate_keys(session: Session, public_keys: Mapping[str, NewKey | None]) -> int:
     """Replace the named keys in one record, and return its ledger index.
 
     For None, the new secret is created in this home. A public key comes from `create_key` on another machine.
@@ -126,12 +146,20 @@ async def rotate_keys(session: Session, public_keys: Mapping[str, bytes | None])
     for key_name, public_key in public_keys.items():
         if key_name not in known:
             raise InvalidInputError(f"{home.name!r} has no key {key_name!r}, expected one of {list(known)}")
+        is_moved = (
+            key_name == "admin" and public_key and not _has_secret(home, "admin", public_key.public_key)
+        )
+        if is_moved and not _has_secret(home, "client", entry.client_key):
+            raise InvalidInputError(
+                "this home has neither the new admin key nor the client key in force, so it could not "
+                "confirm the rotation: copy the client key file into it, or omit --public-key"
+            )
         if public_key is None and not home.get_key_path(key_name).exists():
             raise InvalidInputError(
                 f"this home has no {key_name} key: run `fedvault keys create {key_name}` on the machine that "
                 "uses the key, and pass its output as --public-key"
             )
-    edits = [formats.SetKey(name, key or create_key(home, name)) for name, key in public_keys.items()]
+    edits = [formats.SetKey(name, *(key or create_key(home, name))) for name, key in public_keys.items()]
     ledger_index = await _submit_edits(session, entry, edits)
     for edit in edits:
         _promote_key(home, edit.key_name, edit.public_key)
@@ -156,7 +184,7 @@ async def set_address(session: Session, process: str, address: str) -> int:
 
 
 async def add_storage_node(
-    session: Session, address: str, index: int | None = None, public_key: bytes | None = None
+    session: Session, address: str, index: int | None = None, new_key: NewKey | None = None
 ) -> tuple[str, int]:
     """Return the new node's key name and the record's ledger index. `index` defaults to the next one."""
     check_address(address)
@@ -167,9 +195,10 @@ async def add_storage_node(
     key_name = f"storage-{index}"
     if key_name in get_endpoints(entry):
         raise InvalidInputError(f"the storage node {entry.name}-{key_name} already exists")
-    endpoint = Endpoint(address, public_key or create_key(session.home, key_name))
-    ledger_index = await _submit_edits(session, entry, [formats.AddStorageNode(index, endpoint)])
-    _promote_key(session.home, key_name, endpoint.public_key)
+    public_key, proof = new_key or create_key(session.home, key_name)
+    edit = formats.AddStorageNode(index, Endpoint(address, public_key), proof)
+    ledger_index = await _submit_edits(session, entry, [edit])
+    _promote_key(session.home, key_name, public_key)
     return key_name, ledger_index
 
 
@@ -180,8 +209,9 @@ async def register_aggregator(session: Session, address: str) -> int:
     if not isinstance(entry, Member) or entry.aggregator:
         raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered an aggregator")
     keys = {name: create_key(session.home, name) for name in ("aggregator", AGGREGATOR_DECRYPTION_KEY_NAME)}
-    aggregator = Aggregator(Endpoint(address, keys["aggregator"]), keys[AGGREGATOR_DECRYPTION_KEY_NAME])
-    ledger_index = await _submit_edits(session, entry, [formats.RegisterAggregator(aggregator)])
-    for key_name, public_key in keys.items():
-        _promote_key(session.home, key_name, public_key)
+    public_key, proof = keys["aggregator"]
+    aggregator = Aggregator(Endpoint(address, public_key), keys[AGGREGATOR_DECRYPTION_KEY_NAME].public_key)
+    ledger_index = await _submit_edits(session, entry, [formats.RegisterAggregator(aggregator, proof)])
+    for key_name, key in keys.items():
+        _promote_key(session.home, key_name, key.public_key)
     return ledger_index

@@ -24,10 +24,11 @@ from fedvault.formats.config import (
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.records import Record
 from fedvault.formats.requests import ProposalQuery
+from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.key_history import check_auditor_removal
 from fedvault.governance.own_keys import load_admin_key
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_counted_approvers, get_open_proposals
-from fedvault.ledger.governance_changes import apply_change
+from fedvault.ledger.governance_changes import apply_changes
 
 DEFAULT_LIFETIME_SECONDS = 14 * 86_400
 
@@ -76,10 +77,7 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
 
     A SetParameters among `changes` comes later, and so overrides them.
     """
-    result = config
-    for change in changes:
-        if not isinstance(change, formats.RevokeUpdate | formats.RollBack):
-            result = apply_change(result, change)
+    result = apply_changes(config, config, changes)
     counts = len(config.active_members), len(result.active_members)
     aggregator_counts = len(config.aggregators), len(result.aggregators)
     parameters = formats.SetParameters(
@@ -128,8 +126,21 @@ async def list_proposals(ledger: LedgerClient) -> list[ProposalStatus]:
     return [await _get_status(ledger, head, item.ledger_index) for item in get_open_proposals(head.state)]
 
 
+def _set_changes(proposal: formats.Proposal, changes: Sequence[formats.Change]) -> formats.Proposal:
+    """Decoding checks every bound, and gives each value the type in which validators verify the signature."""
+    try:
+        return decode(encode(replace(proposal, changes=tuple(changes))), formats.Proposal)
+    except (InvalidInputError, UnicodeEncodeError, OverflowError) as error:
+        raise InvalidInputError(f"the reason or a value of a change is invalid: {error}") from error
+
+
 async def submit_proposal(
-    session: Session, changes: Sequence[formats.Change], reason: str, round_count: int | None = None
+    session: Session,
+    changes: Sequence[formats.Change],
+    reason: str,
+    round_count: int | None = None,
+    *,
+    accepts_risks: bool = False,
 ) -> ProposalStatus:
     """Propose `changes` for `round_count` rounds, by default those of DEFAULT_LIFETIME_SECONDS.
 
@@ -141,15 +152,11 @@ async def submit_proposal(
     if round_count is None:
         round_count = math.ceil(DEFAULT_LIFETIME_SECONDS / head.config.rounds.deadline_seconds)
         round_count = min(round_count, MAX_PROPOSAL_ROUNDS)
-    completed = tuple(add_threshold_changes(head.config, changes))
-    draft = formats.Proposal(
-        name, secrets.token_bytes(32), head.state.round.number + round_count, reason, completed
+    draft = formats.Proposal(name, secrets.token_bytes(32), head.state.round.number + round_count, reason, ())
+    draft = _set_changes(draft, add_threshold_changes(head.config, changes))
+    proposal = _set_changes(
+        draft, add_accepted_risks(head.config, head.round_config, draft.changes, accepts_risks)
     )
-    # Decoding checks every bound, and gives each value the type in which validators verify the signature.
-    try:
-        proposal = decode(encode(draft), formats.Proposal)
-    except (InvalidInputError, UnicodeEncodeError, OverflowError) as error:
-        raise InvalidInputError(f"the reason or a value of a change is invalid: {error}") from error
     for entry in get_open_proposals(head.state):
         if entry.approvers[0] == name:
             status = await _get_status(ledger, head, entry.ledger_index)

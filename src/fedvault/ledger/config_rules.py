@@ -9,7 +9,8 @@ from nacl import bindings
 from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.config import Auditor, Config, Endpoint, Member, compute_majority
+from fedvault.formats.blobs import Code
+from fedvault.formats.config import Auditor, Config, Endpoint, Member, StorageParameters, compute_majority
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
@@ -80,55 +81,76 @@ def count_slots(members: Iterable[Member], member_cap: int, region_cap: int) -> 
     return sum(min(slot_count, region_cap) for slot_count in slots_by_region.values())
 
 
+def count_missing_slots(config: Config, storage: StorageParameters, code: Code | None = None) -> int:
+    """Return the shards of a blob of `code`, by default `storage.code`, for which no active node remains."""
+    slot_count = count_slots(config.members, storage.member_cap, storage.region_cap)
+    return max((code or storage.code).shard_count - slot_count, 0)
+
+
+def _list_signing_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:
+    yield f"admin_key of {owner.name}", owner.admin_key
+    yield f"client_key of {owner.name}", owner.client_key
+    if isinstance(owner, Member):
+        yield from ((f"the key of {name}", item.public_key) for name, item in list_endpoints(owner))
+        if owner.submit_key is not None:
+            yield f"submit_key of {owner.name}", owner.submit_key
+
+
+def _list_encryption_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:
+    yield f"decryption_key of {owner.name}", owner.decryption_key
+    if isinstance(owner, Member) and owner.aggregator:
+        yield f"decryption_key of {owner.name}-aggregator", owner.aggregator.decryption_key
+
+
+def _list_used_addresses(member: Member) -> Iterator[tuple[str, str]]:
+    """A replacement may reuse the address of a lost node."""
+    lost_names = {node.name for node in member.storage_nodes if node.state == "lost"}
+    return ((name, item.address.lower()) for name, item in list_endpoints(member) if name not in lost_names)
+
+
+def _check_organization(owner: Member | Auditor) -> None:
+    check_name(owner.name, "the name of a member or auditor")
+    if isinstance(owner, Member):
+        region = owner.region
+        is_valid = region and region.isprintable() and region == region.strip()
+        _require(is_valid, f"region of {owner.name}", region, "printable text without outer spaces")
+        for process_name, endpoint in list_endpoints(owner):
+            check_name(process_name, f"a process name of {owner.name}", 96)
+            check_address(endpoint.address, f"the address of {process_name}")
+        if owner.state != "removed":
+            check_unique("address", _list_used_addresses(owner))
+    for key_name, key in _list_signing_keys(owner):
+        _require(_is_signing_key_valid(key), key_name, key.hex(), "an Ed25519 key of prime order")
+    for key_name, key in _list_encryption_keys(owner):
+        _require(_is_encryption_key_valid(key), key_name, key.hex(), "a canonical X25519 key of large order")
+
+
 def _check_names(config: Config) -> None:
     names = [member.name for member in config.members] + [auditor.name for auditor in config.auditors]
-    for name in names:
-        check_name(name, "the name of a member or auditor")
-    for member in config.members:
-        region = member.region
-        is_valid = region and region.isprintable() and region == region.strip()
-        _require(is_valid, f"region of {member.name}", region, "printable text without outer spaces")
-        for process_name, endpoint in list_endpoints(member):
-            check_name(process_name, f"a process name of {member.name}", 96)
-            check_address(endpoint.address, f"the address of {process_name}")
-            names.append(process_name)
+    names += [name for member in config.members for name, _ in list_endpoints(member)]
     check_unique("name", ((repr(name), name.lower()) for name in names))
     # Two spellings of one region would count as independent failure domains.
     regions = sorted({member.region for member in config.members})
     check_unique("name but for letter case", ((f"region {name!r}", name.casefold()) for name in regions))
     nodes = [node for member in config.members for node in member.storage_nodes]
     check_unique("node_id", ((node.name, node.node_id) for node in nodes))
-    # A replacement may reuse the address of a lost node or of a removed member's process.
-    retired_names = {node.name for node in nodes if node.state == "lost"}
-    for member in config.members:
-        if member.state == "removed":
-            retired_names |= {f"{member.name}-validator", f"{member.name}-aggregator"}
-    endpoints = [entry for member in config.members for entry in list_endpoints(member)]
-    check_unique(
-        "address", ((name, item.address.lower()) for name, item in endpoints if name not in retired_names)
-    )
 
 
-def _check_keys(config: Config) -> None:
-    signing_keys: list[tuple[str, bytes]] = []
-    encryption_keys: list[tuple[str, bytes]] = []
+def _check_organizations(config: Config, previous: Config | None) -> None:
     owners: list[Member | Auditor] = [*config.members, *config.auditors]
+    earlier_owners: list[Member | Auditor] = [*previous.members, *previous.auditors] if previous else []
+    checked_owners = {owner.name: owner for owner in earlier_owners}
     for owner in owners:
-        signing_keys.append((f"admin_key of {owner.name}", owner.admin_key))
-        signing_keys.append((f"client_key of {owner.name}", owner.client_key))
-        encryption_keys.append((f"decryption_key of {owner.name}", owner.decryption_key))
-    for member in config.members:
-        signing_keys += [(f"the key of {name}", item.public_key) for name, item in list_endpoints(member)]
-        if member.submit_key is not None:
-            signing_keys.append((f"submit_key of {member.name}", member.submit_key))
-        if member.aggregator:
-            key_name = f"decryption_key of {member.name}-aggregator"
-            encryption_keys.append((key_name, member.aggregator.decryption_key))
-    for key_name, key in signing_keys:
-        _require(_is_signing_key_valid(key), key_name, key.hex(), "an Ed25519 key of prime order")
-    for key_name, key in encryption_keys:
-        _require(_is_encryption_key_valid(key), key_name, key.hex(), "a canonical X25519 key of large order")
-    check_unique("public key", signing_keys + encryption_keys)
+        if owner is not checked_owners.get(owner.name):
+            _check_organization(owner)
+    _check_names(config)
+    distinct_keys = [entry for owner in owners for entry in _list_signing_keys(owner)]
+    # No signature proves who owns an address or an X25519 key. If they had to stay distinct after the
+    # genesis, a member could block another's change by taking the value first.
+    if previous is None:
+        distinct_keys += [entry for owner in owners for entry in _list_encryption_keys(owner)]
+        check_unique("address", (entry for item in config.members for entry in _list_used_addresses(item)))
+    check_unique("public key", distinct_keys)
 
 
 def _check_range(key: str, value: int, minimum: int, maximum: int) -> None:
@@ -146,12 +168,6 @@ def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
     _check_range("aggregation.threshold", config.aggregator_threshold, compute_majority(count), count)
 
 
-def _count_missing_slots(config: Config) -> int:
-    storage = config.storage
-    slot_count = count_slots(config.members, storage.member_cap, storage.region_cap)
-    return max(storage.code.shard_count - slot_count, 0)
-
-
 def check_config(config: Config, previous: Config | None = None) -> None:
     """Raise InvalidInputError, naming the key and the expected value, unless a consortium can run `config`.
 
@@ -159,8 +175,7 @@ def check_config(config: Config, previous: Config | None = None) -> None:
     `previous`, which `config` replaces, short of slots; that blocks only a change that adds to the shortage.
     """
     _check_range("the member count", len(config.validators), MIN_VALIDATOR_COUNT, MAX_MEMBER_COUNT)
-    _check_names(config)
-    _check_keys(config)
+    _check_organizations(config, previous)
     _check_aggregators(config.aggregators, config)
     active_count = len(config.active_members)
     _check_range(
@@ -179,7 +194,7 @@ def check_config(config: Config, previous: Config | None = None) -> None:
         f"{storage.member_cap} per member and {storage.region_cap} per region"
     )
     _require(
-        shard_count <= slot_count + (_count_missing_slots(previous) if previous else 0),
+        shard_count <= slot_count + (count_missing_slots(previous, previous.storage) if previous else 0),
         key,
         shard_count,
         expected,

@@ -12,17 +12,17 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, RollbackEntry, State
-from fedvault.ledger import budgets
-from fedvault.ledger.config_rules import check_config
+from fedvault.ledger import budgets, governance_checks
+from fedvault.ledger.config_rules import check_config, count_missing_slots
 from fedvault.ledger.governance_changes import (
     Organization,
-    apply_change,
-    apply_edits,
+    apply_changes,
     get_organization,
     get_public_keys,
 )
 from fedvault.ledger.readers import request_due_rotations
-from fedvault.ledger.rounds import revoke_update
+from fedvault.ledger.risks import check_risks_accepted, list_added_risks
+from fedvault.ledger.rounds import find_missing_members, revoke_update
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Rule, Transition
 
@@ -87,9 +87,24 @@ def _roll_back(transition: Transition, change: formats.RollBack) -> None:
     transition.end_round(ModelReference(change.round_number, change.fingerprint))
 
 
+def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
+    """End the round without a model if its own parameters keep it from finishing under the new config."""
+    round_state, config, round_config = transition.state.round, transition.config, transition.round_config
+    missing_slot_count = count_missing_slots(config, round_config.storage)
+    if round_state.parent is None:
+        if missing_slot_count > count_missing_slots(previous, round_config.storage):
+            raise RefusedError("the remaining storage nodes cannot hold model 0; retry once it is certified")
+        return
+    sender_count = len(round_state.updates) + len(find_missing_members(round_state, round_config, config))
+    if missing_slot_count > count_missing_slots(config, config.storage) or (
+        round_state.phase == "open" and sender_count < round_config.rounds.min_updates
+    ):
+        transition.end_round(round_state.parent)
+
+
 def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> None:
     """A rollback comes last, so that the round it opens has the proposal's other changes."""
-    config, rollbacks = transition.config, []
+    previous, rollbacks = transition.config, []
     for change in proposal.changes:
         if isinstance(change, formats.RollBack):
             rollbacks.append(change)
@@ -97,14 +112,17 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
             # The sender may have revoked the update since the proposal was made.
             with suppress(DuplicateRecordError):
                 revoke_update(transition, change.round_number, change.member, change.fingerprint)
-        else:
-            config = apply_change(config, change)
     if len(rollbacks) > 1:
         raise InvalidInputError(f"the proposal has {len(rollbacks)} rollbacks, expected at most 1")
-    if config is not transition.config:
+    config = apply_changes(previous, transition.round_config, proposal.changes)
+    if config is not previous:
         _put_config(transition, config)
+    if config.version > 1:
+        check_risks_accepted(list_added_risks(previous, transition.round_config, config), proposal.changes)
     if rollbacks:
         _roll_back(transition, rollbacks[0])
+    elif config.version > 1:
+        _end_unfinishable_round(transition, previous)
 
 
 def _execute_if_approved(transition: Transition, entry: OpenProposal, proposal: formats.Proposal) -> bool:
@@ -131,6 +149,8 @@ def apply_proposal(transition: Transition, record: formats.ProposalRecord) -> No
             f"{proposer.name!r} has {MAX_OPEN_PROPOSALS_PER_MEMBER} open proposals; withdraw one first"
         )
     budgets.GOVERNANCE_BYTES.charge(transition, proposer.name, budgets.measure_record(record))
+    if transition.config.version > 1:
+        governance_checks.check_proposal(proposal)
     entry = OpenProposal(digest, transition.ledger_index, proposal.expiry_round, (proposer.name,))
     _put_proposals(transition, (*proposals, entry))
     if not _execute_if_approved(transition, entry, proposal):
@@ -192,7 +212,10 @@ def apply_edit(transition: Transition, record: formats.EditRecord) -> None:
             raise RefusedError(f"{name!r} is {organization.state}, so only a proposal can change its entry")
         budgets.CONFIG_CHANGES.charge(transition, name)
         budgets.GOVERNANCE_BYTES.charge(transition, name, budgets.measure_record(record))
-    config = apply_edits(transition.config, name, record.edits)
+    if transition.config.version > 1 and transition.verify_signatures:
+        governance_checks.check_own_edits(organization, record.edits)
+    change = formats.EditOrganization(name, record.edits)
+    config = apply_changes(transition.config, transition.round_config, [change])
     if _list_budgeted_keys(get_organization(config, name)) != _list_budgeted_keys(organization):
         budgets.KEY_ROTATIONS.charge(transition, name)
     if config.validator_keys != transition.config.validator_keys:

@@ -1,6 +1,7 @@
 """The config that a governance change yields. A change that does not apply raises FedvaultError."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import count
 from typing import TypeAlias, TypeVar
 
 from msgspec.structs import asdict, replace
@@ -93,11 +94,11 @@ def _check_node_count(member: Member) -> Member:
     return member
 
 
-def _get_next_node_id(config: Config) -> int:
-    return max(config.nodes, default=-1) + 1
+def _generate_node_ids(config: Config) -> Iterator[int]:
+    yield from count(max(config.nodes, default=-1) + 1)
 
 
-def _apply_edit(config: Config, organization: Organization, edit: formats.Edit) -> Organization:
+def _apply_edit(organization: Organization, edit: formats.Edit, node_ids: Iterator[int]) -> Organization:
     if isinstance(edit, formats.SetKey):
         return _set_key(organization, edit.key_name, edit.public_key)
     if isinstance(edit, formats.SetAddress):
@@ -107,29 +108,29 @@ def _apply_edit(config: Config, organization: Organization, edit: formats.Edit) 
     if isinstance(edit, formats.RegisterAggregator):
         return replace(organization, aggregator=edit.aggregator)
     name = f"{organization.name}-storage-{edit.node_index}"
-    if any(node.name == name for node in config.nodes.values()):
+    if any(node.name == name for node in organization.storage_nodes):
         raise InvalidInputError(f"the storage node {name} already exists")
-    node = StorageNode(_get_next_node_id(config), name, edit.endpoint)
+    node = StorageNode(next(node_ids), name, edit.endpoint)
     return _check_node_count(replace(organization, storage_nodes=(*organization.storage_nodes, node)))
 
 
-def apply_edits(config: Config, name: str, edits: Iterable[formats.Edit]) -> Config:
+def _edit_organization(config: Config, change: formats.EditOrganization, node_ids: Iterator[int]) -> Config:
     """Also increment the organization's `sequence`, which invalidates the edits that it has signed so far."""
-    for edit in edits:
-        config = put_organization(config, _apply_edit(config, get_organization(config, name), edit))
-    organization = get_organization(config, name)
+    organization = get_organization(config, change.organization)
+    for edit in change.edits:
+        organization = _apply_edit(organization, edit, node_ids)
     return put_organization(config, replace(organization, sequence=organization.sequence + 1))
 
 
-def _add_organization(config: Config, organization: Organization) -> Config:
+def _add_organization(config: Config, organization: Organization, node_ids: Iterator[int]) -> Config:
     if organization.name in (*config.members_by_name, *(auditor.name for auditor in config.auditors)):
         raise InvalidInputError(f"the name {organization.name!r} is already registered")
     organization = replace(organization, state="active", sequence=0)
     if isinstance(organization, Auditor):
         return replace(config, auditors=(*config.auditors, organization))
     nodes = tuple(
-        replace(node, node_id=node_id, state="active", reinstatement_count=0)
-        for node_id, node in enumerate(organization.storage_nodes, _get_next_node_id(config))
+        replace(node, node_id=next(node_ids), state="active", reinstatement_count=0)
+        for node in organization.storage_nodes
     )
     member = _check_node_count(replace(organization, storage_nodes=nodes))
     return replace(config, members=(*config.members, member))
@@ -173,12 +174,12 @@ def _replace_fields(document: D, change: formats.SetParameters) -> D:
     return replace(document, **values)
 
 
-def apply_change(config: Config, change: formats.ConfigChange) -> Config:
+def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterator[int]) -> Config:
     match change:
         case formats.AddMember():
-            return _add_organization(config, change.member)
+            return _add_organization(config, change.member, node_ids)
         case formats.AddAuditor():
-            return _add_organization(config, change.auditor)
+            return _add_organization(config, change.auditor, node_ids)
         case formats.SetState():
             return _set_state(config, change)
         case formats.SetAggregators():
@@ -192,6 +193,17 @@ def apply_change(config: Config, change: formats.ConfigChange) -> Config:
             rounds, storage = _replace_fields(config.rounds, change), _replace_fields(config.storage, change)
             return replace(_replace_fields(config, change), rounds=rounds, storage=storage)
         case formats.EditOrganization():
-            return apply_edits(config, change.organization, change.edits)
+            return _edit_organization(config, change, node_ids)
         case formats.RotateGroupKey():
             return config.request_rotation(change.group)
+
+
+def apply_changes(config: Config, round_config: Config, changes: Iterable[formats.Change]) -> Config:
+    """Return the result of the config changes among `changes`, in a round that has `round_config`."""
+    node_ids, round_code = _generate_node_ids(config), round_config.storage.code
+    for change in changes:
+        if isinstance(change, formats.ConfigChange):
+            config = _apply_change(config, change, node_ids)
+    if config.version > 1 and round_code not in (config.storage.code, *config.earlier_codes):
+        config = replace(config, earlier_codes=(*config.earlier_codes, round_code))
+    return config

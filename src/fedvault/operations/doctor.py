@@ -15,11 +15,12 @@ from fedvault.client.ledger_client import Head
 from fedvault.client.session import Session
 from fedvault.disk.home import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import Auditor, Member, compute_quorum
+from fedvault.formats.config import Auditor, Config, Member, compute_quorum
 from fedvault.formats.genesis import GenesisFile
 from fedvault.founding.ceremony import check_approvals
 from fedvault.founding.identity import list_decryption_keys, list_signing_keys
 from fedvault.governance.key_history import find_history_gaps
+from fedvault.ledger import risks
 from fedvault.operations.probes import Probe, fetch_head, list_servers, probe_servers
 from fedvault.shards.keys import derive_encryption_public_key
 from fedvault.tasks import run_with_timeout
@@ -117,7 +118,7 @@ def _check_registered_keys(home: Home, owner: Member | Auditor) -> Iterator[Find
         if public_key not in own_keys:
             outdated.append(key_name)
     if outdated:
-        fix = "Copy the key file from the machine on which the key was rotated"
+        fix = "Copy the key file from the machine on which the key was rotated, or run `fedvault keys rotate`"
         yield Finding("keys", "error", f"the ledger has another key for {_join_names(outdated)}", fix)
     else:
         yield Finding("keys", "ok", f"the ledger has this home's keys: {', '.join(present)}")
@@ -147,6 +148,18 @@ def _check_membership(session: Session, head: Head) -> Iterator[Finding]:
     if lost and sum(node.state == "active" for node in nodes) < config.storage.member_cap:
         fix = "Run `fedvault governance add-node`"
         yield Finding("servers", "warning", f"declared lost: {_join_names(lost)}", fix)
+
+
+def check_risks(config: Config) -> Iterator[Finding]:
+    exposure = risks.compute_exposure(config)
+    if exposure.members:
+        fix = f"Use `fedvault governance propose`: {risks.suggest_private_settings(config)}"
+        yield Finding("privacy", "warning", risks.describe_risk(exposure), fix)
+    for code in dict.fromkeys((*config.earlier_codes, config.storage.code)):
+        redundancy = risks.compute_redundancy(config, code)
+        if redundancy.missing_shards or not redundancy.member_losses:
+            fix = "Add storage nodes or members, or propose a member_cap and region_cap that fit this code"
+            yield Finding("redundancy", "warning", risks.describe_risk(redundancy), fix)
 
 
 def _check_own_server(probe: Probe, head: Head) -> Iterator[Finding]:
@@ -263,7 +276,7 @@ async def _check_history(session: Session, head: Head, timeout: float) -> list[F
 async def _check_consortium(session: Session, timeout: float) -> list[Finding]:
     head, has_quorum = await fetch_head(session.ledger, timeout * 3 / 8)
     probes = await probe_servers(session.pool, list_servers(head.config), timeout / 2)
-    findings = list(_check_membership(session, head))
+    findings = [*_check_membership(session, head), *check_risks(head.config)]
     if has_quorum and head.config.version > 1:
         findings += await _check_history(session, head, timeout / 2)
     for probe in probes:

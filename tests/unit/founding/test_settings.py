@@ -5,9 +5,10 @@ from fedvault.cluster.creation import create_cluster
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
 from fedvault.founding.settings import read_settings
-from tests.cluster.harness import SMALL_MODEL
+from tests.cluster.harness import SMALL_MODEL, run_cli
 
 MEMBERS = "".join(f'[[members]]\nname = "{name}"\n' for name in ("north", "east", "south", "west"))
+LIGHT_MEMBERS = MEMBERS.replace('"\n[[', '"\nweight = 1\n[[')
 COMPLETE = """
 name = "fulmar"
 update_readers = "members"
@@ -52,7 +53,7 @@ def test_defaults(tmp_path):
 
 
 def test_every_key_takes_effect_in_a_file_saved_on_windows(tmp_path):
-    text = COMPLETE + MEMBERS + 'region = "São Paulo"\nweight = 7815\nstorage_nodes = 1\n'
+    text = COMPLETE + LIGHT_MEMBERS + 'region = "São Paulo"\nweight = 7815\nstorage_nodes = 1\n'
     genesis = create_genesis(tmp_path, text.replace("\n", "\r\n"), "utf-8-sig")
     config, west = genesis.config, genesis.config.members_by_name["west"]
     assert (genesis.name, config.update_readers, config.rule) == ("fulmar", "members", "trimmed_mean")
@@ -100,6 +101,9 @@ def test_every_key_takes_effect_in_a_file_saved_on_windows(tmp_path):
         ("[storage]\nparity_shards = 0\n" + MEMBERS, ["storage.parity_shards", ">= 1"]),
         ('update_readers = "all"\n' + MEMBERS, ["update_readers", "auditors, members"]),
         (MEMBERS + "weight = 0\n", ["members[3].weight", ">= 1"]),
+        (MEMBERS + "weight = 5\n", ["members.weight is missing for north, east, south"]),
+        (LIGHT_MEMBERS + "weight = 7815\n", ["the update of west", "accept_exposed_updates"]),
+        ("[rounds]\nmin_updates = 2\n" + LIGHT_MEMBERS + "weight = 7815\n", ["the update of west from"]),
         (MEMBERS + "wieght = 2\n", ["members[3].wieght", "did you mean weight"]),
         (MEMBERS + 'region = "Region-A"\n', ["Region-A", "region-a"]),
         (MEMBERS + 'region = ""\n', ["region of west"]),
@@ -124,3 +128,19 @@ def test_mistake_is_named_and_nothing_is_written(tmp_path, text, expected_phrase
 def test_other_encoding_is_named(tmp_path):
     with pytest.raises(InvalidInputError, match="expected UTF-8"):
         create_genesis(tmp_path, MEMBERS, "utf-16")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("[rounds]\nmin_updates = 2\n" + MEMBERS, ["north", "east", "south", "west"]),
+        ("[aggregation]\naccept_exposed_updates = true\n" + LIGHT_MEMBERS + "weight = 7815\n", ["west"]),
+    ],
+)
+def test_founding_names_the_updates_that_explicit_settings_expose(tmp_path, text, expected):
+    (path := tmp_path / "consortium.toml").write_text(text)
+    result = run_cli(
+        "cluster", "init", tmp_path / "cluster", "--config", path, "--model", SMALL_MODEL, "--json"
+    )
+    assert result.json["exposed_members"] == expected
+    assert f"can recover the update of {', '.join(expected)}" in result.stderr

@@ -11,7 +11,7 @@ from fedvault.formats.blobs import Code
 from fedvault.governance.descriptions import describe_change
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
-from fedvault.ledger.governance_changes import apply_change
+from fedvault.ledger.governance_changes import apply_changes
 from tests.support.consortium import create_genesis, create_member
 from tests.support.governance import create_auditor
 
@@ -43,8 +43,8 @@ def test_suspensions_never_let_a_model_have_one_of_several_members_as_its_only_i
         ("member-02", "suspended", 2),
         ("member-02", "active", 3),
     ]:
-        for change in add_threshold_changes(config, [formats.SetState(member, state)]):
-            config = apply_change(config, change)
+        changes = add_threshold_changes(config, [formats.SetState(member, state)])
+        config = apply_changes(config, config, changes)
         assert config.rounds.min_updates == expected
 
 
@@ -93,6 +93,14 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
     assert all(value.hex() in "".join(describe_change(change)) for change in changes)
     others = {
         REMOVAL: ["remove member-06"],
+        formats.Redundancy(Code(10, 4), 5, 0, 0): [
+            "RISK: stored blobs of the code 10+4 keep 9 of their 14 shards on active nodes, "
+            "and are unreadable once the other nodes stop"
+        ],
+        formats.Exposure(("north",), 99): [
+            "RISK: members can recover the update of north from a model of min_updates inputs, "
+            "of which one update can make up 99%"
+        ],
         formats.SetWeight("north", 2): ["set the weight of north to 2"],
         formats.SetParameters(close_early=False): ["set close_early = False"],
         formats.RotateGroupKey("models"): ["rotate the models key"],

@@ -6,12 +6,11 @@ from msgspec.structs import replace
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
 from fedvault.formats.blocks import Anchor, BlockBatch, CommitProof, EpochProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
-from fedvault.formats.governance import SetKey
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.proofs import Verifier
 from tests.support.consortium import get_key
-from tests.support.governance import create_edit, create_key_rotation
+from tests.support.governance import build_key_edit, create_edit, create_key_rotation
 from tests.support.memory_store import MemoryStore
 
 
@@ -54,7 +53,9 @@ def test_validator_set_must_derive_from_the_genesis(consortium, ledger):
 
 def test_one_key_cannot_vote_for_two_members(consortium, ledger):
     def create_edit_to(key):
-        return create_edit(consortium, ledger.head, "member-00", SetKey("validator", key.public_key))
+        return create_edit(
+            consortium, ledger.head, "member-00", build_key_edit("member-00", "validator", key)
+        )
 
     ledger.check_record(create_edit_to(get_key("member-00", "unused")))
     with pytest.raises(InvalidInputError):

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Code
-from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeStateChange, NodeStateRecord
 from fedvault.formats.state import ModelReference
@@ -212,7 +211,7 @@ def test_edit_needs_the_organizations_admin_key_and_a_valid_result(scenario):
 
 
 def test_member_adds_a_node_and_changes_an_address(scenario):
-    addition = formats.AddStorageNode(2, Endpoint("127.0.0.1:9000", get_key("new", "storage").public_key))
+    (addition,) = builders.list_node_additions("member-01", [2])
     scenario.commit(scenario.create_edit("member-01", addition, formats.SetAddress("validator", "host:1")))
     assert scenario.config.nodes[14].name == "member-01-storage-2"
     assert scenario.config.members[1].validator.address == "host:1"
@@ -233,8 +232,8 @@ def test_lost_nodes_block_no_edit_and_cannot_return_to_a_reused_address(scenario
     scenario.assert_refused(
         scenario.create_proposal(formats.SetParameters(code=Code(2, 2))), InvalidInputError
     )
-    endpoint = Endpoint(scenario.config.nodes[2].endpoint.address, get_key("new", "storage").public_key)
-    scenario.commit(scenario.create_edit("member-01", formats.AddStorageNode(2, endpoint)))
+    additions = builders.list_node_additions("member-01", [2], scenario.config.nodes[2].endpoint.address)
+    scenario.commit(scenario.create_edit("member-01", *additions))
     scenario.assert_refused(create_node_state(scenario, 2, "active"), InvalidInputError, "same address")
 
 

@@ -11,16 +11,17 @@ from fedvault.cli.output import format_records, print_result
 
 if TYPE_CHECKING:
     from fedvault.client.session import Session
+    from fedvault.governance.own_keys import NewKey
     from fedvault.governance.proposals import ProposalStatus
 
 T = TypeVar("T")
 
 
-def parse_public_key(text: str) -> bytes:
+def parse_public_key(text: str) -> "NewKey":
     """The type of an option whose value is the output of `fedvault keys create`."""
-    if len(public_key := bytes.fromhex(text)) != 32:
-        raise ValueError(f"a public key has 64 hex digits, not {2 * len(public_key)}")
-    return public_key
+    from fedvault.governance.own_keys import NewKey
+
+    return NewKey.from_hex(text)
 
 
 def run_operation(home: Path, timeout: float | None, operation: "Callable[[Session], Awaitable[T]]") -> T:
@@ -101,15 +102,18 @@ def governance() -> None:
 @click.option(
     "--expire-after", type=click.IntRange(1, 10_000), metavar="ROUNDS", help="Default: 14 days' worth."
 )
+@click.option("--accept-risks", is_flag=True, help="Ask the approvers to accept less redundancy or privacy.")
 @client_options()
-def propose(home: Path, timeout: float, reason: str, expire_after: int | None, **options: Any) -> None:
+def propose(
+    home: Path, timeout: float, reason: str, expire_after: int | None, accept_risks: bool, **options: Any
+) -> None:
     """Propose changes that take effect together. This counts as your approval."""
     from fedvault.governance.drafts import Draft, resolve_changes
     from fedvault.governance.proposals import submit_proposal
 
     async def submit(session: "Session") -> "ProposalStatus":
         changes = await resolve_changes(session.ledger, Draft(**options))
-        return await submit_proposal(session, changes, reason, expire_after)
+        return await submit_proposal(session, changes, reason, expire_after, accepts_risks=accept_risks)
 
     _print_status(run_operation(home, timeout, submit))
 
@@ -181,7 +185,9 @@ def show_status(home: Path, timeout: float) -> None:
 @click.option("--index", type=click.IntRange(0, 9999), help="The N of storage-N. Default: the next one.")
 @click.option("--public-key", type=parse_public_key, metavar="HEX", help="From `keys create storage-N`.")
 @client_options()
-def add_node(address: str, index: int | None, public_key: bytes | None, home: Path, timeout: float) -> None:
+def add_node(
+    address: str, index: int | None, public_key: "NewKey | None", home: Path, timeout: float
+) -> None:
     """Add a storage node of your own. It needs no approval."""
     from fedvault.disk.home import Home
     from fedvault.governance.own_keys import add_storage_node

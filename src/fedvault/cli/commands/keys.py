@@ -18,6 +18,7 @@ from fedvault.cli.output import format_records, print_progress, print_result
 
 if TYPE_CHECKING:
     from fedvault.client.session import Session
+    from fedvault.governance.own_keys import NewKey
 
 
 @click.group()
@@ -44,7 +45,7 @@ def create(name: str, home: Path) -> None:
     from fedvault.disk.home import Home
     from fedvault.governance.own_keys import create_key
 
-    public_key = create_key(Home(home), name).hex()
+    public_key = create_key(Home(home), name).to_hex()
     print_result({"name": name, "public_key": public_key}, public_key)
 
 
@@ -52,7 +53,7 @@ def create(name: str, home: Path) -> None:
 @click.argument("names", nargs=-1, required=True)
 @click.option("--public-key", type=parse_public_key, metavar="HEX", help="From `keys create` on the server.")
 @client_options()
-def rotate(names: tuple[str, ...], public_key: bytes | None, home: Path, timeout: float) -> None:
+def rotate(names: tuple[str, ...], public_key: "NewKey | None", home: Path, timeout: float) -> None:
     """Replace the named keys of `keys list`. Running servers and clients switch by themselves."""
     from fedvault.governance.own_keys import rotate_keys
 

@@ -11,7 +11,7 @@ from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.retractions import append_revocation
 from fedvault.ledger.tables import Table, Tables, build_key
-from fedvault.ledger.transition import Transition
+from fedvault.ledger.transition import Transition, find_config
 
 
 def check_upgraded(config: Config, record: Record) -> None:
@@ -28,7 +28,9 @@ def derive_upgrade_record(tables: Tables, current: RoundState) -> UpgradeRecord:
     rollbacks: list[RollbackEntry] = []
     revocations: set[tuple[int, str, bytes]] = set()
     round_state: RoundState | None = current
+    config_digests = []
     while round_state:
+        config_digests.append(round_state.config_digest)
         revocations.update(
             (entry.revoked_index, entry.member, entry.fingerprint)
             for entry in round_state.updates
@@ -43,16 +45,24 @@ def derive_upgrade_record(tables: Tables, current: RoundState) -> UpgradeRecord:
     link = None
     for revocation in sorted(revocations):
         link = append_revocation(tables, link, *revocation)
-    return UpgradeRecord(2, link, tuple(rollbacks))
+    configs = (find_config(tables, digest) for digest in dict.fromkeys(config_digests))
+    codes = dict.fromkeys(config.storage.code for config in configs if config)
+    return UpgradeRecord(2, link, tuple(rollbacks), tuple(codes)[1:])
 
 
 def apply_upgrade(transition: Transition, record: UpgradeRecord) -> None:
     """End the epoch, and the round without a model. The next round awaits new generations of both keys."""
     if transition.has_history and record != derive_upgrade_record(transition.tables, transition.state.round):
-        raise InvalidInputError("the upgrade record does not have the ledger's revocations and rollbacks")
+        raise InvalidInputError("the upgrade record lacks the ledger's codes, revocations and rollbacks")
     config, parent = transition.config, transition.state.round.parent
     put_group_keys(transition.tables, *config.group_keys)
-    config = replace(config, version=record.version, group_keys=tuple(map(config.get_group_key, GROUPS)))
+    codes = (*record.codes, transition.round_config.storage.code)
+    config = replace(
+        config,
+        version=record.version,
+        group_keys=tuple(map(config.get_group_key, GROUPS)),
+        earlier_codes=tuple(code for code in codes if code != config.storage.code),
+    )
     transition.state = replace(
         transition.state, pending_keys=(), last_revocation=record.last_revocation, rollbacks=record.rollbacks
     )

@@ -1,0 +1,114 @@
+"""What a config costs in redundancy and privacy. A proposal that adds to it must state and accept that."""
+
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import Code
+from fedvault.formats.config import Config
+from fedvault.formats.governance import Change, Exposure, Redundancy, Risk
+from fedvault.ledger.config_rules import count_missing_slots
+
+# With fewer inputs, a member that subtracts its own update from the model gets another's exactly.
+MIN_PRIVATE_INPUT_COUNT = 3
+# An update is exposed if it outweighs the other inputs together by more than the first factor, or those that
+# remain after one member has subtracted its own by more than the second (journal/140-exposed-updates.md).
+MAX_WEIGHT_RATIO = 19
+MAX_RESIDUAL_WEIGHT_RATIO = 199
+
+
+def compute_redundancy(config: Config, code: Code) -> Redundancy:
+    """Return what every blob of `code` has once its shards have left the nodes that are not active."""
+    storage = config.storage
+    missing_count = count_missing_slots(config, storage, code)
+    spare_count = max(code.parity_shards - missing_count, 0)
+    member_losses = spare_count // min(storage.member_cap, storage.region_cap)
+    return Redundancy(code, missing_count, member_losses, spare_count // storage.region_cap)
+
+
+def compute_exposure(config: Config, input_count: int | None = None) -> Exposure:
+    """Return the members whose update a model of `input_count` inputs, by default min_updates, can reveal."""
+    input_count = input_count or config.rounds.min_updates
+    weights = {
+        name: 1 if config.rule == "trimmed_mean" else member.weight
+        for name, member in config.active_members.items()
+    }
+    # A member among the lightest is exposed only by `input_count`, so it need not be left out of these sums.
+    lightest = sorted(weights.values())[: input_count - 1]
+    other_weight, residual_weight = sum(lightest), sum(lightest[:-1])
+    max_weight = min(MAX_WEIGHT_RATIO * other_weight, MAX_RESIDUAL_WEIGHT_RATIO * residual_weight)
+    exposed = {name: weight for name, weight in weights.items() if weight > max_weight}
+    percents = (-(-100 * weight // (weight + other_weight)) for weight in exposed.values())
+    return Exposure(tuple(exposed), max(percents, default=0))
+
+
+def is_risk_within(risk: Risk, bound: Change) -> bool:
+    """Return whether `bound` is a risk of the same kind and subject that is at least as large."""
+    if isinstance(risk, Exposure):
+        return (
+            isinstance(bound, Exposure)
+            and set(risk.members) <= set(bound.members)
+            and risk.share_percent <= bound.share_percent
+        )
+    return (
+        isinstance(bound, Redundancy)
+        and risk.code == bound.code
+        and risk.missing_shards <= bound.missing_shards
+        and risk.member_losses >= bound.member_losses
+        and risk.region_losses >= bound.region_losses
+    )
+
+
+def _undo_early_drains(previous: Config, config: Config) -> Config:
+    """Return `previous` with the draining nodes of the members that `config` removes as active ones.
+
+    Those nodes still hold the shards that could not move, so a drain must not hide what a removal costs.
+    """
+    members = list(previous.members)
+    for index, member in enumerate(members):
+        if member.state != "removed" and config.members_by_name[member.name].state == "removed":
+            nodes = [replace(n, state="active") if n.state == "draining" else n for n in member.storage_nodes]
+            members[index] = replace(member, storage_nodes=tuple(nodes))
+    return replace(previous, members=tuple(members))
+
+
+def list_added_risks(previous: Config, round_config: Config, config: Config) -> list[Risk]:
+    """Return the risks that are larger in `config` than in `previous`, which it replaces in mid-round."""
+    stored_codes = dict.fromkeys((*config.earlier_codes, round_config.storage.code))
+
+    def list_risks(item: Config) -> list[Risk]:
+        return [*(compute_redundancy(item, code) for code in stored_codes), compute_exposure(item)]
+
+    pairs = zip(list_risks(config), list_risks(_undo_early_drains(previous, config)), strict=True)
+    return [risk for risk, bound in pairs if not is_risk_within(risk, bound)]
+
+
+def describe_risk(risk: Risk) -> str:
+    if isinstance(risk, Exposure):
+        return (
+            f"members can recover the update of {', '.join(risk.members)} from a model of min_updates "
+            f"inputs, of which one update can make up {risk.share_percent}%"
+        )
+    code = risk.code
+    text = (
+        f"stored blobs of the code {code.data_shards}+{code.parity_shards} keep "
+        f"{code.shard_count - risk.missing_shards} of their {code.shard_count} shards on active nodes"
+    )
+    if risk.missing_shards > code.parity_shards:
+        return f"{text}, and are unreadable once the other nodes stop"
+    return f"{text}, and survive the loss of {risk.member_losses} member(s) or {risk.region_losses} region(s)"
+
+
+def suggest_private_settings(config: Config) -> str:
+    """Return the settings with which `config` exposes no update, as a clause of a message."""
+    for input_count in range(config.rounds.min_updates, len(config.active_members) + 1):
+        if not compute_exposure(config, input_count).members:
+            return f"a min_updates of {input_count} prevents that"
+    return "more even weights, among at least 3 active members, prevent that"
+
+
+def check_risks_accepted(risks: Iterable[Risk], changes: Sequence[Change]) -> None:
+    for risk in risks:
+        if not any(is_risk_within(risk, change) for change in changes):
+            raise InvalidInputError(f"the proposal does not accept that {describe_risk(risk)}")

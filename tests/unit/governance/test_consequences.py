@@ -1,0 +1,33 @@
+"""The settings that a refused proposal names."""
+
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import Code
+from fedvault.formats.config import StorageParameters
+from fedvault.formats.governance import Redundancy, SetState
+from fedvault.governance.consequences import add_accepted_risks
+from fedvault.governance.drafts import parse_parameters
+from fedvault.governance.proposals import add_threshold_changes
+from tests.support.consortium import create_genesis
+
+
+@pytest.mark.parametrize(
+    ("code", "caps", "expected_text", "expected_redundancy"),
+    [
+        (Code(3, 3), (1, 3), "all its shards with `--set member_cap 2 --set data_shards 2`", (0, 1, 1)),
+        (Code(5, 3), (2, 3), "all its shards with `--set region_cap 4 --set data_shards 3`", (0, 1, 0)),
+        (Code(8, 4), (2, 4), "first need 4 more storage node(s)", (4, 0, 0)),
+    ],
+)
+def test_refused_removal_names_settings_that_fit(code, caps, expected_text, expected_redundancy):
+    config = replace(create_genesis(7).config, storage=StorageParameters(code, *caps, 1800.0))
+    changes = add_threshold_changes(config, [SetState(f"member-0{index}", "removed") for index in (3, 4, 5)])
+    with pytest.raises(InvalidInputError, match=re.escape(expected_text)) as refusal:
+        add_accepted_risks(config, config, changes, accepts_risks=True)
+    changes.append(parse_parameters(config, re.findall(r"--set (\w+) (\d+)", str(refusal.value))))
+    expected = [*changes, Redundancy(code, *expected_redundancy)]
+    assert add_accepted_risks(config, config, changes, accepts_risks=True) == expected
