@@ -6,10 +6,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from fedvault.disk.files import create_empty_file
 from fedvault.errors import DurabilityError, InvalidInputError
-from fedvault.formats.blocks import Block, EpochProof
-from fedvault.formats.encoding import decode, encode
+from fedvault.formats.blocks import Block, EpochProof, Header
+from fedvault.formats.encoding import decode, decode_union, encode
 
 FORMAT_VERSION = 1
 BLOCK_PAGE_SIZE = 64
@@ -109,25 +111,50 @@ class LedgerDatabase:
             rows.append((key, value))
         return rows
 
+    def _check_neighbors(self, key: bytes) -> None:
+        """Verify the rows of `history` on both sides of `key`.
+
+        A binary search that a damaged key has misdirected ends next to that key. So if these rows are intact,
+        a search for `key` ends at the right position, and a row that it does not find does not exist.
+        """
+        self._read_rows("SELECT key, value FROM history WHERE key < ? ORDER BY key DESC LIMIT 1", key)
+        self._read_rows("SELECT key, value FROM history WHERE key >= ? ORDER BY key LIMIT 2", key)
+
     def read_value(self, key: bytes) -> bytes | None:
-        rows = self._read_rows("SELECT key, value FROM history WHERE key = ?", key)
-        return rows[0][1] if rows else None
+        if rows := self._read_rows("SELECT key, value FROM history WHERE key = ?", key):
+            return rows[0][1]
+        self._check_neighbors(key)
+        return None
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         query = "SELECT key, value FROM history WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        return self._read_rows(query, start, end, limit)
+        rows = self._read_rows(query, start, end, limit)
+        self._check_neighbors(start)
+        if rows:
+            self._check_neighbors(rows[-1][0])
+        return rows
 
     def read_blocks(self, first_height: int) -> Iterator[bytes]:
         query, page_size = "SELECT height, data FROM blocks WHERE height >= ? ORDER BY height LIMIT ?", 1
-        while rows := self._read_rows(query, first_height, page_size):
-            yield from (data for _, data in rows)
-            first_height, page_size = first_height + len(rows), min(2 * page_size, BLOCK_PAGE_SIZE)
+        next_height = first_height
+        while rows := self._read_rows(query, next_height, page_size):
+            for height, data in rows:
+                if height != next_height:
+                    raise CorruptDatabaseError(f"{self.path}: the block at height={next_height} is missing")
+                yield data
+                next_height += 1
+            page_size = min(2 * page_size, BLOCK_PAGE_SIZE)
 
     def find_height(self, ledger_index: int) -> int:
+        # The column first_index has no checksum, so the block's own header must confirm it.
         query = (
-            "SELECT height FROM blocks WHERE first_index <= ? ORDER BY first_index DESC, height DESC LIMIT 1"
+            "SELECT height, data FROM blocks WHERE first_index <= ? ORDER BY first_index DESC, height DESC"
         )
-        return int(self._run_query(query, ledger_index)[0][0])
+        for _, data in self._read_rows(f"{query} LIMIT 1", ledger_index):
+            header: Header = decode_union(data, tuple[Header, msgspec.Raw])[0]
+            if 0 <= ledger_index - header.first_index < header.record_count:
+                return header.height
+        raise CorruptDatabaseError(f"{self.path}: no block holds the committed ledger_index={ledger_index}")
 
     def read_epoch_proofs(self, first_epoch: int) -> list[EpochProof]:
         rows = self._read_rows("SELECT epoch, proof FROM epochs WHERE epoch >= ? ORDER BY epoch", first_epoch)
@@ -145,6 +172,9 @@ class LedgerDatabase:
         checkpoint: bytes,
     ) -> None:
         connection = self._connection
+        for key in writes:
+            # A row that a damaged key misplaces would hide that key from `_check_neighbors`.
+            self.read_value(key)
         block_rows = [
             (block.header.height, block.header.first_index, _add_checksum(block.header.height, encode(block)))
             for block in blocks
