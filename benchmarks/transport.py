@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
+from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Struct, encode
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.limits import Limits
@@ -74,9 +75,9 @@ async def serve(pipe):
         SERVER_KEY,
         handle_call,
         Download | Upload | Vote | GetUsage,
-        is_authorized={CLIENT_KEY.public_key}.__contains__,
+        find_identity={CLIENT_KEY.public_key: Identity("member", "client", "client")}.get,
         allocate_body=lambda peer_key, request, length: arena.take_buffer(length),
-        limits=Limits(max_connections_per_key=4096),
+        limits=Limits(max_connections_per_organization=4096),
     )
     await server.start("127.0.0.1:0")
     pipe.send(server.address)

@@ -17,6 +17,7 @@ from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import get_remote_host
 from fedvault.shards.geometry import Geometry
+from fedvault.tasks import start_background_task
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout
@@ -81,7 +82,7 @@ class Session:
     def keep_connections(self) -> None:
         """While the caller trains, connect to the storage nodes and map the first submission's buffers."""
         if self._connector is None or self._connector.done():
-            self._connector = asyncio.create_task(self._connect_nodes())
+            self._connector = start_background_task(self._connect_nodes())
 
     async def _connect_nodes(self) -> None:
         await asyncio.sleep(CONNECT_DELAY_SECONDS)

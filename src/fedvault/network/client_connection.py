@@ -9,9 +9,10 @@ from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
-from fedvault.network.connection import Connection
+from fedvault.network.connection import Connection, report_exception
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
 from fedvault.network.limits import Limits
+from fedvault.network.resolver import Resolver
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import TlsContext
 
@@ -55,26 +56,36 @@ class PendingCall(asyncio.Future[bytes]):
 
 class ClientConnection(Connection):
     def __init__(
-        self, context: TlsContext, limits: Limits, peer: Peer, switch_key: Callable[[Peer], bool]
+        self,
+        context: TlsContext,
+        limits: Limits,
+        peer: Peer,
+        switch_key: Callable[[Peer], bool],
+        resolver: Resolver,
     ) -> None:
         super().__init__(context, limits)
         self._switch_key = switch_key
         self.call_slots = asyncio.Semaphore(limits.max_client_calls)
         self.handshake_ended = asyncio.Event()
         self.close_error: FedvaultError | None = None
-        self.connect_task = self.loop.create_task(self._connect())
+        self.connect_task = self.loop.create_task(self._connect(resolver))
         self._peer = peer
         self._calls: dict[int, PendingCall] = {}
         self._last_call_id = 0
         self._start_time = self.loop.time()
 
-    async def _connect(self) -> None:
+    @property
+    def is_idle(self) -> bool:
+        return self.is_established and not self._calls and not self.queued_bytes
+
+    async def _connect(self, resolver: Resolver) -> None:
         try:
-            stream = await connect_socket(self._peer.address, self.limits)
-        except (OSError, ValueError, InvalidInputError) as error:
+            self.attach_socket(await connect_socket(self._peer.address, self.limits, resolver))
+        except (OSError, UnicodeError, InvalidInputError) as error:
             self.close(UnavailableError(f"cannot connect: {error}"))
-        else:
-            self.attach_socket(stream)
+        except Exception as error:
+            report_exception(error)
+            self.close(UnavailableError(f"cannot connect: {error!r}"))
 
     def handle_handshake(self, peer_key: bytes) -> None:
         expected = self._peer.public_key
@@ -85,7 +96,7 @@ class ClientConnection(Connection):
         self._peer.is_down = False
         self.handshake_ended.set()
 
-    def check_buffered_bytes(self) -> None:
+    def update_usage(self) -> None:
         """A client has one connection per endpoint, so MAX_MESSAGE_BYTES is bound enough."""
 
     def handle_close(self, error: FedvaultError) -> None:
@@ -95,8 +106,11 @@ class ClientConnection(Connection):
             peer.backoff = 0.0
         peer.backoff = min(max(2 * peer.backoff, limits.min_reconnect_backoff), limits.max_reconnect_backoff)
         peer.connection, peer.is_down, peer.reconnect_time = None, True, now + peer.backoff
-        if error.code == "unauthorized" and self._switch_key(peer):
-            error, peer.reconnect_time = KeyRefusedError(f"{error}; the next call uses another key"), now
+        try:
+            if error.code == "unauthorized" and self._switch_key(peer):
+                error, peer.reconnect_time = KeyRefusedError(f"{error}; the next call uses another key"), now
+        except Exception as switch_error:
+            report_exception(switch_error)
         self.close_error = error
         self.connect_task.cancel()
         self.handshake_ended.set()

@@ -18,7 +18,7 @@ from fedvault.network.frames import DATA, HEADER, FrameParser, IncomingBody, Out
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
 from fedvault.network.loop import stop_process
 from fedvault.network.sockets import read_round_trip
-from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, TlsContext, TlsSession
+from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, ProtocolVersionError, TlsContext, TlsSession
 
 # Chunks that one connection moves before the event loop serves the others.
 CHUNKS_PER_EVENT = 4
@@ -36,7 +36,7 @@ def report_exception(error: BaseException) -> FedvaultError:
         return [report_exception(member) for member in error.exceptions][0]  # noqa: RUF015
     if isinstance(error, FedvaultError):
         return error
-    logger.error("unexpected exception while serving a connection", exc_info=error)
+    logger.error("unexpected exception in a connection", exc_info=error)
     return UnavailableError("internal error; see the node's log")
 
 
@@ -85,7 +85,8 @@ class Connection(ABC):
     def handle_body_progress(self, body: IncomingBody, length: int) -> None: ...
 
     @abstractmethod
-    def check_buffered_bytes(self) -> None: ...
+    def update_usage(self) -> None:
+        """Account for the buffers after a read or a flush. This may close the connection."""
 
     @abstractmethod
     def handle_close(self, error: FedvaultError) -> None: ...
@@ -122,28 +123,31 @@ class Connection(ABC):
         """Close at once, and end every call with `error`."""
         if self.is_closed:
             return
-        self.is_closed = self.parser.is_stopped = self._is_flush_pending = True
+        self.is_closed = self._is_flush_pending = True
+        self.parser.stop()
         self.cancel_timer()
         if self._descriptor >= 0:
             self.loop.remove_reader(self._descriptor)
             self.loop.remove_writer(self._descriptor)
             self._socket.close()
         self._queue.clear()
-        self._unsent = None
+        self._unsent, self.queued_bytes = None, 0
         for call_id in list(self.outgoing_bodies):
             self.drop_body(call_id)
         self.handle_close(error)
 
     def _fail(self, error: Exception) -> None:
-        if isinstance(error, OSError | FedvaultError):
-            self.close(error if isinstance(error, UnavailableError) else UnavailableError(str(error)))
+        if isinstance(error, UnavailableError | ProtocolVersionError):
+            self.close(error)
+        elif isinstance(error, OSError | FedvaultError):
+            self.close(UnavailableError(str(error)))
         else:
             self.close(report_exception(error))
 
     def _advance_handshake(self) -> None:
         try:
             peer_key = self._session.advance_handshake()
-        except UnavailableError:
+        except FedvaultError:
             # The alert tells the peer why the handshake failed.
             with suppress(OSError):
                 self._socket.send(self._context.output_buffer[: self._session.read_output()])
@@ -205,6 +209,7 @@ class Connection(ABC):
                 if not count:
                     break
                 parser.advance(count, self)
+        self.update_usage()
         return length
 
     def send_frame(self, kind: int, call_id: int, payload: bytes = b"", body_length: int = 0) -> None:
@@ -249,6 +254,7 @@ class Connection(ABC):
             return
         try:
             is_complete = self._send_chunks()
+            self.update_usage()
         except Exception as error:
             self._fail(error)
             return

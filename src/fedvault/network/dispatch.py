@@ -11,22 +11,29 @@ from fedvault.formats.encoding import Buffer, decode_union
 from fedvault.network import frames
 from fedvault.network.connection import Connection, report_exception, run_callback
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
-from fedvault.network.limits import BODY_WINDOW_BYTES
-from fedvault.network.tls import CHUNK_BYTES
+from fedvault.network.limits import BODY_WINDOW_BYTES, DECODED_SIZE_FACTOR
+from fedvault.network.quotas import OrganizationUsage
+from fedvault.network.tls import RECORD_BYTES, ProtocolVersionError
 
 if TYPE_CHECKING:
     from fedvault.network.server import Server
 
 _EMPTY_BODY = memoryview(b"")
+# The memory of one `bytes` object in the send queue, apart from its contents.
+_QUEUE_ENTRY_BYTES = 64
 
 
 @dataclass(slots=True)
 class Call:
-    """A request or notification. `body` is the very object that `allocate_body` returned, now filled."""
+    """A request or notification. `body` is the very object that `allocate_body` returned, now filled.
+
+    `request_bytes` is an upper bound on the memory of `request`.
+    """
 
     peer_key: bytes
     request: Any
     body: memoryview = _EMPTY_BODY
+    request_bytes: int = 0
 
 
 @dataclass(slots=True)
@@ -42,9 +49,16 @@ class Reply:
 
 
 class ServerConnection(Connection):
-    def __init__(self, server: "Server") -> None:
+    """An accepted connection. `source` identifies the network that it comes from."""
+
+    def __init__(self, server: "Server", source: bytes) -> None:
         super().__init__(server.context, server.limits)
+        self.source = source
         self.peer_key = b""
+        # The organization's shared usage replaces this one when the connection is admitted.
+        self.usage = OrganizationUsage("")
+        # This connection's parts of the counts in `usage`.
+        self._call_count = self._buffered_bytes = 0
         self._server = server
         self._last_call_id = 0
         # Notifications have no call id on the wire; negative ids identify their tasks.
@@ -52,6 +66,8 @@ class ServerConnection(Connection):
         # The allocation or handler task of each call that has not been cancelled.
         self._tasks: dict[int, asyncio.Future[Any]] = {}
         self._running_task_count = 0
+        # The sum of `Call.request_bytes` over the running tasks and `_uploads`.
+        self._request_bytes = 0
         # Calls whose handler has not started because the body is incomplete.
         self._uploads: dict[int, Call] = {}
         self._spooled_bytes = 0
@@ -59,36 +75,72 @@ class ServerConnection(Connection):
 
     def handle_handshake(self, peer_key: bytes) -> None:
         self.peer_key = peer_key
-        if self._check_authorization():
+        version, versions = self._session.get_version(), self._context.versions
+        if version not in versions:
+            message = f"the server uses protocol {versions[0].decode()} and this client {version.decode()}"
+            self.refuse(ProtocolVersionError(f"{message}; install the same fedvault release on both"))
+        elif identity := self._server.find_identity(peer_key):
+            self.usage = self._server.get_usage(identity.organization)
             self._server.admit_connection(self)
+            return
+        else:
+            self._refuse_key()
+        self._server.add_refused_connection(self)
 
     def _check_authorization(self) -> bool:
-        if self._server.is_authorized(self.peer_key):
+        identity = self._server.find_identity(self.peer_key)
+        if identity and identity.organization == self.usage.organization:
             return True
+        self._refuse_key()
+        return False
+
+    def _refuse_key(self) -> None:
         cause = "it is replaced or not on the ledger, or its owner is suspended, removed or lacks the role"
         self.refuse(RefusedError(f"public_key={self.peer_key.hex()} is not authorized: {cause}"))
-        return False
 
     def refuse(self, error: FedvaultError) -> None:
         """End every call, tell the client `error`, and close soon. Nothing more is parsed."""
-        self.parser.is_stopped = True
+        self.parser.stop()
         self._cancel_calls()
         self.send_frame(frames.ERROR, 0, frames.encode_error(error))
         self.close_after(self.limits.refusal_timeout, error)
-        self._server.demote_connection(self)
 
-    @property
-    def buffered_bytes(self) -> int:
-        return self.parser.partial_bytes + self._spooled_bytes + self.queued_bytes
+    def _count_usage(self) -> None:
+        call_count = self._running_task_count + len(self._uploads) + len(self.outgoing_bodies)
+        buffered_bytes = self.parser.partial_bytes + self._spooled_bytes + self._request_bytes
+        buffered_bytes += self.queued_bytes + _QUEUE_ENTRY_BYTES * len(self._queue)
+        self.usage.call_count += call_count - self._call_count
+        self.usage.buffered_bytes += buffered_bytes - self._buffered_bytes
+        self._call_count, self._buffered_bytes = call_count, buffered_bytes
 
-    def check_buffered_bytes(self) -> None:
-        byte_count = self._server.count_buffered_bytes(self.peer_key)
-        if byte_count > self.limits.max_buffered_bytes_per_key:
-            raise UnavailableError(f"{byte_count} bytes are already buffered for this key", "no_capacity")
+    def update_usage(self) -> None:
+        self._count_usage()
+        limit = self.limits.max_buffered_bytes_per_organization
+        if self.usage.buffered_bytes > limit:
+            # The requests of connections that are already closed are freed without closing any other.
+            connections = sorted(self.usage.connections, key=lambda connection: connection._buffered_bytes)
+            while sum(connection._buffered_bytes for connection in connections) > limit:
+                connections.pop().close(UnavailableError(f"the organization has over {limit} bytes buffered"))
+
+    def _check_capacity(self) -> None:
+        """Raise UnavailableError if the connection may not start another call."""
+        usage, limits = self.usage, self.limits
+        if self._call_count >= limits.max_server_calls:
+            raise UnavailableError(f"{self._call_count} calls are already in progress", "no_capacity")
+        if usage.call_count >= limits.max_calls_per_organization:
+            message = f"{usage.organization} already has {usage.call_count} calls in progress"
+            raise UnavailableError(message, "no_capacity")
+        self._check_buffered_bytes(limits.max_buffered_bytes_per_organization)
+
+    def _check_buffered_bytes(self, limit: int) -> None:
+        if self.usage.buffered_bytes > limit:
+            message = f"{self.usage.buffered_bytes} bytes are already buffered for {self.usage.organization}"
+            raise UnavailableError(message, "no_capacity")
 
     def handle_close(self, error: FedvaultError) -> None:
         self._cancel_calls()
         self._server.remove_connection(self)
+        self._count_usage()
 
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:
         if kind == frames.NOTIFICATION:
@@ -96,24 +148,21 @@ class ServerConnection(Connection):
             body_length = 0
         elif kind == frames.REQUEST and call_id > self._last_call_id:
             self._last_call_id = call_id
-            # Refusals are queued too, so a client that never reads would otherwise grow the queue forever.
-            if len(self._queue) > 8 * self.limits.max_server_calls:
-                raise UnavailableError("the client sends requests without reading the replies")
         elif kind == frames.CANCEL:
             self._cancel_call(call_id)
             return
         else:
             raise InvalidInputError(f"unexpected frame: kind={kind}, call_id={call_id}")
-        if not self._check_authorization():
+        self.update_usage()
+        if self.is_closed or not self._check_authorization():
             return
         try:
-            call_count = self._running_task_count + len(self._uploads) + len(self.outgoing_bodies)
-            if call_count >= self.limits.max_server_calls:
-                raise UnavailableError(f"{call_count} calls are already in progress", "no_capacity")
-            call = Call(self.peer_key, decode_union(payload, self._server.request_type))
+            self._check_capacity()
+            request = decode_union(payload, self._server.request_type)
         except FedvaultError as error:
             self._fail_call(call_id, error)
             return
+        call = Call(self.peer_key, request, request_bytes=DECODED_SIZE_FACTOR * len(payload))
         if body_length:
             self._start_upload(call_id, call, body_length)
         else:
@@ -126,31 +175,44 @@ class ServerConnection(Connection):
             self._fail_call(call_id, error)
             return
         if hasattr(result, "__await__"):
-            self._start_task(call_id, result, self._send_reply, _discard_result)
+            self._start_task(call_id, call, result, self._send_reply, _discard_result)
         elif result is not None or call_id > 0:
             self._send_reply(call_id, result)
 
     def _start_task(
         self,
         call_id: int,
+        call: Call,
         awaitable: Awaitable[Any],
         use_result: Callable[[int, Any], None],
         discard_result: Callable[[Any], None],
     ) -> None:
         task = self._tasks[call_id] = asyncio.ensure_future(awaitable, loop=self.loop)
         self._running_task_count += 1
+        self._request_bytes += call.request_bytes
         self._server.tasks.add(task)
-        task.add_done_callback(partial(self._finish_task, call_id, use_result, discard_result))
+        deliver = partial(self._deliver_outcome, call_id, use_result, discard_result)
+        task.add_done_callback(partial(self._finish_task, call.request_bytes, deliver))
 
     def _finish_task(
+        self, request_bytes: int, deliver: Callable[[asyncio.Future[Any]], None], task: asyncio.Future[Any]
+    ) -> None:
+        self._running_task_count -= 1
+        self._request_bytes -= request_bytes
+        self._server.tasks.discard(task)
+        try:
+            deliver(task)
+        except Exception as error:
+            self._fail(error)
+        self.update_usage()
+
+    def _deliver_outcome(
         self,
         call_id: int,
         use_result: Callable[[int, Any], None],
         discard_result: Callable[[Any], None],
         task: asyncio.Future[Any],
     ) -> None:
-        self._running_task_count -= 1
-        self._server.tasks.discard(task)
         is_active = self._tasks.pop(call_id, None) is not None
         error = UnavailableError("the handler was cancelled") if task.cancelled() else task.exception()
         if error is not None:
@@ -171,8 +233,9 @@ class ServerConnection(Connection):
         reply = result if isinstance(result, Reply) else None
         try:
             payload = frames.encode_message(result if reply is None else reply.value)
-            if self.queued_bytes + len(payload) > CHUNK_BYTES:
-                self.check_buffered_bytes()
+            if len(payload) > RECORD_BYTES:
+                # The other half is left for requests, so that slow readers get no connection closed.
+                self._check_buffered_bytes(self.limits.max_buffered_bytes_per_organization // 2)
             body = _EMPTY_BODY if reply is None else get_byte_view(reply.body)
         except Exception as error:
             self._fail_call(call_id, error)
@@ -199,6 +262,7 @@ class ServerConnection(Connection):
             # A coroutine cancelled before its first step never runs its `finally`, which may free a buffer.
             self.loop.call_soon(task.cancel)
         if (call := self._uploads.pop(call_id, None)) is not None:
+            self._request_bytes -= call.request_bytes
             body = self.parser.bodies.pop(call_id)
             if body.buffer is None:
                 self._spooled_bytes -= body.offset
@@ -219,9 +283,10 @@ class ServerConnection(Connection):
             self._fail_call(call_id, error)
             return
         self._uploads[call_id] = call
+        self._request_bytes += call.request_bytes
         self.parser.bodies[call_id] = IncomingBody(call_id, length, spool=bytearray())
         if isinstance(buffer, Awaitable):
-            self._start_task(call_id, buffer, self._accept_upload, partial(self._abandon_buffer, call))
+            self._start_task(call_id, call, buffer, self._accept_upload, partial(self._abandon_buffer, call))
         else:
             self._accept_upload(call_id, buffer)
 
@@ -248,11 +313,11 @@ class ServerConnection(Connection):
             self._spooled_bytes += length
             if self._spooled_bytes > BODY_WINDOW_BYTES:
                 raise InvalidInputError(f"more than {BODY_WINDOW_BYTES} body bytes sent before acceptance")
-            self.check_buffered_bytes()
         elif body.offset == body.length:
             body.buffer.release()
             del self.parser.bodies[body.call_id]
             call = self._uploads.pop(body.call_id)
+            self._request_bytes -= call.request_bytes
             if self._check_authorization():
                 self._run_handler(body.call_id, call)
             else:

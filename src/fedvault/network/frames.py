@@ -83,9 +83,6 @@ class FrameReceiver(Protocol):
     def handle_body_progress(self, body: IncomingBody, length: int) -> None:
         """Handle the arrival of `length` more bytes of `body`."""
 
-    def check_buffered_bytes(self) -> None:
-        """Raise FedvaultError if an incomplete frame, which has just grown, takes too much memory."""
-
 
 class FrameParser:
     """Splits a plaintext stream into frames, and writes DATA into the entries of `bodies`.
@@ -110,6 +107,10 @@ class FrameParser:
         self._required_bytes = 0
         self._fragment_call_id = 0
         self._fragment_bytes = 0
+
+    def stop(self) -> None:
+        """Parse nothing more, and free the incomplete frame."""
+        self.is_stopped, self._partial = True, None
 
     @property
     def partial_bytes(self) -> int:
@@ -141,7 +142,6 @@ class FrameParser:
         if self._partial is not None:
             self._partial += data
             if len(self._partial) < self._required_bytes:
-                receiver.check_buffered_bytes()
                 return
             data, self._partial = bytes(self._partial), None
         offset, end = 0, len(data)

@@ -1,6 +1,7 @@
 """Every limit and timeout of the transport. Each is set well above what a consortium of 300 members needs."""
 
-from dataclasses import dataclass
+import resource
+from dataclasses import dataclass, replace
 
 # Both peers must agree on these two, so a change needs a new protocol version.
 MAX_MESSAGE_BYTES = 16 << 20
@@ -9,12 +10,18 @@ MAX_MESSAGE_BYTES = 16 << 20
 BODY_WINDOW_BYTES = 2 << 20
 
 MAX_ERROR_CHARACTERS = 2000
+# A decoded request takes at most this many times its encoded length. Arrays of short names take the most.
+DECODED_SIZE_FACTOR = 32
 
 
 @dataclass(frozen=True, slots=True)
 class Limits:
     """Local limits of one `Server` or `ConnectionPool`. Timeouts are in seconds."""
 
+    # glibc asks its second name server after 5 s.
+    lookup_timeout: float = 6.0
+    # The wait for a name that has resolved before, after which its last addresses are used.
+    repeated_lookup_timeout: float = 0.25
     # A SYN is retransmitted with exponential backoff, so a fresh attempt finds a healed link sooner.
     connect_timeout: float = 3.0
     handshake_timeout: float = 20.0
@@ -23,16 +30,19 @@ class Limits:
     min_reconnect_backoff: float = 0.05
     max_reconnect_backoff: float = 1.0
 
+    # Beyond it, a pool forgets the idle endpoints that it used least recently, and closes their connections.
+    max_endpoints: int = 4096
     # Further calls to the same endpoint wait in the client.
     max_client_calls: int = 512
     # Per connection. It exceeds max_client_calls because a cancelled handler counts until it has ended.
     max_server_calls: int = 1024
+    max_calls_per_organization: int = 4096
     # Unsent message bytes of a client's connection, above which calls fail or notifications are dropped.
     max_queued_bytes: int = 32 << 20
     max_queued_notification_bytes: int = 8 << 20
-    # A server's memory for incomplete messages, unaccepted bodies and unsent replies, over all connections
-    # of one key. Above it, a large reply becomes `no_capacity` and a growing connection is closed.
-    max_buffered_bytes_per_key: int = 48 << 20
+    # A server's memory for incomplete messages, unaccepted bodies, requests in progress and unsent replies.
+    # Above half of it a large reply becomes `no_capacity`; above all of it the largest connection is closed.
+    max_buffered_bytes_per_organization: int = 64 << 20
 
     # The oldest request body of a connection must advance by min_body_bytes in every body_timeout.
     body_timeout: float = 15.0
@@ -41,9 +51,10 @@ class Limits:
     # RFC 8446 section 5.5 allows 2**24.5 full records (388 GB) per AES-GCM key. The binding cannot start a
     # key update, so a connection is closed once it has received this much; the next call opens another.
     max_connection_bytes: int = 1 << 38
-    max_connections: int = 4096
-    # Beyond each of these three the oldest connection is closed, so that dead ones cannot lock a peer out.
-    max_connections_per_key: int = 64
+    # Beyond each of these four, the organization, key or source address with the most connections loses its
+    # oldest one. So neither dead connections nor another peer's can lock a peer out.
+    max_connections: int = 16384
+    max_connections_per_organization: int = 256
     max_handshakes: int = 512
     max_refused_connections: int = 32
     # A refused connection stays open, unparsed, for this long: an immediate close could reset it before
@@ -52,3 +63,14 @@ class Limits:
 
 
 DEFAULT_LIMITS = Limits()
+
+
+def fit_to_descriptor_limit(limits: Limits) -> Limits:
+    """Lower the connection counts of `limits`, so that sockets leave the process descriptors for files."""
+    descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return replace(
+        limits,
+        max_connections=min(limits.max_connections, descriptor_count // 2),
+        max_endpoints=min(limits.max_endpoints, descriptor_count // 4),
+        max_handshakes=min(limits.max_handshakes, descriptor_count // 8),
+    )

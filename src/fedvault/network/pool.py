@@ -1,8 +1,10 @@
 """The client side: calls and notifications, multiplexed on one kept connection per endpoint."""
 
 import asyncio
+from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from itertools import islice
 from typing import Any, Protocol, TypeVar, overload
 
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
@@ -17,7 +19,8 @@ from fedvault.network.client_connection import (
     UnexpectedServerKeyError,
     create_timeout_error,
 )
-from fedvault.network.limits import DEFAULT_LIMITS, Limits
+from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
+from fedvault.network.resolver import Resolver
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 
 __all__ = ["ANY_SERVER_KEY", "ConnectionPool", "Endpoint", "UnexpectedServerKeyError"]
@@ -47,19 +50,31 @@ class ConnectionPool:
         load_keys: Callable[[], Sequence[SigningKey]] = tuple,
         limits: Limits = DEFAULT_LIMITS,
         versions: tuple[bytes, ...] = PROTOCOL_VERSIONS,
+        resolver: Resolver | None = None,
     ) -> None:
         self._key, self._load_keys, self._versions = key, load_keys, versions
         self._contexts = {key.public_key: TlsContext(key, is_server=False, versions=versions)}
-        self._limits = limits
-        self._peers: dict[tuple[str, bytes], Peer] = {}
+        self._limits = fit_to_descriptor_limit(limits)
+        self._resolver = resolver or Resolver(limits=limits)
+        # The least recently used peer is first.
+        self._peers: OrderedDict[tuple[str, bytes], Peer] = OrderedDict()
         self._is_closed = False
 
     def _get_peer(self, endpoint: Endpoint) -> Peer:
         identity = (endpoint.address, endpoint.public_key)
         peer = self._peers.get(identity)
         if peer is None:
+            self._evict_idle_peers(max(0, len(self._peers) + 1 - self._limits.max_endpoints))
             peer = self._peers[identity] = Peer(*identity, self._key)
+        self._peers.move_to_end(identity)
         return peer
+
+    def _evict_idle_peers(self, peer_count: int) -> None:
+        idle_peers = (peer for peer in self._peers.values() if not peer.connection or peer.connection.is_idle)
+        for peer in list(islice(idle_peers, peer_count)):
+            del self._peers[peer.address, peer.public_key]
+            if peer.connection:
+                peer.connection.close(UnavailableError("the pool has closed this idle connection"))
 
     def _get_connection(self, peer: Peer) -> ClientConnection:
         if peer.connection is None:
@@ -69,7 +84,7 @@ class ConnectionPool:
             if key.public_key not in self._contexts:
                 self._contexts[key.public_key] = TlsContext(key, is_server=False, versions=self._versions)
             peer.connection = ClientConnection(
-                self._contexts[key.public_key], self._limits, peer, self._switch_key
+                self._contexts[key.public_key], self._limits, peer, self._switch_key, self._resolver
             )
         return peer.connection
 
@@ -221,7 +236,7 @@ class ConnectionPool:
 
     async def connect_all(self, endpoints: Iterable[Endpoint]) -> None:
         """Connect to one endpoint after another, skipping those that fail or take over a second."""
-        for endpoint in endpoints:
+        for endpoint in islice(endpoints, self._limits.max_endpoints):
             with suppress(FedvaultError, TimeoutError):
                 async with asyncio.timeout(1.0):
                     await self.connect(endpoint)

@@ -7,9 +7,11 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from fedvault.errors import UnavailableError
+from fedvault.formats.config import Identity
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.dispatch import Call, Reply, ServerConnection
-from fedvault.network.limits import DEFAULT_LIMITS, Limits
+from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
+from fedvault.network.quotas import ConnectionGroups, OrganizationUsage
 from fedvault.network.sockets import configure_socket, create_listener
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 
@@ -17,6 +19,7 @@ __all__ = ["Call", "Reply", "Server"]
 
 ACCEPTS_PER_EVENT = 32
 ACCEPT_RETRY_DELAY = 0.5
+_IPV4_MAPPED_PREFIX = bytes(10) + b"\xff\xff"
 
 logger = logging.getLogger(__name__)
 
@@ -29,8 +32,9 @@ class Server:
     FedvaultError goes to the caller, a DurabilityError stops the process, and any other exception is logged
     and answered as `unavailable`.
 
-    `is_authorized(peer_key)` is asked after the handshake, before each request and before a deferred reply.
-    A key that fails it loses the connection with code `unauthorized`.
+    `find_identity(peer_key)` is asked after the handshake, before each request and before a deferred reply.
+    A key without an identity loses the connection with code `unauthorized`. The keys of one organization
+    share its limits.
 
     `allocate_body(peer_key, request, length)` returns, or resolves to, a writable buffer of exactly `length`
     bytes for a request's body, or raises FedvaultError. The peer chooses `length`, so it must be checked.
@@ -44,7 +48,8 @@ class Server:
         handler: Callable[[Call], object],
         request_type: Any,
         *,
-        is_authorized: Callable[[bytes], bool],
+        find_identity: Callable[[bytes], Identity | None] | None = None,
+        is_authorized: Callable[[bytes], bool] = lambda key: False,
         allocate_body: Callable[[bytes, Any, int], memoryview | Awaitable[memoryview]] | None = None,
         on_body_abandoned: Callable[[bytes, Any, memoryview], object] | None = None,
         limits: Limits = DEFAULT_LIMITS,
@@ -52,27 +57,30 @@ class Server:
     ) -> None:
         self.handler = handler
         self.request_type = request_type
-        self.is_authorized = is_authorized
+        # The validator does not name organizations yet, so each of its peers' keys counts as one.
+        self.find_identity = find_identity or (
+            lambda key: Identity("member", key.hex(), key.hex()) if is_authorized(key) else None
+        )
         self.allocate_body = allocate_body
         self.on_body_abandoned = on_body_abandoned
-        self.limits = limits
+        self.limits = fit_to_descriptor_limit(limits)
         self.context = TlsContext(key, is_server=True, versions=versions)
         self.tasks: set[asyncio.Future[Any]] = set()
         # The bound "host:port", which has the actual port if `start` was given port 0.
         self.address = ""
         self._listener: socket.socket | None = None
-        # Each connection is in exactly one of these three ordered sets.
-        self._handshaking: dict[ServerConnection, None] = {}
-        self._refused: dict[ServerConnection, None] = {}
-        self._admitted: dict[ServerConnection, None] = {}
-        self._admitted_by_key: dict[bytes, dict[ServerConnection, None]] = {}
+        # Each connection is in exactly one of these sets. The first two are grouped by source address, and
+        # the third by organization.
+        self._handshaking, self._refused = ConnectionGroups(), ConnectionGroups()
+        self._admitted = ConnectionGroups()
+        self._usages: dict[str, OrganizationUsage] = {}
 
     @property
     def connection_count(self) -> int:
         return len(self._handshaking) + len(self._refused) + len(self._admitted)
 
-    def count_buffered_bytes(self, peer_key: bytes) -> int:
-        return sum(connection.buffered_bytes for connection in self._admitted_by_key.get(peer_key, ()))
+    def get_usage(self, organization: str) -> OrganizationUsage:
+        return self._usages.setdefault(organization, OrganizationUsage(organization))
 
     async def start(self, address: str) -> None:
         """Listen on "host:port"; raise UnavailableError if it cannot be bound."""
@@ -112,39 +120,49 @@ class Server:
                 loop.remove_reader(listener.fileno())
                 loop.call_later(ACCEPT_RETRY_DELAY, self._resume_accepting)
                 return
-            configure_socket(stream, peer_address[0], self.limits)
-            connection = ServerConnection(self)
-            _add_connection(self._handshaking, connection, self.limits.max_handshakes)
+            try:
+                configure_socket(stream, peer_address[0], self.limits)
+                connection = ServerConnection(self, _get_source(stream.family, peer_address[0]))
+            except BaseException:
+                stream.close()
+                raise
             connection.attach_socket(stream)
+            _add_unauthorized_connection(self._handshaking, connection, self.limits.max_handshakes)
 
     def admit_connection(self, connection: ServerConnection) -> None:
-        """Count an authorized `connection` against the limits, or refuse it."""
-        self.remove_connection(connection)
-        same_key = self._admitted_by_key.setdefault(connection.peer_key, {})
-        self._admitted[connection] = None
-        _add_connection(same_key, connection, self.limits.max_connections_per_key)
-        if len(self._admitted) > self.limits.max_connections:
-            message = f"the server has reached its limit of {self.limits.max_connections} connections"
-            connection.refuse(UnavailableError(message, "no_capacity"))
+        """Count `connection` against the limits of the organization that its `usage` names."""
+        usage = connection.usage
+        self._handshaking.discard(connection)
+        self._admitted.add(connection, usage.organization)
+        usage.connections.add(connection, connection.peer_key)
+        if len(usage.connections) > self.limits.max_connections_per_organization:
+            _evict_connection(usage.connections)
+        elif len(self._admitted) > self.limits.max_connections:
+            _evict_connection(self._admitted.select_eviction().usage.connections)
 
-    def demote_connection(self, connection: ServerConnection) -> None:
-        """Count `connection` as refused."""
-        self.remove_connection(connection)
-        _add_connection(self._refused, connection, self.limits.max_refused_connections)
+    def add_refused_connection(self, connection: ServerConnection) -> None:
+        """Count `connection`, whose handshake has ended, among those that were never admitted."""
+        self._handshaking.discard(connection)
+        _add_unauthorized_connection(self._refused, connection, self.limits.max_refused_connections)
 
     def remove_connection(self, connection: ServerConnection) -> None:
-        self._handshaking.pop(connection, None)
-        self._refused.pop(connection, None)
-        if connection in self._admitted:
-            del self._admitted[connection]
-            same_key = self._admitted_by_key[connection.peer_key]
-            del same_key[connection]
-            if not same_key:
-                del self._admitted_by_key[connection.peer_key]
+        for connections in (self._handshaking, self._refused, self._admitted, connection.usage.connections):
+            connections.discard(connection)
 
 
-def _add_connection(group: dict[ServerConnection, None], connection: ServerConnection, limit: int) -> None:
-    """Add `connection` to `group`, and close the group's oldest connection if it then exceeds `limit`."""
-    group[connection] = None
-    if len(group) > limit:
-        next(iter(group)).close(UnavailableError("replaced by a newer connection"))
+def _get_source(family: socket.AddressFamily, ip_address: str) -> bytes:
+    """Return an IPv4 address whole, and of an IPv6 address the 48-bit prefix that one site may own."""
+    packed = socket.inet_pton(family, ip_address.partition("%")[0])
+    return packed.removeprefix(_IPV4_MAPPED_PREFIX)[:6]
+
+
+def _evict_connection(connections: ConnectionGroups) -> None:
+    connections.select_eviction().close(UnavailableError("replaced by a newer connection"))
+
+
+def _add_unauthorized_connection(
+    connections: ConnectionGroups, connection: ServerConnection, limit: int
+) -> None:
+    connections.add(connection, connection.source)
+    if len(connections) > limit:
+        _evict_connection(connections)

@@ -9,11 +9,14 @@ from typing import Any
 
 from fedvault.errors import InvalidInputError
 from fedvault.network.limits import Limits
+from fedvault.network.resolver import Resolver
 
 # Unsent bytes in the kernel, which a small message cannot overtake.
 MAX_UNSENT_BYTES = 512 << 10
 INITIAL_RECEIVE_WINDOW_BYTES = 4 << 20
 MAX_RECEIVE_WINDOW_BYTES = 1 << 30
+# From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the name.
+_TCP_NOTSENT_LOWAT = 25
 # `tcpi_min_rtt` of Linux's `struct tcp_info`, in microseconds.
 _MIN_ROUND_TRIP = struct.Struct("=148xI")
 
@@ -36,14 +39,8 @@ def get_remote_host(address: str) -> str | None:
     return None if is_loopback(host) else host
 
 
-async def _resolve_address(address: str) -> list[Any]:
-    host, port = parse_address(address)
-    # A host given as bytes skips the IDNA codec, which takes longer to import than a handshake takes.
-    name = host.encode()
-    try:
-        return socket.getaddrinfo(name, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
-    except socket.gaierror:
-        return await asyncio.get_running_loop().getaddrinfo(name, port, type=socket.SOCK_STREAM)
+def _get_family(ip_address: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in ip_address else socket.AF_INET
 
 
 def _enlarge_receive_buffer(stream: socket.socket) -> None:
@@ -65,7 +62,7 @@ def configure_socket(stream: socket.socket, peer_host: str, limits: Limits) -> N
         # time there (journal/22-socket-options.md). Reno is always available. Other links keep the default.
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+    stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, max(1, int(limits.dead_peer_timeout / 2)))
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
@@ -80,7 +77,9 @@ def read_round_trip(stream: socket.socket) -> float:
 
 async def create_listener(address: str, limits: Limits) -> socket.socket:
     """Return a listening socket; raise OSError if `address` cannot be bound."""
-    family, _, _, _, socket_address = (await _resolve_address(address))[0]
+    host, port = parse_address(address)
+    ip_address = (await Resolver(limits=limits).resolve_host(host))[0]
+    family, socket_address = _get_family(ip_address), (ip_address, port)
     listener = socket.create_server(socket_address, family=family, backlog=limits.max_connections)
     listener.setblocking(False)
     if not is_loopback(socket_address[0]):
@@ -109,11 +108,12 @@ async def _connect_stream(stream: socket.socket, socket_address: Any, timeout: f
         raise TimeoutError(f"no answer within {timeout} s") from None
 
 
-async def connect_socket(address: str, limits: Limits) -> socket.socket:
+async def connect_socket(address: str, limits: Limits, resolver: Resolver) -> socket.socket:
     """Connect to the first address of the host that answers; raise OSError if none does."""
     failure = OSError("the host has no address")
-    for family, _, _, _, socket_address in await _resolve_address(address):
-        stream = socket.socket(family, socket.SOCK_STREAM)
+    host, port = parse_address(address)
+    for ip_address in await resolver.resolve_host(host):
+        stream, socket_address = socket.socket(_get_family(ip_address)), (ip_address, port)
         try:
             configure_socket(stream, socket_address[0], limits)
             if not is_loopback(socket_address[0]):

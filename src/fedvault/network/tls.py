@@ -9,17 +9,18 @@ handshake's CertificateVerify signature under that key, and the caller decides w
 """
 
 import mmap
+import re
 from collections.abc import Sequence
 from typing import Any
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.signatures import SigningKey
 
-# ALPN names, most preferred first. A release that changes the wire format lists the old name as well.
-PROTOCOL_VERSIONS = (b"fedvault/1",)
+# ALPN names, most preferred first.
+PROTOCOL_VERSIONS = (b"fedvault/2",)
 RECORD_BYTES = 16 << 10
 # Bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel's copy.
 CHUNK_BYTES = 256 << 10
@@ -34,6 +35,10 @@ _ffi: Any = Binding.ffi
 _lib: Any = Binding.lib
 _ssl_read, _ssl_write, _bio_read = _lib.SSL_read, _lib.SSL_write, _lib.BIO_read
 _accept_any_issuer = _ffi.callback("int(int, X509_STORE_CTX *)", lambda is_verified, store: 1)
+
+
+class ProtocolVersionError(InvalidInputError):
+    """The two ends run releases that have no protocol version in common."""
 
 
 def _create_tls_error() -> UnavailableError:
@@ -122,7 +127,9 @@ class TlsContext:
             end = offset + 1 + names[offset]
             offsets[names[offset + 1 : end]] = offset + 1
             offset = end
-        for version in self.versions:
+        # Another release's handshake completes, so that the server can tell it the reason for the refusal.
+        other_versions = [version for version in offsets if re.fullmatch(rb"fedvault/\d+", version)]
+        for version in (*self.versions, *other_versions):
             if version in offsets:
                 name[0], length[0] = offer + offsets[version], len(version)
                 return 0
@@ -130,7 +137,7 @@ class TlsContext:
 
 
 class TlsSession:
-    """One connection's TLS state. Every method raises UnavailableError on a TLS failure."""
+    """One connection's TLS state. Every method raises FedvaultError on a TLS failure."""
 
     __slots__ = ("_context", "_output_bio", "_ssl")
 
@@ -167,7 +174,9 @@ class TlsSession:
                 raise
         if not self.get_version():
             versions = b", ".join(self._context.versions).decode()
-            raise UnavailableError(f"the peer supports none of the protocol versions {versions}; upgrade one")
+            raise ProtocolVersionError(
+                f"the peer does not support protocol {versions}; install the same fedvault release on both"
+            )
         _check(result == 1)
         return self._get_peer_key()
 

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedvault.errors import FedvaultError
+from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Struct
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.limits import DEFAULT_LIMITS
@@ -16,6 +17,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Server
 
 SERVER_KEY, CLIENT_KEY, OTHER_KEY = (SigningKey(bytes([index]) * 32) for index in (1, 2, 3))
+CLIENT = Identity("member", "north", "north")
 
 
 class Echo(Struct, tag=1):
@@ -65,7 +67,7 @@ def create_endpoint(address, key=SERVER_KEY):
 
 
 def create_server(handler=handle_echo, **options):
-    options.setdefault("is_authorized", {CLIENT_KEY.public_key}.__contains__)
+    options.setdefault("find_identity", {CLIENT_KEY.public_key: CLIENT}.get)
     return Server(SERVER_KEY, handler, Echo | Transfer, **options)
 
 
@@ -87,9 +89,9 @@ async def get_raw_connection(pool, endpoint):
     return pool._get_peer(endpoint).connection
 
 
-async def open_stream(address):
+async def open_stream(address, **options):
     host, port = address.split(":")
-    return await asyncio.open_connection(host, int(port))
+    return await asyncio.open_connection(host, int(port), **options)
 
 
 class Relay:

@@ -16,6 +16,7 @@ from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.network.sockets import parse_address
 from tests.unit.network.support import (
+    CLIENT,
     CLIENT_KEY,
     OTHER_KEY,
     SERVER_KEY,
@@ -35,7 +36,7 @@ from tests.unit.network.support import (
 @run_async
 async def test_client_sends_nothing_to_a_server_with_another_key():
     seen = []
-    async with start_pair(is_authorized=lambda key: not seen.append(key)) as (pool, endpoint, _):
+    async with start_pair(find_identity=lambda key: seen.append(key) or CLIENT) as (pool, endpoint, _):
         call = pool.call(create_endpoint(endpoint.address, OTHER_KEY), Echo(), bytes)
         await expect_error(call, "unavailable", f"public_key={SERVER_KEY.public_key.hex()}")
         await expect_error(
@@ -63,7 +64,7 @@ async def test_unauthorized_key_reaches_no_callback():
 async def test_certificate_without_its_private_key_is_rejected(side):
     """The impostor's context signs with OTHER_KEY, and presents a certificate for the genuine key."""
     seen = []
-    async with start_pair(seen.append, is_authorized=lambda key: not seen.append(key)) as (
+    async with start_pair(seen.append, find_identity=lambda key: seen.append(key) or CLIENT) as (
         pool,
         peer,
         server,
@@ -101,8 +102,8 @@ async def test_client_without_a_certificate_is_rejected(version):
     seen = []
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode, context.maximum_version = False, ssl.CERT_NONE, version
-    context.set_alpn_protocols(["fedvault/1"])
-    async with start_pair(is_authorized=seen.append) as (_, endpoint, _):
+    context.set_alpn_protocols(["fedvault/2"])
+    async with start_pair(find_identity=seen.append) as (_, endpoint, _):
         with pytest.raises(ssl.SSLError, match=r"CERTIFICATE_REQUIRED|PROTOCOL_VERSION"):
             host, port = endpoint.address.split(":")
             reader, _writer = await asyncio.open_connection(host, int(port), ssl=context)
@@ -112,22 +113,22 @@ async def test_client_without_a_certificate_is_rejected(version):
 
 @run_async
 async def test_authorization_is_live():
-    authorized, release, started = set(), asyncio.Event(), asyncio.Event()
+    authorized, release, started = {}, asyncio.Event(), asyncio.Event()
 
     async def handle_call(call):
         started.set()
         await release.wait()
         return b"secret"
 
-    async with start_pair(handle_call, is_authorized=authorized.__contains__) as (pool, endpoint, _):
+    async with start_pair(handle_call, find_identity=authorized.get) as (pool, endpoint, _):
         await expect_error(pool.call(endpoint, Echo(), bytes), "unauthorized")
-        authorized.add(CLIENT_KEY.public_key)
+        authorized[CLIENT_KEY.public_key] = CLIENT
         long_poll = asyncio.create_task(pool.call(endpoint, Echo(), bytes))
         await started.wait()
         authorized.clear()
         release.set()
         await expect_error(long_poll, "unauthorized")
-        authorized.add(CLIENT_KEY.public_key)
+        authorized[CLIENT_KEY.public_key] = CLIENT
         assert await pool.call(endpoint, Echo(), bytes) == b"secret"
         authorized.clear()
         started.clear()
@@ -145,7 +146,7 @@ async def test_unsolicited_reply_before_each_refusal_does_not_repeat_a_call_fore
         refuse(connection, error)
 
     monkeypatch.setattr(dispatch.ServerConnection, "refuse", reply_and_refuse)
-    async with start_pair(is_authorized=lambda key: False) as (_, endpoint, _):
+    async with start_pair(find_identity=lambda key: None) as (_, endpoint, _):
         pool = ConnectionPool(CLIENT_KEY, load_keys=lambda: [OTHER_KEY, CLIENT_KEY])
         try:
             await expect_error(pool.call(endpoint, Echo(), bytes, timeout=10), "unauthorized")
@@ -173,8 +174,18 @@ async def test_protocol_versions():
             connection = await get_raw_connection(pool, endpoint)
             assert connection._session.get_version() == (new if client == server else old)
             await pool.close()
-    async with start_pair(versions=(new,)) as (pool, endpoint, _):
-        await expect_error(pool.connect(endpoint), "unavailable", "none of the protocol versions fedvault/1")
+    async with start_pair() as (_, endpoint, server):
+        call = ConnectionPool(CLIENT_KEY, versions=(old,)).call(endpoint, Echo(), bytes)
+        await expect_error(call, "invalid_input", "protocol fedvault/2 and this client fedvault/1; install")
+        assert not server.get_usage(CLIENT.organization).connections
+
+
+@run_async
+async def test_alert_about_the_protocol_names_the_remedy():
+    """A server of release 0.1 sends the alert that this one sends for an unrelated ALPN name."""
+    async with start_pair() as (_, endpoint, _):
+        connect = ConnectionPool(CLIENT_KEY, versions=(b"h2",)).connect(endpoint)
+        await expect_error(connect, "invalid_input", "does not support protocol h2; install the same")
 
 
 @run_async
@@ -215,21 +226,8 @@ async def test_refused_connections_are_few_and_short_lived():
 
 
 @run_async
-async def test_connection_limits():
-    limits = Limits(max_connections=2, max_connections_per_key=2)
-    async with start_pair(limits=limits, is_authorized=lambda key: True) as (_, endpoint, _):
-        pools = [ConnectionPool(CLIENT_KEY) for _ in range(3)]
-        for pool in pools:
-            await pool.call(endpoint, Echo(), bytes)
-        await wait_until(lambda: pools[0].is_down(endpoint))
-        await pools[0].close()
-        assert not pools[2].is_down(endpoint)
-        await expect_error(ConnectionPool(OTHER_KEY).call(endpoint, Echo(), bytes), "no_capacity")
-
-
-@run_async
 async def test_incomplete_messages_are_bounded_per_key():
-    limits = Limits(max_buffered_bytes_per_key=2_500_000)
+    limits = Limits(max_buffered_bytes_per_organization=2_500_000)
     async with start_pair(limits=limits, allocate_body=allocate_bytearray) as (_, endpoint, _):
         connections = [await get_raw_connection(ConnectionPool(CLIENT_KEY), endpoint) for _ in range(3)]
         data = frames.HEADER.pack(frames.NOTIFICATION, 0, MAX_MESSAGE_BYTES, 0) + bytes(1_000_000)
@@ -243,7 +241,7 @@ async def test_incomplete_messages_are_bounded_per_key():
 
 @run_async
 async def test_replies_to_a_client_that_does_not_read_are_bounded():
-    limits = Limits(max_buffered_bytes_per_key=2_000_000)
+    limits = Limits(max_buffered_bytes_per_organization=2_000_000)
     seen = []
     async with (
         start_pair(lambda call: seen.append(call) or bytes(1_000_000), limits=limits) as (pool, peer, server),
@@ -254,7 +252,7 @@ async def test_replies_to_a_client_that_does_not_read_are_bounded():
         for call_id in range(1, 101):
             connection.send_frame(frames.REQUEST, call_id, encode(Echo()))
         await wait_until(lambda: len(seen) == 100)
-        assert server.count_buffered_bytes(CLIENT_KEY.public_key) < 3_100_000
+        assert server.get_usage(CLIENT.organization).buffered_bytes < 3_100_000
         for call_id in range(101, 20_000):
             connection.send_frame(frames.REQUEST, call_id, b"\xc1")
         await wait_until(lambda: server.connection_count == 0)
@@ -272,7 +270,7 @@ async def test_session_is_never_resumed(tmp_path):
     )
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["fedvault/1"])
+    context.set_alpn_protocols(["fedvault/2"])
     context.load_cert_chain(path)
 
     def call_server(address, session):

@@ -15,6 +15,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import parse_address
 from tests.unit.network.support import (
     CLIENT_KEY,
+    OTHER_KEY,
     Echo,
     Relay,
     create_endpoint,
@@ -272,3 +273,33 @@ async def test_addresses():
         await expect_error(create_server().start(endpoint.address), "unavailable", "cannot listen")
         for address in ("127.0.0.1", ":1", "127.0.0.1:65536", "127.0.0.1:-1"):
             await expect_error(pool.connect(create_endpoint(address)), "unavailable", "host:port")
+
+
+def raise_bug(*arguments):
+    raise AttributeError("planted bug")
+
+
+@run_async
+async def test_bug_while_connecting_fails_the_call_and_is_logged(caplog, monkeypatch):
+    async with start_pair() as (pool, endpoint, _):
+        monkeypatch.setattr(socket.socket, "setsockopt", raise_bug)
+        await expect_error(pool.call(endpoint, Echo(), bytes, timeout=20), "unavailable", "planted bug")
+    assert "planted bug" in caplog.text
+
+
+@run_async
+async def test_bug_while_loading_other_keys_fails_the_call_and_is_logged(caplog):
+    async with start_pair() as (_, endpoint, _):
+        call = ConnectionPool(OTHER_KEY, load_keys=raise_bug).call(endpoint, Echo(), bytes, timeout=20)
+        await expect_error(call, "unauthorized")
+    assert "planted bug" in caplog.text
+
+
+@run_async
+async def test_bug_before_a_deferred_reply_fails_the_call_and_is_logged(caplog):
+    async def handle_call(call):
+        server.find_identity = raise_bug
+
+    async with start_pair(handle_call) as (pool, endpoint, server):
+        await expect_error(pool.call(endpoint, Echo(), None, timeout=20), "unavailable")
+    assert "planted bug" in caplog.text

@@ -26,9 +26,6 @@ class Recorder:
     def handle_body_progress(self, body, length):
         assert 0 < length <= body.offset <= body.length
 
-    def check_buffered_bytes(self):
-        pass
-
 
 def parse_stream(stream, generator=None):
     """Parse `stream` at once, or in random pieces; return the frames, the bodies and the error, if any."""

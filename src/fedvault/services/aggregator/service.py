@@ -10,7 +10,7 @@ from fedvault.client.keyring import Keyring
 from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.disk.owner_marker import check_marker, write_marker
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
-from fedvault.formats.config import Config
+from fedvault.formats.config import Config, Identity
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
@@ -62,8 +62,8 @@ class Aggregator:
         self._is_ready = False
         self._head_changed = asyncio.Event()
 
-    def is_authorized(self, peer_key: bytes) -> bool:
-        return peer_key in self._context.ledger.head.config.identities
+    def find_identity(self, peer_key: bytes) -> Identity | None:
+        return self._context.ledger.head.config.identities.get(peer_key)
 
     def handle_call(self, call: Call) -> object:
         head, request = self._context.ledger.head, call.request
@@ -163,7 +163,7 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
     key, address = _select_identity(options, config)
     context = Context(home, key, pool, ledger, Keyring(home, "aggregator-decryption"), NodeHealth())
     aggregator = Aggregator(context)
-    server = Server(key, aggregator.handle_call, AggregatorRequest, is_authorized=aggregator.is_authorized)
+    server = Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity)
 
     async def wait_for_other_identity() -> None:
         examined = config

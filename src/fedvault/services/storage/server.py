@@ -61,7 +61,7 @@ class StorageServer:
             node.key,
             self._handle_call,
             storage.StorageRequest,
-            is_authorized=lambda peer_key: peer_key in node.replica.config.identities,
+            find_identity=lambda peer_key: node.replica.config.identities.get(peer_key),
             allocate_body=self._allocate_body,
             on_body_abandoned=lambda peer_key, request, body: self._uploads.end_upload(body),
         )

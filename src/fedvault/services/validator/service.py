@@ -144,7 +144,7 @@ class Validator:
             self._signing_key,
             self._handle_call,
             Envelope | requests.GetStatus | ClientRequest,
-            is_authorized=lambda key: key in self._ledger.head.config.identities,
+            find_identity=lambda key: self._ledger.head.config.identities.get(key),
         )
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
