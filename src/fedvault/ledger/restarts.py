@@ -38,17 +38,24 @@ def create_restart_record(
     return RestartRecord(member_name, nonce, key.sign(Tag.RESTART, consortium_id, nonce))
 
 
-def apply_restart(transition: Transition, record: RestartRecord) -> None:
-    """The records of one start are duplicates, whatever their sequence numbers."""
+def _claim_nonce(transition: Transition, record: RestartRecord, nonce: bytes) -> Member:
     member = transition.config.members_by_name.get(record.member)
     if member is None or member.state == "removed":
         raise RefusedError(f"{record.member!r} has no validator", "unauthorized")
     transition.check_signature([member.validator.public_key], Tag.RESTART, record.nonce, record.signature)
-    has_sequence = transition.config.version > 1
-    nonce = _build_nonce(record.nonce, 0) if has_sequence else record.nonce
     transition.claim_unique(0, f"restart/{nonce.hex()}/{record.member}")
+    return member
+
+
+def apply_unlimited_restart(transition: Transition, record: RestartRecord) -> None:
+    _claim_nonce(transition, record, record.nonce)
+
+
+def apply_restart(transition: Transition, record: RestartRecord) -> None:
+    """The records of one start are duplicates, whatever their sequence numbers."""
+    member = _claim_nonce(transition, record, _build_nonce(record.nonce, 0))
     account = _build_account(member.name, member.validator.public_key)
     sequence = RESTARTS.get_usage(transition.tables, account)
-    if has_sequence and transition.has_history and record.nonce != _build_nonce(nonce, sequence):
+    if transition.has_history and record.nonce != _build_nonce(record.nonce, sequence):
         raise RefusedError(f"the nonce does not end with the sequence number {sequence}", "replay")
     RESTARTS.charge(transition, account)

@@ -3,7 +3,7 @@
 from typing import Any
 
 from fedvault.formats import round_records, v1
-from fedvault.ledger import governance, rounds
+from fedvault.ledger import governance, restarts, rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1 import evidence, group_keys
 from fedvault.ledger.v1.upgrade import apply_upgrade
@@ -21,6 +21,7 @@ VERSION_1_RULES: dict[type, Rule] = {
     round_records.ModelRecord: rounds.certify_model,
     round_records.EvidenceRecord: evidence.apply_evidence,
     round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
+    round_records.RestartRecord: restarts.apply_unlimited_restart,
     v1.GroupKeyRecord: group_keys.apply_group_key,
     v1.ShareRecord: group_keys.apply_shares,
     v1.ShareRejectionRecord: group_keys.apply_share_rejection,
