@@ -87,7 +87,7 @@ class LedgerClient:
         self, genesis: Genesis, pool: ConnectionPool, organization: str, cache_path: Path | None = None
     ) -> None:
         self.genesis = genesis
-        self._cache = HeadCache(cache_path) if cache_path else None
+        self._cache = HeadCache(cache_path, genesis.consortium_id, pool.signing_key) if cache_path else None
         self.verifier = proofs.Verifier(genesis)
         config = genesis.config
         self.head = Head(
@@ -103,10 +103,14 @@ class LedgerClient:
 
     def _load_head(self, cache: HeadCache) -> None:
         cached = cache.read_head()
+        if is_authentic := cache.is_authentic(cached):
+            for proof in cached.proof.anchor.epochs:
+                self.verifier.adopt_epoch(proof)
         self._verify_head(cached.proof)
         _require([config.digest for config in cached.configs] == _list_config_digests(cached.proof.state))
         self._set_head(cached.proof, cached.configs)
-        self._stored_config_digest = self.head.config.digest
+        if is_authentic:
+            self._stored_config_digest = self.head.config.digest
 
     def _verify_head(self, proof: requests.HeadProof) -> Header:
         header = self.verifier.verify_anchor(proof.anchor)

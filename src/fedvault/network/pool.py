@@ -60,6 +60,10 @@ class ConnectionPool:
         self._peers: OrderedDict[tuple[str, bytes], Peer] = OrderedDict()
         self._is_closed = False
 
+    @property
+    def signing_key(self) -> SigningKey:
+        return self._key
+
     def _get_peer(self, endpoint: Endpoint) -> Peer:
         identity = (endpoint.address, endpoint.public_key)
         peer = self._peers.get(identity)

@@ -1,15 +1,19 @@
 """Readers that lack more epoch proofs than one reply has, against real validator services."""
 
+import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from fedvault.audit.bundle import MAX_PROOF_BYTES
+from fedvault.client.head_cache import CachedHead
 from fedvault.client.ledger_client import MAX_CACHED_CONFIGS, LedgerClient
 from fedvault.formats import requests
-from fedvault.formats.encoding import encode
-from fedvault.ledger import prover
+from fedvault.formats.encoding import decode, encode
+from fedvault.ledger import proofs, prover
 from fedvault.ledger.budgets import KEY_ROTATIONS
+from fedvault.network.pool import ConnectionPool
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import create_key_rotation
 from tests.support.repair import create_state_record
@@ -53,6 +57,34 @@ def test_new_client_and_empty_validator_fetch_every_page(tmp_path, epoch_count):
         cluster.start(1)
         await cluster.wait_until_ready(1)
         assert (await cluster.get_status(1)).gauges["epoch"] == epoch_count
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_only_an_unchanged_own_cache_skips_the_verification_of_epochs(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        await rotate_validator_keys(cluster, 3)
+        path = tmp_path / "cache" / "head"
+        await create_client(cluster, path).read_barrier()
+        while create_client(cluster, path).head.state.epoch < 3:
+            await asyncio.sleep(0.01)
+        epochs, verify = set(), proofs.verify_certificate
+        monkeypatch.setattr(
+            proofs,
+            "verify_certificate",
+            lambda *arguments: epochs.add(arguments[-1].epoch) or verify(*arguments),
+        )
+        assert create_client(cluster, path).head.state.epoch == 3
+        assert epochs <= {3}
+        other_pool = ConnectionPool(get_key("member-00", "client"))
+        assert create_client(cluster, path, other_pool).head.state.epoch == 3
+        assert epochs >= {0, 1, 2}
+        cached = decode(path.read_bytes(), CachedHead)
+        first, *others = cached.proof.anchor.epochs
+        anchor = replace(cached.proof.anchor, epochs=(replace(first, next_validator_keys=()), *others))
+        path.write_bytes(encode(replace(cached, proof=replace(cached.proof, anchor=anchor))))
+        assert create_client(cluster, path).verifier.epoch == 0
+        await other_pool.close()
 
     run_scenario(tmp_path, scenario)
 
