@@ -15,6 +15,7 @@ from functools import partial
 
 from OpenSSL import SSL
 
+from fedvault.buffers import create_memory_file
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import tls
 from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, _ffi, _lib
@@ -28,9 +29,9 @@ def create_pem_path():
     key = SigningKey(os.urandom(32))
     private_key = tls._load_private_key(key)
     bio, buffer = _lib.BIO_new(_lib.BIO_s_mem()), _ffi.new("char[]", 4096)
-    _lib.PEM_write_bio_X509(bio, tls._create_certificate(key, private_key))
+    _lib.PEM_write_bio_X509(bio, tls._load_certificate(key))
     _lib.PEM_write_bio_PrivateKey(bio, private_key, _ffi.NULL, _ffi.NULL, 0, _ffi.NULL, _ffi.NULL)
-    descriptor = os.memfd_create("key")
+    descriptor = create_memory_file("key")
     os.write(descriptor, _ffi.unpack(buffer, _lib.BIO_read(bio, buffer, 4096)))
     return f"/proc/self/fd/{descriptor}"
 

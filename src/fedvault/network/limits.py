@@ -24,6 +24,8 @@ class Limits:
     repeated_lookup_timeout: float = 0.25
     # A SYN is retransmitted with exponential backoff, so a fresh attempt finds a healed link sooner.
     connect_timeout: float = 3.0
+    # RFC 8305: the wait for one address of a host before its next address is also tried.
+    connect_attempt_delay: float = 0.25
     handshake_timeout: float = 20.0
     # The kernel closes a connection whose data or keepalive probes stay unacknowledged for this long.
     dead_peer_timeout: float = 10.0

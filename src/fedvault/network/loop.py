@@ -9,6 +9,7 @@ from typing import Any, NoReturn, TypeVar
 import uvloop
 
 from fedvault.errors import DurabilityError
+from fedvault.host_resources import raise_descriptor_limit
 
 T = TypeVar("T")
 
@@ -37,6 +38,7 @@ def create_event_loop() -> asyncio.AbstractEventLoop:
 
 
 def run_event_loop(coroutine: Coroutine[Any, Any, T]) -> T:
-    """Run `coroutine` like `asyncio.run`, on a loop from `create_event_loop`."""
+    """Run the main `coroutine` of one of fedvault's own processes, on a loop from `create_event_loop`."""
+    raise_descriptor_limit()
     with asyncio.Runner(loop_factory=create_event_loop) as runner:
         return runner.run(coroutine)

@@ -12,7 +12,8 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.network.dispatch import Call, Reply, ServerConnection
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.quotas import ConnectionGroups, OrganizationUsage
-from fedvault.network.sockets import configure_socket, create_listener
+from fedvault.network.resolver import Resolver
+from fedvault.network.sockets import create_listeners
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 
 __all__ = ["Call", "Reply", "Server"]
@@ -48,19 +49,16 @@ class Server:
         handler: Callable[[Call], object],
         request_type: Any,
         *,
-        find_identity: Callable[[bytes], Identity | None] | None = None,
-        is_authorized: Callable[[bytes], bool] = lambda key: False,
+        find_identity: Callable[[bytes], Identity | None],
         allocate_body: Callable[[bytes, Any, int], memoryview | Awaitable[memoryview]] | None = None,
         on_body_abandoned: Callable[[bytes, Any, memoryview], object] | None = None,
         limits: Limits = DEFAULT_LIMITS,
         versions: tuple[bytes, ...] = PROTOCOL_VERSIONS,
+        resolver: Resolver | None = None,
     ) -> None:
         self.handler = handler
         self.request_type = request_type
-        # The validator does not name organizations yet, so each of its peers' keys counts as one.
-        self.find_identity = find_identity or (
-            lambda key: Identity("member", key.hex(), key.hex()) if is_authorized(key) else None
-        )
+        self.find_identity = find_identity
         self.allocate_body = allocate_body
         self.on_body_abandoned = on_body_abandoned
         self.limits = fit_to_descriptor_limit(limits)
@@ -68,7 +66,8 @@ class Server:
         self.tasks: set[asyncio.Future[Any]] = set()
         # The bound "host:port", which has the actual port if `start` was given port 0.
         self.address = ""
-        self._listener: socket.socket | None = None
+        self._resolver = resolver or Resolver(limits=limits)
+        self._listeners: list[socket.socket] = []
         # Each connection is in exactly one of these sets. The first two are grouped by source address, and
         # the third by organization.
         self._handshaking, self._refused = ConnectionGroups(), ConnectionGroups()
@@ -85,27 +84,27 @@ class Server:
     async def start(self, address: str) -> None:
         """Listen on "host:port"; raise UnavailableError if it cannot be bound."""
         try:
-            self._listener = await create_listener(address, self.limits)
+            self._listeners = await create_listeners(address, self.limits, self._resolver)
         except OSError as error:
             raise UnavailableError(f"cannot listen on address={address}: {error}") from error
-        self.address = f"{address.rpartition(':')[0]}:{self._listener.getsockname()[1]}"
-        self._resume_accepting()
+        self.address = f"{address.rpartition(':')[0]}:{self._listeners[0].getsockname()[1]}"
+        for listener in self._listeners:
+            self._resume_accepting(listener)
 
     async def close(self) -> None:
         """Close every connection, and wait for the cancelled handlers to end."""
-        if self._listener is not None:
-            asyncio.get_running_loop().remove_reader(self._listener.fileno())
-            self._listener.close()
-            self._listener = None
+        while self._listeners:
+            with self._listeners.pop() as listener:
+                asyncio.get_running_loop().remove_reader(listener.fileno())
         for connection in (*self._handshaking, *self._refused, *self._admitted):
             connection.flush()
             connection.close(UnavailableError("the server is closing"))
         if self.tasks:
             await asyncio.wait(self.tasks)
 
-    def _resume_accepting(self) -> None:
-        if self._listener is not None:
-            asyncio.get_running_loop().add_reader(self._listener.fileno(), self._accept, self._listener)
+    def _resume_accepting(self, listener: socket.socket) -> None:
+        if listener in self._listeners:
+            asyncio.get_running_loop().add_reader(listener.fileno(), self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
         for _ in range(ACCEPTS_PER_EVENT):
@@ -118,10 +117,10 @@ class Server:
                 logger.warning("cannot accept a connection: %s", error)
                 loop = asyncio.get_running_loop()
                 loop.remove_reader(listener.fileno())
-                loop.call_later(ACCEPT_RETRY_DELAY, self._resume_accepting)
+                loop.call_later(ACCEPT_RETRY_DELAY, self._resume_accepting, listener)
                 return
             try:
-                configure_socket(stream, peer_address[0], self.limits)
+                stream.setblocking(False)
                 connection = ServerConnection(self, _get_source(stream.family, peer_address[0]))
             except BaseException:
                 stream.close()

@@ -1,15 +1,20 @@
 """TCP sockets with the transport's options."""
 
 import asyncio
+import errno
+import logging
 import os
 import socket
 import struct
-from contextlib import suppress
-from typing import Any
+import weakref
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
+from itertools import chain, zip_longest
 
 from fedvault.errors import InvalidInputError
 from fedvault.network.limits import Limits
 from fedvault.network.resolver import Resolver
+from fedvault.tasks import cancel_tasks
 
 # Unsent bytes in the kernel, which a small message cannot overtake.
 MAX_UNSENT_BYTES = 512 << 10
@@ -19,6 +24,21 @@ MAX_RECEIVE_WINDOW_BYTES = 1 << 30
 _TCP_NOTSENT_LOWAT = 25
 # `tcpi_min_rtt` of Linux's `struct tcp_info`, in microseconds.
 _MIN_ROUND_TRIP = struct.Struct("=148xI")
+# The errors of binding an address that belongs to another machine, or to a family that this kernel lacks.
+_FOREIGN_ADDRESS_ERRORS = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
+
+logger = logging.getLogger(__name__)
+
+_outgoing_streams: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+def _close_inherited_streams() -> None:
+    """A forked child's copy of a socket would keep the connection open after the parent has closed it."""
+    for stream in _outgoing_streams:
+        stream.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_streams)
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -39,6 +59,13 @@ def get_remote_host(address: str) -> str | None:
     return None if is_loopback(host) else host
 
 
+def describe_loopback_name(host: str, ip_addresses: Sequence[str]) -> str | None:
+    """Return a warning if `host` is a name for other machines to use, and all `ip_addresses` are loopback."""
+    if is_loopback(host) or not all(map(is_loopback, ip_addresses)):
+        return None
+    return f"host={host} resolves to loopback ({', '.join(ip_addresses)}), which no other machine can reach"
+
+
 def _get_family(ip_address: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in ip_address else socket.AF_INET
 
@@ -54,13 +81,27 @@ def _enlarge_receive_buffer(stream: socket.socket) -> None:
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, MAX_RECEIVE_WINDOW_BYTES)
 
 
-def configure_socket(stream: socket.socket, peer_host: str, limits: Limits) -> None:
-    """Set the options of `stream`, whose peer has the IP address `peer_host`."""
+def _request_bbr(stream: socket.socket) -> bool:
+    """Return whether the kernel allows BBR, which, unlike CUBIC, keeps its rate under random packet loss."""
+    try:
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    except OSError:
+        return False
+    return True
+
+
+def is_bbr_allowed() -> bool:
+    with socket.socket() as stream:
+        return _request_bbr(stream)
+
+
+def configure_socket(stream: socket.socket, limits: Limits) -> None:
+    """Set the options of `stream` before it connects or listens. An accepted socket inherits them."""
     stream.setblocking(False)
-    if is_loopback(peer_host):
-        # Loopback has no queue to protect, and the pacing timers of BBR cost a sixth of the transport's CPU
-        # time there (journal/22-socket-options.md). Reno is always available. Other links keep the default.
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    _request_bbr(stream)
+    _enlarge_receive_buffer(stream)
+    # On a client too, so that a restarting server can bind a port that the kernel chose as a source port.
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -75,19 +116,50 @@ def read_round_trip(stream: socket.socket) -> float:
     return float(_MIN_ROUND_TRIP.unpack(info)[0]) / 1e6
 
 
-async def create_listener(address: str, limits: Limits) -> socket.socket:
-    """Return a listening socket; raise OSError if `address` cannot be bound."""
-    host, port = parse_address(address)
-    ip_address = (await Resolver(limits=limits).resolve_host(host))[0]
-    family, socket_address = _get_family(ip_address), (ip_address, port)
-    listener = socket.create_server(socket_address, family=family, backlog=limits.max_connections)
-    listener.setblocking(False)
-    if not is_loopback(socket_address[0]):
-        _enlarge_receive_buffer(listener)
+def _create_listener(ip_address: str, port: int, limits: Limits) -> socket.socket:
+    with ExitStack() as stack:
+        listener = stack.enter_context(socket.socket(_get_family(ip_address)))
+        configure_socket(listener, limits)
+        if listener.family == socket.AF_INET6:
+            listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        listener.bind((ip_address, port))
+        listener.listen(limits.max_connections)
+        stack.pop_all()
     return listener
 
 
-async def _connect_stream(stream: socket.socket, socket_address: Any, timeout: float) -> None:
+async def create_listeners(address: str, limits: Limits, resolver: Resolver) -> list[socket.socket]:
+    """Listen on one port at each of the host's addresses that this machine has; raise OSError on failure."""
+    host, port = parse_address(address)
+    ip_addresses = await resolver.resolve_host(host)
+    listeners, errors = [], []
+    with ExitStack() as stack:
+        for ip_address in ip_addresses:
+            try:
+                listeners.append(stack.enter_context(_create_listener(ip_address, port, limits)))
+                port = listeners[0].getsockname()[1]
+            except OSError as error:
+                if error.errno not in _FOREIGN_ADDRESS_ERRORS:
+                    raise
+                errors.append(error)
+        if not listeners:
+            raise errors[0]
+        stack.pop_all()
+    if warning := describe_loopback_name(host, [listener.getsockname()[0] for listener in listeners]):
+        logger.warning("%s; correct /etc/hosts, or use --listen", warning)
+    return listeners
+
+
+def _interleave_families(ip_addresses: Sequence[str]) -> list[str]:
+    """Alternate between IPv6 and IPv4, starting with the family of the first of `ip_addresses`."""
+    by_family: dict[socket.AddressFamily, list[str]] = {}
+    for ip_address in ip_addresses:
+        by_family.setdefault(_get_family(ip_address), []).append(ip_address)
+    return list(filter(None, chain.from_iterable(zip_longest(*by_family.values()))))
+
+
+async def _connect_stream(stream: socket.socket, socket_address: tuple[str, int], timeout: float) -> None:
+    """Unlike `loop.sock_connect`, this does not pass a numeric address through the loop's thread pool."""
     # The socket's state decides, not the timer: after a stall of this process the timer runs first,
     # although the kernel has long connected.
     with suppress(BlockingIOError):
@@ -108,23 +180,52 @@ async def _connect_stream(stream: socket.socket, socket_address: Any, timeout: f
         raise TimeoutError(f"no answer within {timeout} s") from None
 
 
-async def connect_socket(address: str, limits: Limits, resolver: Resolver) -> socket.socket:
-    """Connect to the first address of the host that answers; raise OSError if none does."""
-    failure = OSError("the host has no address")
-    host, port = parse_address(address)
-    for ip_address in await resolver.resolve_host(host):
-        stream, socket_address = socket.socket(_get_family(ip_address)), (ip_address, port)
-        try:
-            configure_socket(stream, socket_address[0], limits)
-            if not is_loopback(socket_address[0]):
-                _enlarge_receive_buffer(stream)
-            # Lets a restarting server bind its port although the kernel chose it as this socket's source.
-            stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+async def _attempt_connection(
+    socket_address: tuple[str, int], limits: Limits, streams: set[socket.socket]
+) -> socket.socket | OSError:
+    """Return the connected socket or the failure. The caller closes what this adds to `streams`."""
+    try:
+        with ExitStack() as stack:
+            stream = stack.enter_context(socket.socket(_get_family(socket_address[0])))
+            _outgoing_streams.add(stream)
+            configure_socket(stream, limits)
             await _connect_stream(stream, socket_address, limits.connect_timeout)
-            return stream
-        except BaseException as error:
+            stack.pop_all()
+    except OSError as error:
+        return error
+    streams.add(stream)
+    return stream
+
+
+async def connect_socket(address: str, limits: Limits, resolver: Resolver) -> socket.socket:
+    """Connect to the address of the host that answers first; raise OSError if none does.
+
+    As in RFC 8305, the next attempt starts after a failure or `connect_attempt_delay`, beside the others.
+    """
+    host, port = parse_address(address)
+    untried = _interleave_families(await resolver.resolve_host(host))
+    attempts: set[asyncio.Task[socket.socket | OSError]] = set()
+    streams: set[socket.socket] = set()
+    failure = OSError("the host has no address")
+    try:
+        while untried or attempts:
+            if untried:
+                attempt = _attempt_connection((untried.pop(0), port), limits, streams)
+                attempts.add(asyncio.create_task(attempt))
+            timeout = limits.connect_attempt_delay if untried else None
+            done, attempts = await asyncio.wait(
+                attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+            )
+            for outcome in [task.result() for task in done]:
+                if isinstance(outcome, socket.socket):
+                    await cancel_tasks(attempts)
+                    attempts.clear()
+                    streams.remove(outcome)
+                    return outcome
+                failure = outcome
+        raise failure
+    finally:
+        # An attempt that is cancelled closes its own socket, so `streams` does not grow after this.
+        for stream in streams:
             stream.close()
-            if not isinstance(error, OSError):
-                raise
-            failure = error
-    raise failure
+        await cancel_tasks(attempts)

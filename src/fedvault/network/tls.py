@@ -8,6 +8,7 @@ A certificate only carries the key: its name, dates and signature mean nothing. 
 handshake's CertificateVerify signature under that key, and the caller decides whether the key is acceptable.
 """
 
+import ctypes
 import mmap
 import re
 from collections.abc import Sequence
@@ -18,6 +19,7 @@ from cryptography.hazmat.bindings.openssl.binding import Binding
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.signatures import SigningKey
+from fedvault.network.certificate import PUBLIC_KEY_PREFIX, encode_certificate
 
 # ALPN names, most preferred first.
 PROTOCOL_VERSIONS = (b"fedvault/2",)
@@ -26,15 +28,27 @@ RECORD_BYTES = 16 << 10
 CHUNK_BYTES = 256 << 10
 _OUTPUT_BUFFER_BYTES = 3 * CHUNK_BYTES
 
-# RFC 8410: the fixed DER prefixes of an Ed25519 private key (PKCS #8) and public key.
+# RFC 8410: the fixed DER prefix of an Ed25519 private key in PKCS #8.
 _PRIVATE_KEY_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
-_PUBLIC_KEY_PREFIX = bytes.fromhex("302a300506032b6570032100")
 _ALERT_FATAL = 2
 
 _ffi: Any = Binding.ffi
 _lib: Any = Binding.lib
 _ssl_read, _ssl_write, _bio_read = _lib.SSL_read, _lib.SSL_write, _lib.BIO_read
-_accept_any_issuer = _ffi.callback("int(int, X509_STORE_CTX *)", lambda is_verified, store: 1)
+
+# The callbacks use ctypes, because CFFI's need memory that is both writable and executable, which SELinux and
+# systemd's MemoryDenyWriteExecute deny. A ctypes callback that raises returns an undefined value.
+_VerifyCallback = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_void_p)
+_SelectCallback = ctypes.CFUNCTYPE(
+    ctypes.c_int,
+    ctypes.c_void_p,
+    ctypes.POINTER(ctypes.c_void_p),
+    ctypes.POINTER(ctypes.c_ubyte),
+    ctypes.c_void_p,
+    ctypes.c_uint,
+    ctypes.c_void_p,
+)
+_accept_any_issuer = _VerifyCallback(lambda is_verified, store: 1)
 
 
 class ProtocolVersionError(InvalidInputError):
@@ -57,27 +71,23 @@ def _check(result: Any) -> Any:
     return result
 
 
+def _get_callback_pointer(callback: Any) -> Any:
+    """Return the CFFI pointer to a ctypes `callback`, which the caller must keep alive."""
+    return _ffi.cast("void *", ctypes.cast(callback, ctypes.c_void_p).value)
+
+
+def _decode_der(data: bytes, decode: Any, free: Any) -> Any:
+    pointer = _ffi.from_buffer(data)
+    bio = _ffi.gc(_check(_lib.BIO_new_mem_buf(pointer, len(data))), _lib.BIO_free)
+    return _ffi.gc(_check(decode(bio, _ffi.NULL)), free)
+
+
 def _load_private_key(key: SigningKey) -> Any:
-    encoded = _ffi.from_buffer(_PRIVATE_KEY_PREFIX + key.seed)
-    bio = _ffi.gc(_check(_lib.BIO_new_mem_buf(encoded, len(encoded))), _lib.BIO_free)
-    return _ffi.gc(_check(_lib.d2i_PrivateKey_bio(bio, _ffi.NULL)), _lib.EVP_PKEY_free)
+    return _decode_der(_PRIVATE_KEY_PREFIX + key.seed, _lib.d2i_PrivateKey_bio, _lib.EVP_PKEY_free)
 
 
-def _create_certificate(key: SigningKey, private_key: Any) -> Any:
-    certificate = _ffi.gc(_check(_lib.X509_new()), _lib.X509_free)
-    serial_number = _ffi.gc(_check(_lib.BN_new()), _lib.BN_free)
-    _check(_lib.BN_set_word(serial_number, 1))
-    _check(_lib.BN_to_ASN1_INTEGER(serial_number, _lib.X509_get_serialNumber(certificate)))
-    name = _lib.X509_get_subject_name(certificate)
-    common_name = key.public_key.hex().encode()
-    name_type = _lib.OBJ_txt2nid(b"CN")
-    _check(_lib.X509_NAME_add_entry_by_NID(name, name_type, _lib.MBSTRING_UTF8, common_name, -1, -1, 0))
-    _check(_lib.X509_set_issuer_name(certificate, name))
-    _check(_lib.ASN1_TIME_set_string(_lib.X509_getm_notBefore(certificate), b"700101000000Z"))
-    _check(_lib.ASN1_TIME_set_string(_lib.X509_getm_notAfter(certificate), b"99991231235959Z"))
-    _check(_lib.X509_set_pubkey(certificate, private_key))
-    _check(_lib.X509_sign(certificate, private_key, _ffi.NULL))
-    return certificate
+def _load_certificate(key: SigningKey) -> Any:
+    return _decode_der(encode_certificate(key), _lib.d2i_X509_bio, _lib.X509_free)
 
 
 class TlsContext:
@@ -87,26 +97,21 @@ class TlsContext:
         self.is_server = is_server
         self.versions = tuple(versions)
         self.handle = handle = _ffi.gc(_check(_lib.SSL_CTX_new(_lib.TLS_method())), _lib.SSL_CTX_free)
-        private_key = _load_private_key(key)
         _check(_lib.SSL_CTX_set_min_proto_version(handle, _lib.TLS1_3_VERSION))
         _check(_lib.SSL_CTX_set_ciphersuites(handle, b"TLS_AES_128_GCM_SHA256"))
         _check(_lib.SSL_CTX_set1_curves_list(handle, b"X25519MLKEM768:X25519"))
         _check(_lib.SSL_CTX_set1_sigalgs_list(handle, b"ed25519"))
-        _check(_lib.SSL_CTX_use_certificate(handle, _create_certificate(key, private_key)))
-        _check(_lib.SSL_CTX_use_PrivateKey(handle, private_key))
+        _check(_lib.SSL_CTX_use_certificate(handle, _load_certificate(key)))
+        _check(_lib.SSL_CTX_use_PrivateKey(handle, _load_private_key(key)))
         # Without stateless tickets and a session cache, every connection proves possession of its key.
         _lib.SSL_CTX_set_options(handle, _lib.SSL_OP_NO_TICKET)
         _lib.SSL_CTX_set_session_cache_mode(handle, _lib.SSL_SESS_CACHE_OFF)
         _lib.SSL_CTX_set_mode(handle, _lib.SSL_MODE_RELEASE_BUFFERS)
         verify_mode = _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
-        _lib.SSL_CTX_set_verify(handle, verify_mode, _accept_any_issuer)
+        _lib.SSL_CTX_set_verify(handle, verify_mode, _get_callback_pointer(_accept_any_issuer))
         if is_server:
-            self._select_callback = _ffi.callback(
-                "int(SSL *, unsigned char **, unsigned char *, const unsigned char *, unsigned int, void *)",
-                self._select_version,
-                error=_ALERT_FATAL,
-            )
-            _lib.SSL_CTX_set_alpn_select_cb(handle, self._select_callback, _ffi.NULL)
+            self._select_callback = _SelectCallback(self._select_version)
+            _lib.SSL_CTX_set_alpn_select_cb(handle, _get_callback_pointer(self._select_callback), _ffi.NULL)
         else:
             names = b"".join(bytes([len(version)]) + version for version in versions)
             _check(_lib.SSL_CTX_set_alpn_protos(handle, names, len(names)) == 0)
@@ -119,8 +124,8 @@ class TlsContext:
         self.output_pointer = _ffi.from_buffer(self.output_buffer.obj)
         self.record_pointer = _ffi.new("char[]", RECORD_BYTES)
 
-    def _select_version(self, ssl: Any, name: Any, length: Any, offer: Any, offer_length: int, _: Any) -> int:
-        names = _ffi.buffer(offer, offer_length)[:]
+    def _select_version(self, ssl: Any, name: Any, length: Any, offer: int, offer_length: int, _: Any) -> int:
+        names = ctypes.string_at(offer, offer_length)
         offsets = {}
         offset = 0
         while offset < offer_length:
@@ -193,7 +198,7 @@ class TlsSession:
         _check(_lib.i2d_PUBKEY_bio(bio, key) == 1)
         pointer = self._context.record_pointer
         encoded: bytes = _ffi.unpack(pointer, _bio_read(bio, pointer, RECORD_BYTES))
-        if encoded[:-32] != _PUBLIC_KEY_PREFIX:
+        if encoded[:-32] != PUBLIC_KEY_PREFIX:
             raise UnavailableError("the peer's key is not an Ed25519 key")
         return encoded[-32:]
 

@@ -2,7 +2,10 @@
 
 import asyncio
 import functools
+import subprocess
+import sys
 from contextlib import asynccontextmanager
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -41,6 +44,15 @@ def run_async(test):
         run_event_loop(run_checked())
 
     return run_test
+
+
+def run_script(script, prefix=()):
+    """Run `script` in a new interpreter that can import this module, and require a silent success."""
+    command = [*prefix, sys.executable, "-c", script]
+    result = subprocess.run(
+        command, cwd=Path(__file__).parents[3], capture_output=True, text=True, timeout=120
+    )
+    assert (result.returncode, result.stderr) == (0, "")
 
 
 async def wait_until(predicate):

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from fedvault.formats.encoding import encode
 from fedvault.network import dispatch, frames, tls
+from fedvault.network.certificate import encode_certificate
 from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.network.sockets import parse_address
@@ -71,7 +72,7 @@ async def test_certificate_without_its_private_key_is_rejected(side):
     ):
         context = next(iter(pool._contexts.values())) if side == "client" else server.context
         other_key = tls._load_private_key(OTHER_KEY)
-        certificate = tls._create_certificate(OTHER_KEY, other_key)
+        certificate = tls._load_certificate(OTHER_KEY)
         assert tls._lib.SSL_CTX_use_certificate(context.handle, certificate) == 1
         assert tls._lib.SSL_CTX_use_PrivateKey(context.handle, other_key) == 1
         genuine_key = tls._load_private_key(CLIENT_KEY if side == "client" else SERVER_KEY)
@@ -81,19 +82,15 @@ async def test_certificate_without_its_private_key_is_rejected(side):
     assert not seen
 
 
-def load_certificate(key):
-    certificate = tls._create_certificate(key, tls._load_private_key(key))
-    bio = tls._ffi.gc(tls._lib.BIO_new(tls._lib.BIO_s_mem()), tls._lib.BIO_free)
-    tls._lib.i2d_X509_bio(bio, certificate)
-    buffer = tls._ffi.new("char[]", 1000)
-    return x509.load_der_x509_certificate(tls._ffi.unpack(buffer, tls._lib.BIO_read(bio, buffer, 1000)))
-
-
-def test_certificate_is_self_signed_and_never_expires():
-    parsed = load_certificate(CLIENT_KEY)
-    parsed.verify_directly_issued_by(parsed)
-    assert parsed.public_key() == Ed25519PrivateKey.from_private_bytes(CLIENT_KEY.seed).public_key()
-    assert parsed.not_valid_after_utc.year == datetime.MAXYEAR
+@pytest.mark.parametrize("key", [CLIENT_KEY, SERVER_KEY])
+def test_certificate_equals_a_self_signed_one_that_never_expires(key):
+    private_key = Ed25519PrivateKey.from_private_bytes(key.seed)
+    name = x509.Name.from_rfc4514_string("CN=fedvault")
+    validity = datetime.datetime(1970, 1, 1), datetime.datetime.max.replace(microsecond=0)
+    expected = x509.CertificateBuilder(name, name, private_key.public_key(), 1, *validity).sign(
+        private_key, None
+    )
+    assert encode_certificate(key) == expected.public_bytes(Encoding.DER)
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
@@ -262,7 +259,7 @@ async def test_replies_to_a_client_that_does_not_read_are_bounded():
 async def test_session_is_never_resumed(tmp_path):
     """A resumed session has no CertificateVerify."""
     key = Ed25519PrivateKey.from_private_bytes(CLIENT_KEY.seed)
-    certificate = load_certificate(CLIENT_KEY)
+    certificate = x509.load_der_x509_certificate(encode_certificate(CLIENT_KEY))
     path = tmp_path / "client.pem"
     path.write_bytes(
         key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())

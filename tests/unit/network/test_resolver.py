@@ -2,11 +2,8 @@
 
 import asyncio
 import socket
-import subprocess
-import sys
 import threading
 from collections import Counter
-from pathlib import Path
 
 import pytest
 
@@ -19,6 +16,7 @@ from tests.unit.network.support import (
     create_endpoint,
     expect_error,
     run_async,
+    run_script,
     start_pair,
     wait_until,
 )
@@ -115,7 +113,4 @@ async def main():
     await pool.close()
 run_event_loop(main())
 """
-    result = subprocess.run(
-        [sys.executable, "-c", script], cwd=Path(__file__).parents[3], capture_output=True, timeout=120
-    )
-    assert (result.returncode, result.stderr) == (0, b"")
+    run_script(script)
