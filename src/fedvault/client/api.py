@@ -4,6 +4,7 @@ import asyncio
 import os
 import threading
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Self, TypeVar
 
@@ -46,8 +47,9 @@ class Client:
     ) -> None:
         self.home = Home(Path(home).expanduser())
         self._on_progress = on_progress
+        self._process_id = os.getpid()
         self._loop = create_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="fedvault-client", daemon=True)
+        self._thread = threading.Thread(target=self._run_loop, name="fedvault-client", daemon=True)
         self._thread.start()
 
         async def create_session() -> Session:
@@ -65,6 +67,22 @@ class Client:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
+    def _run_loop(self) -> None:
+        while True:
+            # asyncio gives these two to the task that raised them, and also ends the loop with them.
+            with suppress(SystemExit, KeyboardInterrupt):
+                return self._loop.run_forever()
+
+    def _check_usable(self, timeout: float | None) -> None:
+        if os.getpid() != self._process_id:
+            raise InvalidInputError(
+                f"the client belongs to process {self._process_id}; create another Client after a fork"
+            )
+        if self._loop.is_closed():
+            raise InvalidInputError("the client is closed")
+        if timeout is not None and not timeout >= 0:
+            raise InvalidInputError(f"timeout={timeout} is not >= 0")
+
     def _stop_loop(self) -> None:
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
@@ -77,17 +95,17 @@ class Client:
             await self.session.close()
             await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
 
-        if not self._loop.is_closed():
+        if os.getpid() == self._process_id and not self._loop.is_closed():
             self.run(close_session(), None)
             self._stop_loop()
 
     def run(self, operation: Coroutine[Any, Any, T], timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> T:
         """Run a coroutine that uses `session` on the client's event loop."""
-        if self._loop.is_closed() or (timeout is not None and not timeout >= 0):
+        try:
+            self._check_usable(timeout)
+        except InvalidInputError:
             operation.close()
-            raise InvalidInputError(
-                "the client is closed" if self._loop.is_closed() else f"timeout={timeout} is not >= 0"
-            )
+            raise
         future = asyncio.run_coroutine_threadsafe(
             run_with_timeout(operation, timeout, self._on_progress), self._loop
         )
