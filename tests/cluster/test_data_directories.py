@@ -78,6 +78,23 @@ def test_swapped_directories_are_refused_and_work_after_the_correction(store, na
     assert [get_gauge(store, name, "repaired_shards_total") for name in names] == [0, 0]
 
 
+def test_swapped_disks_are_refused_although_release_0_1_derived_new_databases_on_them(store):
+    names = NODE, OTHER_NODE
+    directories = list(map(store.get_data_directory, names))
+    store.stop(*names)
+    for directory in directories:
+        delete_files(directory, MARKER)
+        for path in directory.glob("shards/*/*.shard"):
+            path.rename(directory / "trash" / path.name)
+    swap_directories(*(directory / "trash" for directory in directories))
+    for name in names:
+        check_refusal(store, name)
+    swap_directories(*directories)
+    store.start(*names)
+    wait_for_full_redundancy(store)
+    assert [get_gauge(store, name, "repaired_shards_total") for name in names] == [0, 0]
+
+
 @pytest.mark.parametrize("deleted", [(), (MARKER,)], ids="+".join)
 def test_aggregator_refuses_the_directory_of_a_storage_node(store, deleted):
     name = store.list_names("aggregator")[0]

@@ -38,7 +38,7 @@ def deny_access(path):
         yield
     finally:
         os.seteuid(user_id)
-    path.chmod(0o600)
+        path.chmod(0o600)
 
 
 @pytest.mark.parametrize("fault", [exhaust_descriptors, deny_access])
