@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.disk.files import create_directory, write_file
 from fedvault.disk.home import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
+from fedvault.disk.owner_marker import DirectoryOwner, check_marker
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats import config as formats
 from fedvault.formats.config import DEFAULT_TASK, GROUPS, Auditor, Config, Document, KeyId, Member
@@ -250,6 +251,7 @@ def install_genesis(
         write_file(home.directory / INITIAL_MODEL_FILE_NAME, model)
     if validator_directory:
         create_directory(validator_directory)
+        check_marker(validator_directory, DirectoryOwner(genesis.consortium_id.hex(), home.name, "validator"))
     write_json_file(path, genesis_file)
     if validator_directory:
         initialize_validator(home, validator_directory)

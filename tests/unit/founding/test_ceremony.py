@@ -167,6 +167,15 @@ def test_installation_never_creates_a_second_vote_log(founding, tmp_path):
     assert not (tmp_path / "second").exists()
 
 
+def test_installation_can_be_repeated_after_it_refuses_another_validators_directory(founding, tmp_path):
+    genesis_file = ceremony.merge_approvals(founding.genesis, founding.approvals)
+    ceremony.install_genesis(genesis_file, founding.homes["north"], founding.model, tmp_path / "first")
+    with pytest.raises(InvalidInputError):
+        ceremony.install_genesis(genesis_file, founding.homes["west"], None, tmp_path / "first")
+    ceremony.install_genesis(genesis_file, founding.homes["west"], None, tmp_path / "second")
+    assert (tmp_path / "second" / "votes.log").exists()
+
+
 def test_invalid_keys_and_addresses_are_refused(founding):
     north, east = founding.genesis.config.members[:2]
     for changes, message in (
