@@ -6,6 +6,7 @@
 
 The members need no coordinator: each starts a round a fixed pause after it saw the last one certified.
 The first round of a run opens the connections, and is reported as `cold`.
+`run --traffic realistic` is the traffic of `fedvault bench` without its auditors.
 """
 
 import json
@@ -18,12 +19,13 @@ from pathlib import Path
 from statistics import median
 
 import click
+from blake3 import blake3
 
 from fedvault import Client
-from fedvault.adapters.synthetic import generate_update
-from fedvault.cli import reference
+from fedvault.cli.bench.checks import fetch_checked_model
+from fedvault.cli.bench.figures import summarize_times
 from fedvault.cli.bench.member import Member, MemberTimes
-from fedvault.cli.bench.runner import MAX_CHECK_THREADS, draw_arrivals, summarize_times
+from fedvault.cli.bench.traffic import TRAFFIC_PRESETS
 from fedvault.cluster.directory import ClusterDirectory
 
 PATH = click.Path(path_type=Path)
@@ -47,15 +49,18 @@ def read_results(paths):
 @click.argument("spreads", nargs=-1, type=float, required=True)
 @click.option("--pause-seconds", default=6.0, show_default=True)
 @click.option("--label", default="default", show_default=True)
-def run_rounds(directory, index, results, spreads, pause_seconds, label):
+@click.option("--traffic", "preset", type=click.Choice(list(TRAFFIC_PRESETS)), default="plain")
+def run_rounds(directory, index, results, spreads, pause_seconds, label, preset):
     cluster = ClusterDirectory(directory)
     with Client(cluster.auditor_home) as auditor:
         members, first_round = auditor.home.genesis.config.members, auditor.get_round().round_number
     member = Member(cluster.get_member_home(members[index].name), index, TIMEOUT)
-    member.prepare_update()
+    traffic = TRAFFIC_PRESETS[preset]
+    norm_factor = traffic.draw_norm_factors(len(members))[index]
+    member.prepare_update(norm_factor)
     start = time.time()
     for round_number, spread in enumerate(spreads, first_round):
-        times = member.run_round(start + draw_arrivals(len(members), spread, round_number)[index])
+        times = member.run_round(start, traffic.draw_schedules(len(members), spread, round_number)[index])
         start = pause_seconds + get_stage_time(times, MODEL_STAGE)
         result = {
             "label": "cold" if round_number == first_round else label,
@@ -63,23 +68,17 @@ def run_rounds(directory, index, results, spreads, pause_seconds, label):
             "spread": spread,
             "member": index,
             "times": asdict(times),
-            "fingerprint": member.prepare_update(),
+            "traffic": preset,
+            "model_hash": member.hash_model(),
         }
+        member.prepare_update(norm_factor)
         print(json.dumps(result), file=results, flush=True)
 
 
 def check_round(auditor, result):
-    members, round_number = auditor.home.genesis.config.members, result["round"]
-    parent, model = auditor.get_model(round_number - 1), auditor.get_model(round_number)
-    weights = {member.name: member.weight for member in members}
-    assert [item.member for item in model.manifest.inputs] == sorted(weights), "the model lacks an update"
-    assert model.fingerprint == result["fingerprint"], "the member held another model"
-
-    def get_update(name):
-        return generate_update(parent.spec, parent.tensors, list(weights).index(name), round_number)
-
-    expected = reference.compute_clipped_mean(parent.tensors, weights, get_update, MAX_CHECK_THREADS)
-    reference.check_model(model.tensors, expected)
+    parent = auditor.get_model(result["round"] - 1)
+    model = fetch_checked_model(auditor, parent, TRAFFIC_PRESETS[result["traffic"]], TIMEOUT)
+    assert blake3(model.payload).hexdigest() == result["model_hash"], "the member held another model"
 
 
 @main.command("check")
@@ -146,7 +145,7 @@ def print_report(directory, first_round, timeline):
             rounds[result["round"]].append(result)
     log_events = list(read_log_events(directory)) if timeline else []
     for round_number, results in sorted(rounds.items()):
-        assert len({result["fingerprint"] for result in results}) == 1, "the members held different models"
+        assert len({result["model_hash"] for result in results}) == 1, "the members held different models"
         times = [MemberTimes(**result["times"]) for result in results]
         figures = summarize_times(round_number, times, {})
         saved = figures.saved_seconds

@@ -85,17 +85,24 @@ def _create_config(tensors: tuple[TensorSpec, ...]) -> str:
     return json.dumps(config, indent=2)
 
 
-def load_layout(path: str | os.PathLike[str] | None = None) -> tuple[AdapterSpec, memoryview]:
+def _shrink_shape(shape: tuple[int, ...], scale: int) -> tuple[int, ...]:
+    return tuple(
+        math.ceil(size / scale) if axis == shape.index(max(shape)) else size
+        for axis, size in enumerate(shape)
+    )
+
+
+def load_layout(path: str | os.PathLike[str] | None = None, scale: int = 1) -> tuple[AdapterSpec, memoryview]:
     """Return the spec of a layout file, or of the built-in 60 MB layout, and model 0's float32 payload.
 
     Model 0 has PEFT's initial values: each lora_A is uniform and every other tensor is zero.
-    Raises InvalidInputError for a bad file.
+    `scale` divides each tensor's largest dimension. Raises InvalidInputError for a bad file.
     """
     with prefix_errors(path):
         layout = _create_default_layout() if path is None else _read_layout(Path(path))
         keys_by_name = normalize_names(key for key, _ in layout.tensors)
     shapes = dict(layout.tensors)
-    tensors = tuple(TensorSpec(name, shapes[key]) for name, key in keys_by_name.items())
+    tensors = tuple(TensorSpec(name, _shrink_shape(shapes[key], scale)) for name, key in keys_by_name.items())
     spec = AdapterSpec(layout.dtype, tensors, _create_config(tensors))
     update_dtype = PayloadLayout(spec).dtype
     model_layout = PayloadLayout(spec, "float32")
@@ -121,6 +128,7 @@ def generate_update(
     member_index: int,
     round_number: int,
     *,
+    norm_factor: float = 1.0,
     output: memoryview | None = None,
 ) -> dict[str, Array]:
     """Return the parent plus Gaussian noise in the spec's dtype, determined by member and round.
@@ -138,7 +146,7 @@ def generate_update(
         for start in range(0, len(elements), _BLOCK_ELEMENTS):
             target = elements[start : start + _BLOCK_ELEMENTS]
             offset = int(generator.random() * _NOISE_ELEMENTS)
-            scale = np.float32(_UPDATE_STANDARD_DEVIATION * (0.75 + 0.5 * generator.random()))
+            scale = np.float32(norm_factor * _UPDATE_STANDARD_DEVIATION * (0.75 + 0.5 * generator.random()))
             delta = np.multiply(noise[offset : offset + len(target)], scale, scratch[: len(target)])
             np.add(parent[start : start + _BLOCK_ELEMENTS], delta, target, casting="unsafe")
     return tensors

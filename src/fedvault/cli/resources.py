@@ -5,7 +5,8 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from fedvault.cli.output import format_bytes
+from rich.filesize import decimal
+
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
 
@@ -46,7 +47,7 @@ def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_
     ):
         if required > available:
             raise UnavailableError(
-                f"this run needs {format_bytes(required)} of {resource}, and {format_bytes(available)} is "
+                f"this run needs {decimal(round(required))} of {resource}, and {decimal(available)} is "
                 "free; use fewer --members or --rounds, a smaller --layout, or another --directory",
                 "no_capacity",
             )

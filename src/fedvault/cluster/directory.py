@@ -79,6 +79,10 @@ class ClusterDirectory:
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"
 
+    def get_namespace_link(self, member: str) -> Path:
+        """Return the symbolic link to the member's network namespace, which exists only on a test network."""
+        return self.directory / "run" / f"{member}.netns"
+
     def _get_lock_path(self, name: str) -> Path:
         return self.directory / "run" / f"{name}.lock"
 

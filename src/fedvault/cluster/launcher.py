@@ -12,6 +12,7 @@ import sys
 from pathlib import Path
 
 from fedvault.cluster.directory import ClusterDirectory, Process
+from fedvault.cluster.emulation.namespaces import set_namespace
 from fedvault.disk.home import Home
 from fedvault.errors import FedvaultError
 from fedvault.operations.logs import configure_logging
@@ -32,6 +33,9 @@ def _run_child(cluster: ClusterDirectory, process: Process, launching_lock: int)
             os.dup2(source.fileno(), descriptor)
     configure_logging(process.name, os.environ.get("FEDVAULT_LOG_LEVEL", "info"))
     try:
+        if (link := cluster.get_namespace_link(process.member)).is_symlink():
+            with open(link, "rb") as namespace:
+                set_namespace(namespace.fileno())
         home = Home(cluster.get_member_home(process.member))
         data_directory = cluster.get_data_directory(process.name)
         run_service(ServiceOptions(home, process.key_name, data_directory, process.address))

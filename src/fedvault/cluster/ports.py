@@ -4,6 +4,7 @@ import random
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from ipaddress import IPv4Address
 
 from fedvault.errors import UnavailableError
 
@@ -12,6 +13,11 @@ MAX_PORT_COUNT = 1000
 # Linux assigns ports from 32768 to outgoing connections, which could take the port of a stopped server.
 FIRST_PORT, END_PORT = 10_000, 32_000
 BLOCK_SIZE = 20
+
+
+def get_loopback_address(host_index: int) -> str:
+    """Return a distinct loopback address for each `host_index`; the first is HOST."""
+    return str(IPv4Address(HOST) + host_index)
 
 
 def is_port_free(port: int) -> bool:

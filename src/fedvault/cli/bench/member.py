@@ -1,17 +1,15 @@
 """One member of a benchmark: a long-lived client that submits generated updates at given times."""
 
-import signal
 import time
 from dataclasses import dataclass
-from multiprocessing.connection import Connection
 from pathlib import Path
 
 from blake3 import blake3
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.synthetic import generate_update
+from fedvault.cli.bench.traffic import Schedule
 from fedvault.client.api import Client
-from fedvault.errors import FedvaultError
 
 
 @dataclass(frozen=True)
@@ -24,6 +22,10 @@ class MemberTimes:
     stages: list[tuple[float, str]]
 
 
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0.0, unix_time - time.time()))
+
+
 class Member:
     def __init__(self, home: Path, member_index: int, timeout: float) -> None:
         self._member_index, self._timeout = member_index, timeout
@@ -32,35 +34,34 @@ class Member:
         self._model = self._client.get_model(timeout=timeout)
         self._buffer = PayloadLayout(self._model.spec).create_buffer()
 
-    def prepare_update(self) -> str:
-        """Generate the next update in place of training, and return the BLAKE3 of the model that it holds."""
+    def hash_model(self) -> str:
+        """Return the BLAKE3 of the model that the member holds."""
+        return blake3(self._model.payload).hexdigest()
+
+    def prepare_update(self, norm_factor: float) -> None:
+        """Generate the next update in place of training."""
         model = self._model
         self._update = generate_update(
-            model.spec, model.tensors, self._member_index, model.next_round, output=self._buffer
+            model.spec,
+            model.tensors,
+            self._member_index,
+            model.next_round,
+            norm_factor=norm_factor,
+            output=self._buffer,
         )
-        return blake3(model.payload).hexdigest()
 
-    def run_round(self, submit_at: float) -> MemberTimes:
+    def run_round(self, start: float, schedule: Schedule) -> MemberTimes:
         round_number = self._model.next_round
         del self._model
         self._stages.clear()
-        time.sleep(max(0.0, submit_at - time.time()))
+        sleep_until(start + schedule.submit_seconds)
         submitted_at = time.time()
         self._client.submit_update(self._update, round_number, timeout=self._timeout)
         saved_at = time.time()
+        if schedule.revoke_seconds is not None:
+            stage_count = len(self._stages)
+            sleep_until(start + schedule.revoke_seconds)
+            self._client.revoke_update(round_number, "benchmark", timeout=self._timeout)
+            del self._stages[stage_count:]
         self._model = self._client.wait_for_model(round_number, self._timeout)
         return MemberTimes(submitted_at, saved_at, time.time(), self._stages)
-
-
-def serve_member(connection: Connection, home: Path, member_index: int, timeout: float) -> None:
-    """Answer each (method name, arguments) with its result, or with the error that ends this process."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    try:
-        member = Member(home, member_index, timeout)
-        while True:
-            method_name, arguments = connection.recv()
-            connection.send(getattr(member, method_name)(*arguments))
-    except FedvaultError as error:
-        connection.send(error)
-    except (EOFError, ConnectionError):
-        pass

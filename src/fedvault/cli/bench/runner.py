@@ -1,107 +1,94 @@
 """Timing and checking rounds on a running local cluster."""
 
-import multiprocessing
+import math
 import os
-import random
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
-from multiprocessing.connection import Connection
-from typing import Any
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from dataclasses import replace
+from functools import partial
+from itertools import chain
 
-from fedvault.adapters.payload import PayloadLayout
-from fedvault.adapters.synthetic import generate_update
-from fedvault.cli import reference
-from fedvault.cli.bench import usage
-from fedvault.cli.bench.member import MemberTimes, serve_member
+from blake3 import blake3
+
+from fedvault.cli.bench import figures, usage
+from fedvault.cli.bench.auditor import Auditor
+from fedvault.cli.bench.checks import fetch_checked_model
+from fedvault.cli.bench.member import Member, MemberTimes
+from fedvault.cli.bench.observers import LedgerObserver, LinkObserver, poll_in_background
+from fedvault.cli.bench.traffic import PLAIN_TRAFFIC, Traffic
+from fedvault.cli.bench.workers import WorkerGroup
 from fedvault.client.api import Client
-from fedvault.cluster.directory import ClusterDirectory
-from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
+from fedvault.cluster.directory import AUDITOR_NAME, ClusterDirectory
+from fedvault.cluster.emulation.network import Network
+from fedvault.errors import IntegrityError
 
 START_DELAY_SECONDS = 0.1
-CHECK_BLOCK_ELEMENTS = 2**19
-MAX_CHECK_THREADS = 8
+AUDIT_READS_PER_PROCESS_SECOND = 2.5
 
 
-@dataclass(frozen=True)
-class RoundFigures:
-    """`round_seconds` runs from the first submission until the slowest member holds the verified model."""
-
-    round_number: int
-    started_at: float
-    round_seconds: float
-    close_to_model_seconds: float
-    saved_seconds: list[float]
-    cpu_seconds: dict[str, float]
-
-
-def summarize_times(
-    round_number: int, times: Sequence[MemberTimes], cpu_seconds: dict[str, float]
-) -> RoundFigures:
-    start, end = min(item.submitted_at for item in times), max(item.model_at for item in times)
-    saved_seconds = sorted(round(item.saved_at - item.submitted_at, 4) for item in times)
-    close_to_model = end - max(item.saved_at for item in times)
-    return RoundFigures(
-        round_number, start, round(end - start, 4), round(close_to_model, 4), saved_seconds, cpu_seconds
-    )
-
-
-def draw_arrivals(member_count: int, spread_seconds: float, seed: int) -> list[float]:
-    """Return each member's delay. Half arrive in the first quarter of the spread, and a few much later."""
-    generator = random.Random(seed)
-    return [spread_seconds * generator.random() ** 2 for _ in range(member_count)]
-
-
-def _split_elements(layout: PayloadLayout, payload: memoryview) -> reference.Tensors:
-    """Return blocks that are large enough for threads to work on them in parallel."""
-    elements = layout.get_elements(payload)
-    starts = range(0, len(elements), CHECK_BLOCK_ELEMENTS)
-    return {
-        f"the block at element {start}": elements[start : start + CHECK_BLOCK_ELEMENTS] for start in starts
-    }
+def count_auditors(traffic: Traffic) -> int:
+    return math.ceil(traffic.audit_reads_per_second / AUDIT_READS_PER_PROCESS_SECOND)
 
 
 class Benchmark:
+    """The client processes of a running cluster's members and auditors, which end with `stack`.
+
+    Round 1 has no history to audit and serves as the warm-up, so `traffic` applies from round 2.
+    """
+
     def __init__(
-        self, cluster: ClusterDirectory, auditor: Client, members: dict[int, Connection], timeout: float
+        self,
+        stack: ExitStack,
+        cluster: ClusterDirectory,
+        network: Network | None,
+        traffic: Traffic,
+        timeout: float,
     ) -> None:
-        self.cluster, self._auditor, self._members, self._timeout = cluster, auditor, members, timeout
-        self.genesis = auditor.home.genesis
-        self._model = auditor.get_model(timeout=timeout)
+        self.cluster, self.network, self._traffic, self._timeout = cluster, network, traffic, timeout
+        self._client = stack.enter_context(Client(cluster.auditor_home))
+        self.genesis = self._client.home.genesis
+        self._names = [member.name for member in self.genesis.config.members]
+        self._members, self._auditors = WorkerGroup(stack), WorkerGroup(stack)
+        for index, name in enumerate(self._names):
+            with self._enter_host(name):
+                self._members.start_worker(partial(Member, cluster.get_member_home(name), index, timeout))
+        for index in range(count_auditors(traffic)):
+            with self._enter_host(AUDITOR_NAME):
+                self._auditors.start_worker(partial(Auditor, cluster.auditor_home, index, timeout))
+        self.model = self._client.get_model(timeout=timeout)
         self.member_times: list[MemberTimes] = []
-        self._prepare_members()
+        self._ledger = LedgerObserver(self._client, sorted(self._names, key=self._rank_validator))
+        self._members.receive_results()
+        self._auditors.receive_results()
+        self._check_members()
 
     @property
     def next_round(self) -> int:
-        return self._model.next_round
+        return self.model.next_round
 
-    def _send_calls(self, method_name: str, arguments: Iterable[tuple[object, ...]]) -> None:
-        for connection, values in zip(self._members.values(), arguments, strict=True):
-            connection.send((method_name, values))
+    def _enter_host(self, name: str) -> AbstractContextManager[None]:
+        return self.network.enter_host(name) if self.network else nullcontext()
 
-    def _receive_results(self) -> list[Any]:
-        try:
-            results = [connection.recv() for connection in self._members.values()]
-        except (EOFError, ConnectionError):
-            raise UnavailableError("a member's process ended; the machine may be out of memory") from None
-        if error := next((result for result in results if isinstance(result, FedvaultError)), None):
-            raise error
-        return results
+    def _rank_validator(self, name: str) -> tuple[bool, float]:
+        """Prefer the validators whose links delay the observer least."""
+        rate_mbit = self.network.topology.links[name].down_mbit if self.network else 0.0
+        return name in self.genesis.config.aggregators, -rate_mbit
 
-    def _prepare_members(self) -> None:
-        self._send_calls("prepare_update", [()] * len(self._members))
-        if set(self._receive_results()) != {self._model.fingerprint}:
+    def _check_members(self) -> None:
+        if set(self._members.call_all("hash_model")) != {blake3(self.model.payload).hexdigest()}:
             raise IntegrityError(
-                f"a member holds other bytes than the model of round {self._model.round_number}"
+                f"a member holds other bytes than the model of round {self.model.round_number}"
             )
 
     def _list_processes(self) -> Iterator[tuple[str, int]]:
-        yield from (("member", pid) for pid in self._members)
+        yield from (("member", pid) for pid in self._members.pids)
         for process in self.cluster.select_processes():
             if pid := self.cluster.get_pid(process.name):
                 yield from ((process.role, item) for item in usage.list_process_tree(pid))
+        yield from (("auditor", pid) for pid in self._auditors.pids)
+        yield from (("relay", pid) for pid in (self.network.relay_pids if self.network else ()))
 
     def read_peak_memory(self) -> dict[str, int]:
         """Return the peak resident bytes of each role's largest process."""
@@ -110,73 +97,53 @@ class Benchmark:
             peaks[role] = max(peaks[role], usage.read_peak_memory(pid))
         return dict(peaks)
 
-    def _check_model(self, round_number: int) -> None:
-        parent, config = self._model, self.genesis.config
-        self._model = self._auditor.get_model(round_number, timeout=self._timeout)
-        weights = {member.name: member.weight for member in config.members}
-        if [item.member for item in self._model.manifest.inputs] != sorted(weights):
-            raise IntegrityError(f"the model of round {round_number} lacks a member's update")
-
-        layout = PayloadLayout(parent.spec)
-
-        def get_update(member: str) -> reference.Tensors:
-            payload = layout.create_buffer()
-            generate_update(
-                parent.spec, parent.tensors, list(weights).index(member), round_number, output=payload
-            )
-            return _split_elements(layout, payload)
-
-        model_layout = PayloadLayout(parent.spec, "float32")
-        thread_count = min(MAX_CHECK_THREADS, len(os.sched_getaffinity(0)))
-        expected = reference.compute_clipped_mean(
-            _split_elements(model_layout, parent.payload), weights, get_update, thread_count
-        )
-        reference.check_model(_split_elements(model_layout, self._model.payload), expected)
-        self._prepare_members()
-
     def run_round(
         self,
         spread_seconds: float,
         during_round: Callable[[float], None] | None = None,
         before_round: Callable[[], None] | None = None,
-    ) -> RoundFigures:
+    ) -> figures.RoundFigures:
         """Time one round, then check it. `during_round` is called with the time at which the round starts.
 
         `before_round` is called after the disk is synced, which can take seconds under other writes.
         """
         round_number, processes = self.next_round, list(self._list_processes())
+        traffic = self._traffic if round_number > 1 else PLAIN_TRAFFIC
+        norm_factors = traffic.draw_norm_factors(len(self._names))
+        schedules = traffic.draw_schedules(len(self._names), spread_seconds, round_number)
+        self._members.send_calls("prepare_update", [(factor,) for factor in norm_factors])
+        self._members.receive_results()
+        self._ledger.skip_committed(self._timeout)
         os.sync()
+        links = LinkObserver(self.network) if self.network else None
         if before_round:
             before_round()
-        start_seconds = [usage.read_cpu_seconds(pid) for _, pid in processes]
-        start = time.time() + START_DELAY_SECONDS
-        delays = draw_arrivals(len(self._members), spread_seconds, round_number)
-        self._send_calls("run_round", [(start + delay,) for delay in delays])
-        if during_round:
-            during_round(start)
-        times = self.member_times = self._receive_results()
-        cpu_seconds: dict[str, float] = defaultdict(float)
-        for (role, pid), seconds in zip(processes, start_seconds, strict=True):
-            cpu_seconds[role] += max(0.0, usage.read_cpu_seconds(pid) - seconds)
-        self._check_model(round_number)
-        return summarize_times(
-            round_number, times, {role: round(value, 2) for role, value in cpu_seconds.items()}
-        )
+        with (
+            poll_in_background(self._ledger.poll_records),
+            poll_in_background(links.poll_counters) if links else nullcontext(),
+            usage.measure_cpu_seconds(processes) as cpu_seconds,
+        ):
+            start = time.time() + START_DELAY_SECONDS
+            self._members.send_calls("run_round", [(start, schedule) for schedule in schedules])
+            if audit_rate := traffic.audit_reads_per_second:
+                share = replace(traffic, audit_reads_per_second=audit_rate / len(self._auditors.pids))
+                self._auditors.call_all("start_reads", start, share, round_number - 1)
+            if during_round:
+                during_round(start)
+            times = self.member_times = self._members.receive_results()
+        audit_seconds = list(chain(*self._auditors.call_all("stop_reads"))) if audit_rate else []
+        link_use = links.summarize_use(*figures.get_boundaries(times)) if links else {}
 
-
-@contextmanager
-def start_benchmark(cluster: ClusterDirectory, timeout: float) -> Iterator[Benchmark]:
-    """Start one process for each member of a running cluster that uses the default rule."""
-    context, members = multiprocessing.get_context("spawn"), {}
-    with ExitStack() as stack:
-        auditor = stack.enter_context(Client(cluster.auditor_home))
-        for index, member in enumerate(auditor.home.genesis.config.members):
-            own_end, member_end = context.Pipe()
-            home = cluster.get_member_home(member.name)
-            process = context.Process(target=serve_member, args=(member_end, home, index, timeout))
-            with member_end:
-                process.start()
-            stack.callback(process.join)
-            stack.callback(process.kill)
-            members[process.pid or 0] = own_end
-        yield Benchmark(cluster, auditor, members, timeout)
+        self.model = fetch_checked_model(self._client, self.model, traffic, self._timeout)
+        self._check_members()
+        inputs = self.model.manifest.inputs
+        details = {
+            "clipped_count": sum(item.clip_factor < 1 for item in inputs),
+            "revoked_count": len(self._names) - len(inputs),
+            "audit_request_count": len(audit_seconds),
+            "audit_read_seconds": sorted(round(item, 4) for item in audit_seconds if item is not None),
+            "submission_phases": figures.compute_submission_phases(times),
+            "close_events": figures.compute_close_events(times, self._ledger.commits),
+            "members": figures.summarize_members(self._names, times),
+        }
+        return replace(figures.summarize_times(round_number, times, cpu_seconds), details=details | link_use)

@@ -2,96 +2,150 @@
 
 import os
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import asdict
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import asdict, dataclass
 from pathlib import Path
-from statistics import median
 from typing import Any
 
+import msgspec
+
 from fedvault.adapters.synthetic import load_layout
-from fedvault.cli.bench.runner import Benchmark, RoundFigures, start_benchmark
-from fedvault.cli.output import format_bytes, format_table, print_progress
+from fedvault.cli.bench.figures import RoundFigures
+from fedvault.cli.bench.floors import compute_floors
+from fedvault.cli.bench.runner import Benchmark, count_auditors
+from fedvault.cli.bench.traffic import PLAIN_TRAFFIC, Traffic
 from fedvault.cli.resources import check_resources
 from fedvault.cluster import control
-from fedvault.cluster.creation import count_ports, create_cluster, create_default_settings
-from fedvault.cluster.directory import ClusterDirectory
-from fedvault.cluster.ports import reserve_ports
+from fedvault.cluster.creation import count_ports, create_cluster
+from fedvault.cluster.directory import AUDITOR_NAME, ClusterDirectory
+from fedvault.cluster.emulation.network import Network, get_host_address, start_network
+from fedvault.cluster.emulation.profile import Profile, draw_topology
+from fedvault.cluster.ports import get_loopback_address, reserve_ports
 from fedvault.cluster.temporary import create_guarded_directory
+from fedvault.errors import InvalidInputError
+from fedvault.formats.config import Config
 from fedvault.founding.settings import Settings
 
 SETTLE_SECONDS = 3.0
-ROLES = ("member", "storage", "validator", "aggregator")
+
+
+@dataclass(frozen=True)
+class Conditions:
+    """The load and network of a benchmark: loopback without a `profile`. `scale` divides sizes and rates."""
+
+    traffic: Traffic = PLAIN_TRAFFIC
+    profile: Profile | None = None
+    scale: int = 1
+
+
+PLAIN_CONDITIONS = Conditions()
+
+
+def _check_config(config: Config, traffic: Traffic) -> None:
+    if config.rule != "clipped_mean":
+        raise InvalidInputError(
+            f"aggregation.rule is {config.rule!r}; the benchmark checks only clipped_mean"
+        )
+    if traffic.revocation_count > (limit := len(config.members) - config.rounds.min_updates):
+        raise InvalidInputError(
+            f"--revocations is {traffic.revocation_count}, expected at most {limit}: "
+            f"a model needs rounds.min_updates={config.rounds.min_updates} inputs"
+        )
+
+
+@contextmanager
+def _connect_members(
+    cluster: ClusterDirectory, config: Config, profile: Profile, scale: int
+) -> Iterator[Network]:
+    """Yield a test network, on which every later start of one of the cluster's servers takes place."""
+    regions = {member.name: member.region for member in config.members}
+    with start_network(draw_topology(profile, regions, scale, config.aggregators, [AUDITOR_NAME])) as network:
+        for name in regions:
+            path = cluster.get_namespace_link(name)
+            path.parent.mkdir(exist_ok=True)
+            path.symlink_to(network.get_namespace_path(name))
+        yield network
 
 
 @contextmanager
 def run_benchmark_cluster(
-    settings: Settings, layout: Path | None, directory: Path | None, round_count: int, timeout: float
+    settings: Settings,
+    layout: Path | None,
+    directory: Path | None,
+    round_count: int,
+    timeout: float,
+    conditions: Conditions = PLAIN_CONDITIONS,
+    on_warm_up: Callable[[RoundFigures], None] = lambda figures: None,
 ) -> Iterator[Benchmark]:
-    """Yield a benchmark on a new cluster with room for `round_count` rounds, after one warm-up round."""
-    with create_guarded_directory(directory) as path:
-        with reserve_ports(count_ports(settings)) as base_port:
-            genesis = create_cluster(path, settings, *load_layout(layout), base_port)
-            check_resources(genesis, path, round_count + 1, len(settings.members))
-            control.start_processes(ClusterDirectory(path), timeout=timeout)
-        with start_benchmark(ClusterDirectory(path), timeout) as benchmark:
-            print_progress(f"warm-up: {describe_round(benchmark.run_round(0.0))}")
-            # Long-lived clients open their remaining connections after their first round.
-            time.sleep(SETTLE_SECONDS)
-            yield benchmark
+    """Yield a benchmark on a new cluster with room for `round_count` rounds, after one warm-up round.
+
+    Each member has a host of its own. With a profile, the calling thread leaves the machine's network.
+    """
+    profile, scale, member_count = conditions.profile, conditions.scale, len(settings.members)
+    hosts = list(map(get_host_address if profile else get_loopback_address, range(member_count)))
+    with create_guarded_directory(directory) as path, ExitStack() as stack:
+        cluster, network = ClusterDirectory(path), None
+        base_port = stack.enter_context(reserve_ports(count_ports(settings)))
+        genesis = create_cluster(path, settings, *load_layout(layout, scale), base_port, hosts)
+        _check_config(genesis.config, conditions.traffic)
+        check_resources(genesis, path, round_count + 1, member_count + 2 * count_auditors(conditions.traffic))
+        if profile:
+            network = stack.enter_context(_connect_members(cluster, genesis.config, profile, scale))
+        control.start_processes(cluster, timeout=timeout)
+        benchmark = Benchmark(stack, cluster, network, conditions.traffic, timeout)
+        on_warm_up(benchmark.run_round(0.0))
+        # Long-lived clients open their remaining connections after their first round.
+        time.sleep(SETTLE_SECONDS)
+        yield benchmark
 
 
-def describe_round(figures: RoundFigures) -> str:
-    return (
-        f"round {figures.round_seconds:.3f} s, close-to-model {figures.close_to_model_seconds:.3f} s, "
-        f"{sum(figures.cpu_seconds.values()):.1f} CPU s"
-    )
+def _describe_network(benchmark: Benchmark) -> dict[str, Any] | None:
+    if benchmark.network is None:
+        return None
+    topology, genesis = benchmark.network.topology, benchmark.genesis
+    return {
+        "profile": msgspec.to_builtins(msgspec.structs.asdict(topology.profile)),
+        "links": {host: asdict(link) for host, link in topology.links.items()},
+        "floors": compute_floors(
+            topology, genesis.config, genesis.update_length, len(benchmark.model.payload)
+        ),
+    }
 
 
 def run_scenario(
-    member_count: int,
+    settings: Settings,
     layout: Path | None,
     directory: Path | None,
+    conditions: Conditions,
     spreads: dict[str, float],
     round_count: int,
     timeout: float,
+    on_round: Callable[[dict[str, Any]], None],
 ) -> dict[str, Any]:
     """Alternate between the patterns in `spreads`, `round_count` times each. Return the JSON report."""
     rounds = []
-    settings = create_default_settings(member_count)
-    with run_benchmark_cluster(settings, layout, directory, round_count * len(spreads), timeout) as benchmark:
+
+    def record_round(figures: RoundFigures, arrivals: str = "warm-up") -> None:
+        entry = {"arrivals": arrivals, "spread_seconds": spreads.get(arrivals, 0.0), **asdict(figures)}
+        entry.update(entry.pop("details"))
+        rounds.append(entry)
+        on_round(entry)
+
+    with run_benchmark_cluster(
+        settings, layout, directory, round_count * len(spreads), timeout, conditions, record_round
+    ) as benchmark:
         for arrivals, spread_seconds in [*spreads.items()] * round_count:
-            figures = benchmark.run_round(spread_seconds)
-            print_progress(f"{arrivals}: {describe_round(figures)}")
-            rounds.append({"arrivals": arrivals, **asdict(figures)})
+            record_round(benchmark.run_round(spread_seconds), arrivals)
         return {
-            "members": member_count,
+            "members": len(settings.members),
             "update_bytes": benchmark.genesis.update_length,
+            "model_bytes": len(benchmark.model.payload),
             "cores": len(os.sched_getaffinity(0)),
-            "rounds": rounds,
+            "scale": conditions.scale,
+            "traffic": asdict(conditions.traffic),
+            "network": _describe_network(benchmark),
+            "warm_up": rounds[0],
+            "rounds": rounds[1:],
             "peak_memory_bytes": benchmark.read_peak_memory(),
         }
-
-
-def _format_values(values: Sequence[float]) -> str:
-    return f"median {median(values):.3f} s (" + ", ".join(f"{value:.3f}" for value in values) + ")"
-
-
-def format_report(report: dict[str, Any]) -> Iterator[str]:
-    yield (
-        f"{report['members']} members x {format_bytes(report['update_bytes'])} on {report['cores']} cores; "
-        "every model matched a float64 computation"
-    )
-    cpu_rows = []
-    for arrivals in dict.fromkeys(item["arrivals"] for item in report["rounds"]):
-        rounds = [item for item in report["rounds"] if item["arrivals"] == arrivals]
-        saved = [seconds for item in rounds for seconds in item["saved_seconds"]]
-        if arrivals == "burst":
-            yield f"burst round time: {_format_values([item['round_seconds'] for item in rounds])}"
-        close_to_model = [item["close_to_model_seconds"] for item in rounds]
-        yield f"{arrivals} close-to-model: {_format_values(close_to_model)}"
-        yield f"{arrivals} time to saved: p50 {median(saved):.3f} s, max {max(saved):.3f} s, n={len(saved)}"
-        cpu_seconds = (f"{median(item['cpu_seconds'][role] for item in rounds):.2f}" for role in ROLES)
-        cpu_rows.append([f"CPU s per {arrivals} round", *cpu_seconds])
-    memory_row = ["largest process", *(format_bytes(report["peak_memory_bytes"][role]) for role in ROLES)]
-    yield from format_table(["", *ROLES], [*cpu_rows, memory_row])

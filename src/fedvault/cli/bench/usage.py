@@ -2,7 +2,8 @@
 
 import re
 import time
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
@@ -18,6 +19,16 @@ def read_cpu_seconds(pid: int) -> float:
         # This is clock_getcpuclockid(pid). /proc counts in ticks of 10 ms, too coarse for a storage node.
         return time.clock_gettime(~pid << 3 | 2)
     return 0.0
+
+
+@contextmanager
+def measure_cpu_seconds(processes: Sequence[tuple[str, int]]) -> Iterator[dict[str, float]]:
+    """Yield a dict that gets each role's CPU time when the context ends. `processes` has roles and pids."""
+    start_seconds = [read_cpu_seconds(pid) for _, pid in processes]
+    totals: dict[str, float] = {}
+    yield totals
+    for (role, pid), seconds in zip(processes, start_seconds, strict=True):
+        totals[role] = round(totals.get(role, 0.0) + max(0.0, read_cpu_seconds(pid) - seconds), 4)
 
 
 def read_peak_memory(pid: int) -> int:
