@@ -143,6 +143,7 @@ async def _read_payload(
             if isinstance(error, InvalidBlobError) or (is_located and isinstance(error, IntegrityError)):
                 raise
             holders = (await locate_blob(session.ledger, header.round_number, header.member))[1].holders
+            session.check_client_key()
             set_stage(f"retrying: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS if is_located else 0)
             is_located = True

@@ -2,6 +2,8 @@
 
 import asyncio
 import ctypes
+import os
+from contextlib import suppress
 from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
@@ -11,7 +13,9 @@ from fedvault.client.ledger_client import LedgerClient
 from fedvault.client.shard_reader import ShardReader
 from fedvault.client.shard_writer import rank_upload_nodes
 from fedvault.disk.home import Home
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import AnnounceUpload
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
@@ -31,13 +35,36 @@ MAX_IDLE_CONNECTIONS = 512
 MIN_ANNOUNCED_BYTES = 2**22
 
 
+def list_connection_key_names(home: Home) -> list[str]:
+    """The admin key is the fallback, with which a home replaces a client key that it lacks."""
+    return [name for name in ("admin", "client") if os.access(home.get_key_path(name), os.R_OK)] or ["client"]
+
+
+def _load_connection_keys(home: Home) -> list[SigningKey]:
+    """Return the keys to offer to a server, the preferred one last."""
+    keys: list[SigningKey] = []
+    for name in list_connection_key_names(home):
+        # One damaged key file must not disable the other.
+        with suppress(InvalidInputError):
+            keys += home.load_signing_keys(name)
+    return keys
+
+
 class Session:
+    """One home's connections, keys and buffers.
+
+    Only `query_pool`, for the ledger and for status requests, falls back to the admin key. A pool keeps the
+    key that a server has accepted, so one refusal by a lagging node would otherwise end its access to blobs.
+    """
+
     def __init__(self, home: Home) -> None:
         self.home, self.genesis = home, home.genesis
-        self.pool = ConnectionPool(
-            home.load_signing_key("client"), load_keys=partial(home.load_signing_keys, "client")
+        key = home.load_signing_key(list_connection_key_names(home)[-1])
+        self.pool = ConnectionPool(key, load_keys=partial(home.load_signing_keys, "client"))
+        self.query_pool = ConnectionPool(key, load_keys=partial(_load_connection_keys, home))
+        self.ledger = LedgerClient(
+            self.genesis, self.query_pool, home.name, home.directory / "cache" / "head"
         )
-        self.ledger = LedgerClient(self.genesis, self.pool, home.name, home.directory / "cache" / "head")
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
         self.reader = ShardReader(self.pool, self.genesis.consortium_id, self.buffers)
         self.keyring = Keyring(home, "decryption")
@@ -50,6 +77,14 @@ class Session:
         from fedvault.adapters.payload import PayloadLayout
 
         return PayloadLayout(self.genesis.spec, "float32")
+
+    def check_client_key(self) -> None:
+        """Raise RefusedError unless the home has the client key of the known head, which blobs require."""
+        path, identities = self.home.get_key_path("client"), self.ledger.head.config.identities
+        if not any(key.public_key in identities for key in self.home.load_signing_keys("client")):
+            raise RefusedError(
+                f"{path} lacks the client key in force, and the admin key gives no access to blobs"
+            )
 
     def prefault_buffers(self) -> None:
         """Map the pages of a submission's payload and shards. Call it on a thread of its own."""
@@ -93,4 +128,4 @@ class Session:
         await self.pool.connect_all(node.endpoint for node in nodes[:MAX_IDLE_CONNECTIONS])
 
     async def close(self) -> None:
-        await self.pool.close()
+        await asyncio.gather(self.pool.close(), self.query_pool.close())

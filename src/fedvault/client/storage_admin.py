@@ -99,7 +99,7 @@ def find_node(config: Config, name: str) -> StorageNode:
 async def _get_report(session: Session, node: StorageNode, head: Head) -> storage.NodeReport | None:
     with suppress(FedvaultError):
         request = storage.GetNodeReport(head.header.height)
-        return await session.pool.call(
+        return await session.query_pool.call(
             node.endpoint, request, storage.NodeReport, timeout=REPORT_TIMEOUT_SECONDS
         )
     return None

@@ -129,6 +129,7 @@ class _Submission:
         authorization.check_round_open(head.state.round, self.round_number)
         head.round_config.get_active_member(self.member)
         _load_submit_key(self.session, head)
+        self.session.check_client_key()
 
     async def _check_ledger(self) -> results.Certificate | None:
         """After a read barrier: return the existing certificate, raise a final refusal, or return None."""

@@ -12,7 +12,7 @@ from typing import Literal
 
 from fedvault.client.api import Client
 from fedvault.client.ledger_client import Head
-from fedvault.client.session import Session
+from fedvault.client.session import Session, list_connection_key_names
 from fedvault.disk.home import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Auditor, Config, Member, compute_quorum
@@ -57,7 +57,7 @@ def _check_genesis(home: Home) -> Iterator[Finding]:
 
 def _check_key_files(home: Home) -> Iterator[Finding]:
     directory = home.get_key_path("client").parent
-    paths = sorted({*directory.glob("*.key"), home.get_key_path("client")})
+    paths = sorted({*directory.glob("*.key"), *map(home.get_key_path, list_connection_key_names(home))})
     for path in paths:
         try:
             home.load_secrets(path.stem)
@@ -275,7 +275,7 @@ async def _check_history(session: Session, head: Head, timeout: float) -> list[F
 
 async def _check_consortium(session: Session, timeout: float) -> list[Finding]:
     head, has_quorum = await fetch_head(session.ledger, timeout * 3 / 8)
-    probes = await probe_servers(session.pool, list_servers(head.config), timeout / 2)
+    probes = await probe_servers(session.query_pool, list_servers(head.config), timeout / 2)
     findings = [*_check_membership(session, head), *check_risks(head.config)]
     if has_quorum and head.config.version > 1:
         findings += await _check_history(session, head, timeout / 2)

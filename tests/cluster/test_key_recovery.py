@@ -1,0 +1,56 @@
+"""The admin key alone reads the ledger and replaces every other key."""
+
+import shutil
+
+import pytest
+
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import MODEL_MEMBER
+from tests.cluster.governance_support import execute_proposal, read_shard
+from tests.cluster.harness import run_cli
+
+
+def test_admin_key_stays_usable_after_the_client_key_moves_to_another_machine(cluster, tmp_path):
+    trainer_home = shutil.copytree(cluster.get_home("member-01"), tmp_path / "trainer")
+    (trainer_home / "keys" / "admin.key").unlink()
+    public_key = run_cli("keys", "create", "client", "--home", trainer_home).stdout.strip()
+
+    def run_as_admin(*arguments, **options):
+        return cluster.run_cli(*arguments, home="member-01", **options)
+
+    run_as_admin("keys", "rotate", "client", "--public-key", public_key)
+    assert run_as_admin("keys", "disable-submit")["ledger_index"]
+    run_cli("model", "get", "--output", tmp_path / "model", "--home", trainer_home)
+    refusal = run_as_admin("model", "get", "--output", tmp_path / "refused", expected_status=3)
+    assert "client key" in refusal["message"]
+    with pytest.raises(RefusedError):
+        read_shard(cluster, "member-01", "admin", 0, MODEL_MEMBER)
+    for name, key in (("submit", public_key), ("client", public_key[:64])):
+        refusal = run_as_admin("keys", "rotate", name, "--public-key", key, expected_status=2)
+        assert f"keys create {name}" in refusal["message"]
+
+    (cluster.get_home("member-01") / "keys" / "client.key").unlink()
+    assert {key["name"] for key in run_as_admin("keys", "list") if not key["is_in_home"]} == {
+        "client",
+        "submit",
+    }
+
+
+def test_one_vote_recovers_a_lost_home(cluster):
+    cluster.run_round()
+    home, names = cluster.get_home("member-03"), cluster.list_names(member="member-03")
+    cluster.wipe(*names)
+    shutil.rmtree(home)
+    options = ("--name", "member-03", "--region", "region-d", "--host", "127.0.0.1", "--storage-nodes", 2)
+    run_cli("found", "member", "--home", home, *options)
+    shutil.copy(cluster.genesis_path, home)
+    public_key = cluster.run_cli("keys", "create", "admin", home="member-03")["public_key"]
+    execute_proposal(cluster, "--replace-key", "member-03", "admin", public_key)
+    missing = [
+        key["name"] for key in cluster.run_cli("keys", "list", home="member-03") if not key["is_in_home"]
+    ]
+    cluster.run_cli("keys", "rotate", *missing, home="member-03")
+    cluster.start(*names)
+    model = cluster.run_round()
+    assert len(model.manifest.inputs) == 4
+    assert cluster.get_client("member-03").get_model().fingerprint == model.fingerprint
