@@ -25,7 +25,6 @@ def cluster(create_module_cluster):
 def force_mirrors(cluster, monkeypatch):
     monkeypatch.setattr(blob_reads, "MIN_MIRRORED_BYTES_PER_HOLDER", 0)
     monkeypatch.setattr(blob_reads, "MIN_MIRRORED_MODELS_PER_HOLDER", 0)
-    monkeypatch.setattr(blob_reads, "get_remote_host", lambda address: address)
     for member in cluster.members:
         cluster.get_client(member).session.reader.health = NodeHealth()
 

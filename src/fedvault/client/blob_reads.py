@@ -23,7 +23,6 @@ from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.ledger.mirrors import READ_WINDOW_BYTES, assign_pieces
 from fedvault.ledger.retractions import find_rollback_index
-from fedvault.network.sockets import get_remote_host
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
@@ -108,7 +107,6 @@ def _select_mirrors(
     is_limited = (
         model_count >= MIN_MIRRORED_MODELS_PER_HOLDER
         and model_count * header.length >= MIN_MIRRORED_BYTES_PER_HOLDER
-        and any(get_remote_host(holder.address) for holder in get_endpoints(config, holders) if holder)
     )
     return assign_pieces(config, member.region, blob) if member and is_limited else {}
 

@@ -12,7 +12,6 @@ from fedvault.formats.blobs import Receipt
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import StoreShard
 from fedvault.network.pool import ConnectionPool
-from fedvault.network.sockets import get_remote_host
 
 MAX_CONCURRENT_SENDS = 5
 # A send that takes longer stops counting, so that a silent node or a slow start does not leave the link idle.
@@ -44,7 +43,7 @@ class SendQueue:
     async def send_shard(
         self, endpoint: Endpoint, request: StoreShard, shard: memoryview, on_sent: Callable[[], object]
     ) -> Receipt:
-        if len(shard) < MIN_QUEUED_BYTES or not get_remote_host(endpoint.address):
+        if len(shard) < MIN_QUEUED_BYTES:
             return await send_shard(self._pool, endpoint, request, shard, on_sent)
         turn = asyncio.Event()
 

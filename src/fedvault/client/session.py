@@ -19,7 +19,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import AnnounceUpload
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
-from fedvault.network.sockets import get_remote_host
+from fedvault.network.sockets import parse_address
 from fedvault.shards.geometry import Geometry
 from fedvault.tasks import start_background_task
 
@@ -108,7 +108,7 @@ class Session:
         node_ids = set(select_nodes(config, storage, (), ranking, storage.code.shard_count))
         node_ids.update(node_id for node_id in ranking if config.node_owners[node_id].name == member)
         if self._connector and len(ranking) < len(config.nodes):
-            hosts = {node_id: get_remote_host(config.nodes[node_id].endpoint.address) for node_id in ranking}
+            hosts = {node_id: parse_address(config.nodes[node_id].endpoint.address)[0] for node_id in ranking}
             used_hosts = {hosts[node_id] for node_id in node_ids}
             node_ids.update(node_id for node_id, host in hosts.items() if host in used_hosts)
         for node_id in node_ids:

@@ -13,7 +13,7 @@ from fedvault.formats.requests import StoreShard
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.network.pool import ConnectionPool
-from fedvault.network.sockets import get_remote_host
+from fedvault.network.sockets import parse_address
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.tasks import cancel_tasks
@@ -32,10 +32,10 @@ def rank_upload_nodes(config: Config, consortium_id: bytes, round_number: int, m
     """
     ranking = rank_nodes(config, consortium_id, round_number, member)
     aggregators = list(config.active_aggregators.values())[: config.aggregator_threshold]
-    hosts = {get_remote_host(item.endpoint.address) for item in aggregators} - {None}
-    if member == MODEL_MEMBER or not hosts:
+    hosts = {parse_address(item.endpoint.address)[0] for item in aggregators}
+    if member == MODEL_MEMBER:
         return ranking
-    avoided = {item for item in ranking if get_remote_host(config.nodes[item].endpoint.address) in hosts}
+    avoided = {item for item in ranking if parse_address(config.nodes[item].endpoint.address)[0] in hosts}
     if len(avoided) <= MAX_ADDED_SHARE * (len(ranking) - len(avoided)):
         ranking.sort(key=avoided.__contains__)
     return ranking

@@ -53,12 +53,6 @@ def is_loopback(host: str) -> bool:
     return host.startswith("127.") or host in ("::1", "localhost")
 
 
-def get_remote_host(address: str) -> str | None:
-    """Return the host of `address`, or None for loopback, which has no link to share."""
-    host = parse_address(address)[0]
-    return None if is_loopback(host) else host
-
-
 def describe_loopback_name(host: str, ip_addresses: Sequence[str]) -> str | None:
     """Return a warning if `host` is a name for other machines to use, and all `ip_addresses` are loopback."""
     if is_loopback(host) or not all(map(is_loopback, ip_addresses)):

@@ -2,17 +2,8 @@ import asyncio
 
 import pytest
 
-from fedvault.formats.config import Endpoint
 from fedvault.services.aggregator import read_limiter
-from fedvault.services.aggregator.read_limiter import ReadLimiter, has_remote_holder
-
-
-@pytest.mark.parametrize(
-    ("address", "expected"),
-    [("127.0.0.1:1", False), ("[::1]:1", False), ("localhost:1", False), ("fv.north.example:1", True)],
-)
-def test_only_holders_on_other_hosts_are_remote(address, expected):
-    assert has_remote_holder([None, Endpoint(address=address, public_key=bytes(32))]) == expected
+from fedvault.services.aggregator.read_limiter import ReadLimiter
 
 
 async def count_concurrent_reads(limiter, read_count):

@@ -45,9 +45,10 @@ def send_shards(pool, host="node.example", shard_bytes=send_queue.MIN_QUEUED_BYT
     return pool
 
 
-def test_few_shards_are_sent_at_a_time_and_the_most_distant_first(monkeypatch):
+@pytest.mark.parametrize("host", ["node.example", "127.0.0.1"])
+def test_few_shards_are_sent_at_a_time_and_the_most_distant_first(monkeypatch, host):
     monkeypatch.setattr(send_queue, "STALL_SECONDS", 600)
-    pool = send_shards(RecordingPool())
+    pool = send_shards(RecordingPool(), host)
     assert pool.max_active_count == send_queue.MAX_CONCURRENT_SENDS
     assert pool.ports == list(reversed(range(SHARD_COUNT)))
 
@@ -57,6 +58,5 @@ def test_silent_nodes_do_not_block_the_others(monkeypatch):
     assert sorted(send_shards(RecordingPool(range(3, SHARD_COUNT))).ports) == list(range(SHARD_COUNT))
 
 
-@pytest.mark.parametrize("options", [{"host": "127.0.0.1"}, {"shard_bytes": 1000}])
-def test_loopback_and_small_shards_are_not_queued(options):
-    assert send_shards(RecordingPool(), **options).max_active_count == SHARD_COUNT
+def test_small_shards_are_not_queued():
+    assert send_shards(RecordingPool(), shard_bytes=1000).max_active_count == SHARD_COUNT

@@ -94,17 +94,18 @@ def test_silent_region_costs_one_hedge_and_none_in_the_next_upload(monkeypatch, 
 
 
 @pytest.mark.parametrize(
-    ("member_count", "is_remote", "member", "is_avoided"),
+    ("member_count", "host_format", "member", "is_avoided"),
     [
-        (40, True, "member-09", True),
-        (40, True, "", False),
-        (40, False, "member-09", False),
-        (16, True, "member-09", False),
+        (40, "{}.example", "member-09", True),
+        (40, "127.0.0.1{}", "member-09", True),
+        (40, "{}.example", "", False),
+        (40, "127.0.0.1", "member-09", False),
+        (16, "{}.example", "member-09", False),
     ],
 )
-def test_update_avoids_the_hosts_of_active_aggregators(member_count, is_remote, member, is_avoided):
+def test_update_avoids_the_hosts_of_active_aggregators(member_count, host_format, member, is_avoided):
     consortium = Consortium(member_count)
-    config = create_config(consortium, lambda name: f"{name}.example" if is_remote else "127.0.0.1")
+    config = create_config(consortium, lambda name: host_format.format(name.removeprefix("member-")))
     active_names = config.aggregators[: config.aggregator_threshold]
     expected = rank_nodes(config, consortium.consortium_id, 1, member)
     if is_avoided:

@@ -67,8 +67,7 @@ class Accumulator:
                 await self._duty.wait_for_turn()
                 stack.enter_context(self._duty.report_busy())
                 await asyncio.shield(self._preparation)
-                if update.is_remote:
-                    await read_stack.enter_async_context(self._read_limiter.reserve_permit())
+                await read_stack.enter_async_context(self._read_limiter.reserve_permit())
                 offset = await stack.enter_async_context(workers.reserve_slot())
             logger.debug("reading an update")
             await update.read(offset, relay)

@@ -16,7 +16,6 @@ from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.services.aggregator.commands import EncryptedBlob
 from fedvault.services.aggregator.context import Context
-from fedvault.services.aggregator.read_limiter import has_remote_holder
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 
@@ -43,10 +42,6 @@ class BlobLoader:
             return cls(context, workers, record.signed.statement, found.holders)
         assert isinstance(record, ModelRecord) and record.attested.manifest.model
         return cls(context, workers, record.attested.manifest.model, found.holders)
-
-    @property
-    def is_remote(self) -> bool:
-        return has_remote_holder(get_endpoints(self._context.ledger.head.config, self.holders))
 
     async def _wait_for_content_keys(self) -> list[bytes]:
         return await self._context.keyring.wait_for_content_keys(self._context.ledger, self._stored)

@@ -5,20 +5,13 @@ the other traffic of the host stalls (journal/81).
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-
-from fedvault.formats.config import Endpoint
-from fedvault.network.sockets import get_remote_host
 
 MAX_BYTES_IN_FLIGHT = 128 * 10**6
 # A read that takes longer stops counting, so that silent holders do not leave the link idle.
 STALL_SECONDS = 2.0
 STALL_BYTES_PER_SECOND = 60e6
-
-
-def has_remote_holder(holders: Iterable[Endpoint | None]) -> bool:
-    return any(holder and get_remote_host(holder.address) for holder in holders)
 
 
 class ReadLimiter:

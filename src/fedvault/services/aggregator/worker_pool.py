@@ -23,7 +23,6 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.sizes import divide_rounding_up, round_up
 from fedvault.services.aggregator import commands
-from fedvault.services.aggregator.read_limiter import has_remote_holder
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 from fedvault.tasks import gather_all, start_background_task, wait_uninterrupted
@@ -199,24 +198,16 @@ class WorkerPool:
             self._free_slots.put_nowait(offset)
 
     async def read_blob(self, source: commands.EncryptedBlob, offset: int) -> None:
-        """Decrypt the blob at `offset`. One read uses all workers; many at once use one each.
-
-        So does a read from other hosts: the link bounds it, and each worker would add a flow per holder.
-        """
+        """Decrypt the blob at `offset` in one worker. The link bounds a read, and more workers add flows."""
+        stripe_count = Geometry(source.blob.header).stripe_count
+        worker = min(self.workers, key=lambda worker: worker.read_stripe_count)
         self._read_count += 1
-        part_count = 1 if has_remote_holder(source.holders) else len(self.workers) // self._read_count
-        parts = split_range(Geometry(source.blob.header).stripe_count, max(1, part_count))
-        assigned = list(
-            zip(sorted(self.workers, key=lambda worker: worker.read_stripe_count), parts, strict=False)
-        )
-        for worker, (start, end) in assigned:
-            worker.read_stripe_count += end - start
+        worker.read_stripe_count += stripe_count
         try:
-            await gather_all(worker.call(commands.Read(source, part, offset)) for worker, part in assigned)
+            await worker.call(commands.Read(source, (0, stripe_count), offset))
         finally:
             self._read_count -= 1
-            for worker, (start, end) in assigned:
-                worker.read_stripe_count -= end - start
+            worker.read_stripe_count -= stripe_count
 
     async def compute_fingerprint(self, offset: int, length: int) -> bytes:
         payload = self.memory[offset : offset + length]
