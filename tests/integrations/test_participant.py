@@ -36,15 +36,14 @@ def test_restart_submits_the_signed_bytes(cluster, participant, is_saved_before_
     parent = participant.join()
     storage_nodes = cluster.list_names("storage")
     update = cluster.create_update(MEMBER, parent.next_round, parent)
-    if is_saved_before_crash:
-        cluster.get_client(MEMBER).submit_update(update, parent.next_round)
-    else:
-        cluster.kill(*storage_nodes)
-    with (
-        closing(Participant(cluster.get_home(MEMBER), timeout=3)) as earlier,
-        pytest.raises(UnavailableError),
-    ):
-        earlier.complete_round(parent.next_round, update)
+    with closing(Participant(cluster.get_home(MEMBER), timeout=3)) as earlier:
+        earlier.join()
+        if is_saved_before_crash:
+            cluster.get_client(MEMBER).submit_update(update, parent.next_round)
+        else:
+            cluster.kill(*storage_nodes)
+        with pytest.raises(UnavailableError):
+            earlier.complete_round(parent.next_round, update)
     cluster.start()
     submit_other_updates(cluster, parent)
 
@@ -59,15 +58,28 @@ def test_restart_submits_the_signed_bytes(cluster, participant, is_saved_before_
 def test_earlier_update_of_the_member_stands(cluster, participant):
     parent = participant.join()
     model = cluster.run_round()
-    assert participant.complete_round(parent.next_round, parent.tensors).fingerprint == model.fingerprint
+    second_update = cluster.create_update(MEMBER, 0, parent)
+    assert participant.complete_round(parent.next_round, second_update).fingerprint == model.fingerprint
 
 
 def test_invalid_update_leaves_the_round_available(cluster, participant):
     parent = participant.join()
     with pytest.raises(InvalidInputError, match="missing"):
         participant.complete_round(parent.next_round, dict(list(parent.tensors.items())[1:]))
+    with pytest.raises(InvalidInputError, match="equals the global model"):
+        participant.complete_round(parent.next_round, parent.tensors)
+    update = cluster.create_update(MEMBER, parent.next_round, parent)
     submit_other_updates(cluster, parent)
-    assert len(participant.complete_round(parent.next_round, parent.tensors).manifest.inputs) == 4
+    assert len(participant.complete_round(parent.next_round, update).manifest.inputs) == 4
+
+
+def test_update_for_a_later_round_than_its_parent_is_refused(cluster, participant):
+    parent = participant.join()
+    latest = cluster.run_round()
+    submit_other_updates(cluster, latest)
+    with pytest.raises(InvalidInputError, match="expected next_round"):
+        participant.complete_round(latest.next_round, cluster.create_update(MEMBER, 0, parent))
+    assert len(cluster.run_round([MEMBER]).manifest.inputs) == 4
 
 
 def test_round_without_a_model_keeps_the_parent(cluster, participant):
@@ -103,7 +115,8 @@ def test_rollback_during_the_wait_gives_the_earlier_model(create_cluster):
         closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant,
         ThreadPoolExecutor() as executor,
     ):
-        future = executor.submit(participant.complete_round, 3, cluster.create_update(MEMBER, 3))
+        update = cluster.create_update(MEMBER, 3, participant.join())
+        future = executor.submit(participant.complete_round, 3, update)
         wait_until(lambda: cluster.get_client().get_round(3).updates)
         execute_proposal(cluster, "--rollback", 1)
         assert (future.result().fingerprint, future.result().next_round) == (earlier.fingerprint, 4)

@@ -95,8 +95,10 @@ def test_resumed_run_starts_from_the_current_model_and_stops_at_last_round(clust
     assert_holds_model(cluster, finished.model, 3)
 
 
-def test_ddp_submits_from_one_rank_and_loads_on_both(cluster, tmp_path):
+@pytest.mark.parametrize("scenario", ["uninterrupted", "resume", "untrained_epoch"])
+def test_ddp_submits_from_one_rank_and_loads_on_both(cluster, tmp_path, scenario):
     command = [sys.executable, "-m", "tests.integrations.ddp_member", cluster.get_home(MEMBER), tmp_path]
+    command.append(scenario)
     with ExitStack() as stack:
         stack.enter_context(training.run_peers(cluster, [1, 2]))
         environment = os.environ | {

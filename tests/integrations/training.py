@@ -1,11 +1,13 @@
 """Models, data and peers that the integration tests share."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import numpy as np
 import torch
 from peft import LoraConfig, PeftModel, get_peft_model
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoModelForCausalLM, AutoTokenizer, TrainerCallback
 
 from examples.finetune.notes import generate_held_out_notes, generate_training_notes
 from tests.cluster.harness import ADAPTERS, TIMEOUT, wait_until
@@ -14,6 +16,15 @@ PRETRAINED_MODEL = "distilbert/distilgpt2"
 
 # Tests run in parallel, and a thread per core in each would only contend.
 torch.set_num_threads(2)
+
+
+class CrashError(Exception):
+    pass
+
+
+class CrashCallback(TrainerCallback):
+    def on_save(self, *arguments, **options):
+        raise CrashError
 
 
 def create_pretrained_model():
@@ -75,3 +86,34 @@ def run_peers(cluster, round_numbers, copy_update=False):
         future = executor.submit(submit_updates)
         yield
         future.result()
+
+
+def submit_peer_updates(cluster, parent, members):
+    """Submit for `members` one update that is much farther from `parent` than a test's training moves."""
+    generator = np.random.default_rng(parent.next_round)
+    update = {
+        name: values + 0.03 * generator.standard_normal(values.shape, np.float32)
+        for name, values in parent.tensors.items()
+    }
+    for member in members:
+        cluster.get_client(member).submit_update(update, parent.next_round, timeout=TIMEOUT)
+    cluster.get_client().wait_for_model(parent.next_round, timeout=TIMEOUT)
+
+
+@contextmanager
+def run_responding_peers(cluster):
+    """In the background, complete each round in which the first member submits."""
+    stopped, auditor = threading.Event(), cluster.get_client()
+
+    def complete_rounds():
+        while not stopped.wait(0.1):
+            if cluster.members[0] in [update.member for update in auditor.get_round().updates]:
+                submit_peer_updates(cluster, auditor.get_model(), cluster.members[1:])
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(complete_rounds)
+        try:
+            yield
+        finally:
+            stopped.set()
+            future.result()

@@ -14,11 +14,14 @@ from flwr.common import Code, FitIns, ndarrays_to_parameters, parameters_to_ndar
 from flwr.compat.common.recorddict_compat import fitins_to_recorddict, recorddict_to_fitres
 
 from fedvault.adapters.names import normalize_name, normalize_names
+from fedvault.adapters.payload import PayloadLayout
+from fedvault.adapters.reader import build_payload
 from fedvault.arguments import check_arguments
 from fedvault.client.results import Model
-from fedvault.errors import InvalidInputError
+from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.participant import Participant
+from fedvault.integrations.updates import Tensors, check_dependence, is_nearest_to_parent
 
 _RUN_ID = 1
 _SERVER_NODE_ID = 1
@@ -87,6 +90,18 @@ def _check_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> None:
         )
 
 
+def _needs_dependence_check(
+    participant: Participant, parent: Model, update: Tensors, previous_update: Tensors | None
+) -> bool:
+    """Return whether `update` may have started from other weights than `parent`."""
+    try:
+        earlier_weights = [previous_update] if previous_update else participant.read_earlier_weights(parent)
+    except FedvaultError as error:
+        _logger.warning("cannot read the weights of earlier rounds: %s", error)
+        return True
+    return not is_nearest_to_parent(update, parent.tensors, earlier_weights)
+
+
 @check_arguments
 def run_flower_client(
     flower_client: Any,
@@ -110,17 +125,27 @@ def run_flower_client(
     if not isinstance(app, ClientApp):
         app = ClientApp(client_fn=lambda context: flower_client.to_client())
     # ClientApp has no public way to tell whether it wraps a client_fn.
-    train = _call_train if app._call is None else _call_fit
+    call_client = _call_train if app._call is None else _call_fit
     context = Context(_RUN_ID, _CLIENT_NODE_ID, dict(node_config or {}), RecordDict(), dict(run_config or {}))
     with closing(Participant(home, timeout=timeout)) as participant:
         _check_tensor_names(tensor_names, participant.spec)
-        model = participant.join()
-        while last_round is None or model.next_round <= last_round:
-            round_number = model.next_round
-            tensors = train(
+
+        def train(round_number: int, parameters: Tensors) -> Tensors:
+            tensors = call_client(
                 partial(_send_train_message, app, context, round_number=round_number),
-                {name: model.tensors[normalize_name(name)] for name in tensor_names},
+                {name: parameters[normalize_name(name)] for name in tensor_names},
                 {"server-round": round_number, **fit_config(round_number)},
             )
-            model = participant.complete_round(round_number, tensors)
+            return PayloadLayout(participant.spec).get_tensors(build_payload(tensors, participant.spec))
+
+        model, previous_update, is_client_checked = participant.join(), None, False
+        while last_round is None or model.next_round <= last_round:
+            update = train(model.next_round, model.tensors)
+            if not is_client_checked and _needs_dependence_check(participant, model, update, previous_update):
+                _logger.info(
+                    "round %d: training again to check that the client loads the model", model.next_round
+                )
+                check_dependence(partial(train, model.next_round), model.tensors, update)
+                is_client_checked = True
+            model, previous_update = participant.complete_round(model.next_round, update), update
         return model

@@ -8,13 +8,15 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
+from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.arguments import RoundNumber, check_arguments
 from fedvault.client.api import Client
 from fedvault.client.results import Model
 from fedvault.disk.files import create_directory
-from fedvault.errors import RefusedError, UnavailableError
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
+from fedvault.integrations.updates import Tensors, check_changed
 
 T = TypeVar("T")
 
@@ -47,6 +49,7 @@ class Participant:
         self._client = Client(home)
         self._pending_directory = self._client.home.directory / PENDING_DIRECTORY_NAME
         self.spec = self._client.home.genesis.spec
+        self._parent: Model | None = None
 
     def close(self) -> None:
         self._client.close()
@@ -57,17 +60,36 @@ class Participant:
             model = self._retry(lambda timeout: self._client.get_model(timeout=timeout))
             if not self._get_pending_path(model.next_round).is_dir():
                 self._remove_pending_updates(model.next_round)
+                self._parent = model
                 return model
             _logger.info("round %d: submitting the update of an earlier process", model.next_round)
             self._finish_round(model.next_round)
+
+    def read_earlier_weights(self, parent: Model) -> list[Tensors]:
+        """Return what a new process may have loaded instead of `parent`: model 0 and the member's input."""
+        if parent.round_number == 0:
+            return []
+        member = self._client.home.name
+        weights: list[Tensors] = [self._client.get_model(0).tensors]
+        if any(item.member == member for item in parent.manifest.inputs):
+            weights.append(self._client.get_update(parent.round_number, member).tensors)
+        return weights
 
     @check_arguments
     def complete_round(self, round_number: RoundNumber, tensors: Mapping[str, Any]) -> Model:
         """Submit `tensors`, wait for the round to end and return the model to train from next.
 
         A late update is discarded: it derives from an outdated model, so no later round may use it.
+        Raises InvalidInputError, and signs nothing, unless the last returned model is the parent of
+        `round_number` and differs from `tensors`.
         """
+        if self._parent is None or self._parent.next_round != round_number:
+            raise InvalidInputError(
+                f"round_number is {round_number}, expected next_round of the model that join or "
+                "complete_round returned last"
+            )
         payload = build_payload(tensors, self.spec)
+        check_changed(PayloadLayout(self.spec).get_tensors(payload), self._parent.tensors)
         pending_path = self._get_pending_path(round_number)
         if not pending_path.is_dir():
             create_directory(self._pending_directory, 0o700)

@@ -59,6 +59,30 @@ def check_model(model: Any, spec: AdapterSpec) -> None:
             )
 
 
+def get_adapter_parameters(model: Any) -> list[Any]:
+    """Return the parameters, frozen or not, that belong to a PeftModel's active adapter."""
+    tensors = get_peft_model_state_dict(model, adapter_name=model.active_adapter, save_embedding_layers=False)
+    # With LoraConfig.bias, the adapter includes base parameters, whose names lack the adapter's name.
+    addresses = {tensor.data_ptr() for tensor in tensors.values()}
+    return [
+        parameter
+        for name, parameter in model.named_parameters()
+        if model.active_adapter in name.split(".") or parameter.data_ptr() in addresses
+    ]
+
+
+def check_adapter_active(model: Any, adapter_name: str) -> None:
+    """Raise InvalidInputError unless a PeftModel computes with its base weights and that adapter alone."""
+    for layer in model.get_layer_status():
+        is_active = layer.enabled and layer.active_adapters == [adapter_name] and not layer.merged_adapters
+        if adapter_name in layer.available_adapters and not is_active:
+            raise InvalidInputError(
+                f"layer {layer.name} has enabled={layer.enabled}, active_adapters={layer.active_adapters} "
+                f"and merged_adapters={layer.merged_adapters}, expected only the adapter {adapter_name!r}, "
+                "enabled and not merged"
+            )
+
+
 def load_adapter_tensors(model: Any, tensors: Mapping[str, Array]) -> None:
     """Copy `tensors` into a PeftModel's active adapter in place, so that its optimizer stays valid."""
     state = {name: torch.tensor(values) for name, values in tensors.items()}

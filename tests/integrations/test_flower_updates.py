@@ -1,0 +1,114 @@
+"""run_flower_client signs only updates that the client trained from the parameters that it received."""
+
+import pytest
+
+pytest.importorskip("flwr")
+pytest.importorskip("peft")
+
+import numpy as np
+import torch
+from flwr.client import NumPyClient
+from peft import get_peft_model_state_dict, set_peft_model_state_dict
+
+from fedvault import InvalidInputError
+from fedvault.integrations.flower import run_flower_client
+from fedvault.integrations.peft import load_adapter_tensors
+from tests.cluster.harness import TIMEOUT
+from tests.integrations import training
+
+MEMBER = "member-00"
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    cluster = create_module_cluster(rounds={"deadline_seconds": 3600})
+    with training.run_responding_peers(cluster):
+        run_rounds(cluster, TrainingClient(), 1)
+        yield cluster
+
+
+def run_rounds(cluster, flower_client, round_count):
+    parent = cluster.get_client().get_model()
+    options = {"tensor_names": sorted(parent.tensors), "last_round": parent.next_round + round_count - 1}
+    return run_flower_client(flower_client, cluster.get_home(MEMBER), timeout=TIMEOUT, **options)
+
+
+def assert_refused(cluster, flower_client, message, accepted_round_count=0):
+    expected_round = cluster.get_client().get_model().next_round + accepted_round_count
+    with pytest.raises(InvalidInputError, match=message):
+        run_rounds(cluster, flower_client, accepted_round_count + 1)
+    current = cluster.get_client().get_round()
+    assert (current.round_number, current.updates) == (expected_round, [])
+
+
+class TrainingClient(NumPyClient):
+    """A PEFT client that loads the parameters correctly in its first `load_count` calls."""
+
+    def __init__(self, load_count=float("inf"), learning_rate=1e-3):
+        self.model, self.call_count = training.load_tiny_model(), 0
+        self.load_count, self.learning_rate = load_count, learning_rate
+
+    def fit(self, parameters, config):
+        self.call_count += 1
+        names = sorted(get_peft_model_state_dict(self.model))
+        state = dict(zip(names, map(torch.tensor, parameters), strict=True))
+        if self.call_count <= self.load_count:
+            set_peft_model_state_dict(self.model, state)
+        else:
+            # The keys lack the adapter's name, so nothing is loaded.
+            self.model.load_state_dict(state, strict=False)
+        optimizer = torch.optim.AdamW(self.model.parameters(), self.learning_rate)
+        for row in training.create_tiny_dataset():
+            optimizer.zero_grad()
+            self.model(input_ids=row["input_ids"][None], labels=row["labels"][None]).loss.backward()
+            optimizer.step()
+        tensors = get_peft_model_state_dict(self.model)
+        return [tensors[name].numpy() for name in names], 8, {}
+
+
+class ElementwiseClient(NumPyClient):
+    def __init__(self, transform_array):
+        self.transform_array, self.call_count = transform_array, 0
+
+    def fit(self, parameters, config):
+        self.call_count += 1
+        return [self.transform_array(array).astype(np.float32) for array in parameters], 1, {}
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16, torch.bfloat16])
+def test_unchanged_parameters_are_refused(cluster, dtype):
+    flower_client = ElementwiseClient(lambda array: torch.tensor(array).to(dtype).float().numpy())
+    assert_refused(cluster, flower_client, "equals the global model")
+
+
+@pytest.mark.parametrize("local_weights", ["model_0", "random", "own_update"])
+def test_client_that_ignores_the_parameters_is_refused(cluster, local_weights):
+    flower_client = TrainingClient(load_count=0)
+    if local_weights == "random":
+        for name, parameter in flower_client.model.named_parameters():
+            if "lora_A" in name:
+                torch.nn.init.kaiming_uniform_(parameter)
+    elif local_weights == "own_update":
+        round_number = run_rounds(cluster, TrainingClient(), 1).round_number
+        load_adapter_tensors(
+            flower_client.model, cluster.get_client().get_update(round_number, MEMBER).tensors
+        )
+    assert_refused(cluster, flower_client, "does not depend on the parameters")
+
+
+def test_client_that_loads_only_the_first_parameters_is_refused(cluster):
+    assert_refused(cluster, TrainingClient(load_count=1), "does not depend", accepted_round_count=1)
+
+
+def test_client_whose_updates_are_nearest_to_the_parent_is_called_once_per_round(cluster):
+    flower_client = TrainingClient()
+    run_rounds(cluster, flower_client, 3)
+    assert flower_client.call_count == 3
+
+
+@pytest.mark.parametrize("noise_scale", [0.0, 0.05])
+def test_client_that_repeats_its_direction_is_probed_once_and_accepted(cluster, noise_scale):
+    generator = np.random.default_rng(0)
+    flower_client = ElementwiseClient(lambda array: array + generator.normal(0.2, noise_scale, array.shape))
+    run_rounds(cluster, flower_client, 3)
+    assert flower_client.call_count == 4
