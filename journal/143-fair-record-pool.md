@@ -32,6 +32,8 @@ sign 1 MiB of valid ones. They get their turn in the queue. Revocations and evid
 My first version checked every new record that was within 32 KiB of the front. An existing test caught that: three senders
 cost 57,001 bytes of checks instead of under 32,768. Now only a record that becomes the front is checked behind a backlog.
 
+The review's cluster test, with the same faulty validator, then repaired all 552 degraded blobs.
+
 ## The cost of invalid records
 
 CPU time of one check at 40 members, the second of two runs, on a shared machine:
