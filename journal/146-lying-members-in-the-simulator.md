@@ -20,3 +20,8 @@ all seeds start from a version 1 genesis.
 
 On the code without the signed holder list, the new check reported `replaced holder` in 2 of the first 200 seeds, once for an
 update and once for a model. The review had tested only updates.
+
+With that list, 5,000 further seeds with 4 validators, 1,200 with 7 and 200 with 10 had no failure.
+
+The first 200 seeds took 11.9 and 11.2 s of CPU time, against 7.8 and 8.5 s in release 0.1, on a shared machine. They commit 20%
+more blocks. A profile showed no single cause, and I kept the size of the default sample.
