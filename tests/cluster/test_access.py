@@ -87,7 +87,7 @@ def test_requests_need_their_role(ended):
     for endpoint, request, expected_roles in [
         (validator, Envelope(()), {"validator"}),
         (validator, storage_requests.ReportNode(found.holders[0], None), {"validator", "storage"}),
-        (holder, read, {"auditor", "storage"}),
+        (holder, read, {"auditor"}),
         (model_holder, model_read, {"member", "auditor", "storage", "aggregator"}),
         (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32)), {"validator", "storage"}),
         (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),

@@ -167,10 +167,11 @@ def test_only_readers_get_an_update(cluster):
     outsider = ("member-01", "client")
     disguised = replace(update.blob, header=replace(update.blob.header, member="member-01"))
     for _ in ("from the cache", "from disk"):
-        for caller in ((SENDER, "client"), ("auditor-0", "client"), ("member-01", "storage-0"), aggregator):
+        for caller in ((SENDER, "client"), ("auditor-0", "client"), aggregator):
             assert update.read(caller) == update.shards[0]
         assert get_error_code(update.read, outsider) == "unauthorized"
-        assert get_error_code(update.read, ("member-01", "validator")) == "unauthorized"
+        for key_name in ("validator", "storage-0"):
+            assert get_error_code(update.read, ("member-01", key_name)) == "unauthorized"
         assert (
             get_error_code(update.read, outsider, ChallengeShard(update.blob, 0, 0, 1, bytes(32)))
             == "unauthorized"
@@ -210,11 +211,12 @@ def test_model_is_served_only_once_certified(create_cluster):
     holder = cluster.genesis.config.nodes[receipts[0].node_id].name
     loser.store(node=holder, caller=aggregator, authorization=loser.attest(2))
     client = cluster.get_client(SENDER)
-    # A repair read skips the verification only of an assigned shard, so a false header gets nothing.
+    # A false header, which names the reader as the sender, gets nothing.
     false_blob = replace(loser.blob, header=replace(loser.blob.header, member=SENDER))
-    with pytest.raises(FedvaultError, match="wrong size, header or padding"):
-        request, output = ReadShard(false_blob, 0, 0, 1, False), memoryview(bytearray(len(loser.shards[0])))
-        call_node(cluster, (SENDER, "storage-0"), request, bytes, node=holder, into=output)
+    request, output = ReadShard(false_blob, 0, 0, 1, False), memoryview(bytearray(len(loser.shards[0])))
+    for key_name, message in (("client", "wrong size, header or padding"), ("storage-0", "may not read")):
+        with pytest.raises(FedvaultError, match=message):
+            call_node(cluster, (SENDER, key_name), request, bytes, node=holder, into=output)
 
     async def read_shard(model):
         output = memoryview(bytearray(len(model.shards[0])))

@@ -9,9 +9,12 @@ from fedvault.client.ledger_client import LedgerClient
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.blobs import Receipt
 from fedvault.network.server import Reply, Server
+from fedvault.services.storage import uploads as uploads_module
 from fedvault.services.storage.mirror import Mirror
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.turns import Turns
 from fedvault.services.storage.uploads import Uploads
 from tests.support.faulty_servers import record_fault, wrap_method
 
@@ -20,8 +23,8 @@ def _replace_replies(create_reply):
     """`create_reply(table, chunks)` gets the correct reply's parts."""
 
     @wrap_method(Reads, "read_shard")
-    async def read_shard(original, reads, peer, request):
-        reply = await original(reads, peer, request)
+    async def read_shard(original, reads, peer, *arguments):
+        reply = await original(reads, peer, *arguments)
         chunks = bytes(reply.body)
         if reply.on_sent:
             reply.on_sent()
@@ -39,6 +42,20 @@ def mirror_wrong_bytes():
         reply = await original(mirror, peer, message)
         record_fault()
         return Reply(reply.value, bytes(reply.body)[::-1])
+
+
+def rebuild_wrong_bytes():
+    @wrap_method(Restorer, "answer_request")
+    async def answer_request(original, *arguments):
+        reply = await original(*arguments)
+        record_fault()
+        return Reply(reply.value, bytes(reply.body)[::-1], reply.on_sent)
+
+
+def skip_repairs_and_admit_one_largest_shard():
+    """Leave every due move to the test, and reduce a member's quota so that a few blobs fill it."""
+    Turns.is_own_turn = lambda turns, entry: False
+    uploads_module.MAX_UNCOMMITTED_SHARDS_PER_MEMBER = 1
 
 
 def send_wrong_table():
@@ -59,11 +76,11 @@ def stall_reads(member, trigger_path):
     """Never answer a read of `member`'s update once `trigger_path` exists."""
 
     @wrap_method(Reads, "read_shard")
-    async def read_shard(original, reads, peer, request):
+    async def read_shard(original, reads, peer, request, *arguments):
         if request.blob.header.member == member and Path(trigger_path).exists():
             record_fault()
             await asyncio.Future()
-        return await original(reads, peer, request)
+        return await original(reads, peer, request, *arguments)
 
 
 def discard_shards(member=None):

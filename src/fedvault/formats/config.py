@@ -115,6 +115,13 @@ class GroupKey(Document, frozen=True):
         return KeyId(self.task, self.group, self.generation)
 
 
+class FormerReader(Document, frozen=True):
+    """A member that no longer reads `updates`, and may have the keys of the rounds up to `last_round`."""
+
+    member: Name
+    last_round: Unsigned
+
+
 class RoundParameters(Document, frozen=True):
     deadline_seconds: Seconds
     close_early: bool
@@ -161,6 +168,7 @@ class Config(Document, frozen=True, dict=True):
     group_keys: tuple[GroupKey, ...]
     version: Literal[1, 2] = 1
     earlier_codes: tuple[Code, ...] = ()
+    former_readers: tuple[FormerReader, ...] = ()
 
     @cached_property
     def digest(self) -> bytes:
@@ -193,6 +201,10 @@ class Config(Document, frozen=True, dict=True):
         """The aggregators in force, by member name, in the order of `aggregators`."""
         candidates = {name: self.members_by_name[name].aggregator for name in self.aggregators}
         return {name: aggregator for name, aggregator in candidates.items() if aggregator}
+
+    @cached_property
+    def last_read_rounds(self) -> dict[str, int]:
+        return {reader.member: reader.last_round for reader in self.former_readers}
 
     @cached_property
     def nodes(self) -> dict[int, StorageNode]:

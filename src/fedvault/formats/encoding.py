@@ -78,6 +78,7 @@ class Tag(Enum):
     GROUP_PRIVATE_KEY = b"fedvault/2/group-private-key\0"
     SECRET_WRAP = b"fedvault/2/secret-wrap\0"
     KEY_POSSESSION = b"fedvault/2/key-possession\0"
+    DAMAGE = b"fedvault/2/damage\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -31,7 +31,11 @@ class NodeStateRecord(Struct, frozen=True, tag="node_state"):
 
 
 class LossClaim(Struct, frozen=True):
-    """`sequence` is the owner's `Member.sequence`, so votes from before a reinstatement do not count."""
+    """What validators sign to declare a node lost.
+
+    `sequence` is the node's `reinstatement_count`, so votes from before a reinstatement do not count. In
+    version 1 it is the owner's `Member.sequence`.
+    """
 
     node_id: Unsigned
     epoch: Unsigned
@@ -52,14 +56,17 @@ class Move(Struct, frozen=True):
     receipt: Receipt
 
 
+Moves: TypeAlias = Annotated[tuple[Move, ...], Meta(min_length=1, max_length=MAX_SHARD_COUNT)]
+
+
 class Relocation(Struct, frozen=True):
     """`entry` is the blob before `moves`, so a node without history can derive the blob after them."""
 
     entry: BlobEntry
-    moves: Annotated[tuple[Move, ...], Meta(min_length=1, max_length=MAX_SHARD_COUNT)]
+    moves: Moves
 
 
-class RelocationRecord(Struct, frozen=True, tag="relocation"):
+class RelocationRecord(Struct, frozen=True, tag="shard_relocation"):
     """`signature` is the RELOCATION signature of `relocations` by the storage node `repairer_id`."""
 
     relocations: Annotated[tuple[Relocation, ...], Meta(min_length=1, max_length=MAX_RECORD_MOVES)]

@@ -228,8 +228,8 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
 class ReadShard(Struct, frozen=True, tag="read_shard"):
     """To a storage node. Reply: the hash table if `include_table`, else empty bytes; the body has the chunks.
 
-    Aggregators, auditors, storage nodes and the sender may read an update, also before it is certified;
-    other members only with update_readers = "members". A model is served only once it is certified.
+    `services.storage.access` says who may read which blob. An update is also served before it is certified,
+    and a model only afterwards.
     """
 
     blob: Blob

@@ -118,13 +118,17 @@ class State(Struct, frozen=True):
 
 
 class BlobEntry(Struct, frozen=True):
-    """A certified blob. `holders` and `generations` are in shard order."""
+    """A certified blob. `holders` and `generations` are in shard order.
+
+    `former_holders` has the old holder of each move since version 2. Rows from version 1 lack the field.
+    """
 
     ledger_index: Unsigned
     fingerprint: Digest
     blob: Blob
     holders: tuple[Unsigned, ...]
     generations: tuple[Unsigned, ...]
+    former_holders: tuple[Unsigned, ...] = ()
 
 
 class FingerprintEntry(Struct, frozen=True):

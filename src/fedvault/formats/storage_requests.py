@@ -13,10 +13,38 @@ MAX_LISTED_SHARDS = 20_000
 
 
 class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
-    """From one storage node to another, with the shard as body. Reply: Receipt of `claim`, once durable."""
+    """From a repairer to a new holder, with the shard as body. Reply: Receipt of `claim`, once durable.
+
+    The new holder first waits until it has `min_height`, and checks that the move is due.
+    """
 
     claim: ReceiptClaim
     table: bytes
+    min_height: Unsigned = 0
+
+
+class DamageReport(Struct, frozen=True):
+    """A holder's permission for one repairer to read the blob's other shards.
+
+    `signature` is the DAMAGE signature of (blob, shard_index, the repairer's node id) by that shard's holder.
+    """
+
+    shard_index: Unsigned
+    signature: Signature
+
+
+class RebuildShard(Struct, frozen=True, tag="rebuild_shard"):
+    """From the holder of a damaged shard to a repairer. Reply: the hash table; the body has that shard."""
+
+    blob: Blob
+    report: DamageReport
+
+
+class ReadForRebuild(Struct, frozen=True, tag="read_for_rebuild"):
+    """From the repairer that `report` names to another holder. Same reply as for `request`."""
+
+    request: ReadShard
+    report: DamageReport
 
 
 class ReadMirror(Struct, frozen=True, tag="read_mirror"):
@@ -103,6 +131,8 @@ StorageRequest: TypeAlias = (
     | StoreShard
     | ReadShard
     | ReadMirror
+    | RebuildShard
+    | ReadForRebuild
     | StoreRepairedShard
     | ChallengeShard
     | GetNodeReport

@@ -4,9 +4,10 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
-from fedvault.formats.blobs import Code
+from fedvault.formats.blobs import Blob, Code
 from fedvault.formats.config import Group, GroupKey, WrappedSecret
-from fedvault.formats.encoding import PublicKey, Signature, Struct, Unsigned
+from fedvault.formats.encoding import Digest, Name, PublicKey, Signature, Struct, Unsigned
+from fedvault.formats.repair import MAX_RECORD_MOVES, Moves
 from fedvault.formats.state import RevocationLink, RollbackEntry
 
 
@@ -48,17 +49,44 @@ class ShareRejectionRecord(Struct, frozen=True, tag="key_share_rejection"):
     signature: Signature
 
 
+class Version1BlobEntry(Struct, frozen=True):
+    """A BlobEntry without `former_holders`."""
+
+    ledger_index: Unsigned
+    fingerprint: Digest
+    blob: Blob
+    holders: tuple[Unsigned, ...]
+    generations: tuple[Unsigned, ...]
+
+
+class Version1Relocation(Struct, frozen=True):
+    entry: Version1BlobEntry
+    moves: Moves
+
+
+class Version1RelocationRecord(Struct, frozen=True, tag="relocation"):
+    """A RelocationRecord with the entries of version 1. Any storage node may sign it."""
+
+    relocations: Annotated[tuple[Version1Relocation, ...], Meta(min_length=1, max_length=MAX_RECORD_MOVES)]
+    repairer_id: Unsigned
+    signature: Signature
+
+
 class UpgradeRecord(Struct, frozen=True, tag="upgrade"):
     """The last record of version 1. It needs no signature: only validators that know `version` commit it.
 
     The other fields initialize those of State and Config, which a replay without history could not derive.
     `codes` are the distinct erasure codes of the earlier rounds, without that of the current one.
+    `past_readers` are the members that had an `updates` key under another config than the current round's.
     """
 
     version: Literal[2]
     last_revocation: RevocationLink | None = None
     rollbacks: tuple[RollbackEntry, ...] = ()
     codes: tuple[Code, ...] = ()
+    past_readers: tuple[Name, ...] = ()
 
 
-Version1Record: TypeAlias = GroupKeyRecord | ShareRecord | ShareRejectionRecord | UpgradeRecord
+Version1Record: TypeAlias = (
+    GroupKeyRecord | ShareRecord | ShareRejectionRecord | Version1RelocationRecord | UpgradeRecord
+)

@@ -14,6 +14,7 @@ from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, RollbackEntry, State
 from fedvault.ledger import budgets, governance_checks
 from fedvault.ledger.config_rules import check_config, count_missing_slots
+from fedvault.ledger.former_readers import list_reading_members, record_former_readers
 from fedvault.ledger.governance_changes import (
     Organization,
     apply_changes,
@@ -73,6 +74,9 @@ def _put_config(transition: Transition, config: Config) -> None:
         if item.approvers[0] not in invalidated
     ]
     _put_proposals(transition, proposals)
+    if config.version > 1:
+        previous_readers = list_reading_members(transition.config)
+        config = record_former_readers(config, previous_readers, transition.state.round.number)
     transition.put_config(request_due_rotations(transition.config, config))
 
 

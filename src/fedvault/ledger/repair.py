@@ -1,6 +1,7 @@
 """Rules for node states and relocations. Validators and repairing storage nodes share them."""
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -19,13 +20,19 @@ from fedvault.formats.repair import (
     RelocationRecord,
 )
 from fedvault.formats.state import BlobEntry
+from fedvault.formats.v1 import Version1RelocationRecord
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.budgets import CONFIG_CHANGES
 from fedvault.ledger.config_rules import check_config
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.proofs import verify_quorum
+from fedvault.ledger.repairers import select_repairers
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
+
+# A member takes no more shards of a blob once this many, times `member_cap`, have moved off its nodes.
+# Otherwise it could drain and reinstate its nodes in turn, and have every shard relocated each time.
+MAX_DEPARTURES_PER_SLOT = 4
 
 
 def get_node_owner(config: Config, node_id: int) -> Member:
@@ -43,7 +50,7 @@ def _replace_node_state(config: Config, node_id: int, state: NodeState, sequence
     return replace(config, members=tuple(changed if item is owner else item for item in config.members))
 
 
-def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
+def change_node_state(transition: Transition, record: NodeStateRecord) -> None:
     change, config = record.change, transition.config
     owner = get_node_owner(config, change.node_id)
     transition.check_signature([owner.admin_key], Tag.NODE_STATE, change, record.signature)
@@ -58,6 +65,15 @@ def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
         # Another process may have taken the lost node's address.
         check_config(changed, config)
     transition.put_config(changed)
+
+
+def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
+    """Only a reinstatement voids the votes that declared a node lost, so no other change may follow them."""
+    previous = transition.config
+    change_node_state(transition, record)
+    node = previous.nodes[record.change.node_id]
+    if (node.state, record.change.state) == ("lost", "draining"):
+        raise RefusedError(f"{node.name} is lost, so its shards are already being rebuilt elsewhere")
 
 
 def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:
@@ -75,12 +91,13 @@ def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:
         raise RefusedError(
             f"without {node.name}, the active nodes cannot hold {shard_count} shards of a blob"
         )
-    return LossClaim(node_id, epoch, owner.sequence)
+    return LossClaim(node_id, epoch, owner.sequence if config.version == 1 else node.reinstatement_count)
 
 
 def apply_node_loss(transition: Transition, record: NodeLossRecord) -> None:
     claim, config = record.claim, transition.config
-    transition.claim_unique(0, f"node_loss/{claim.node_id}/{claim.sequence}")
+    suffix = "" if config.version == 1 else f"/{claim.epoch}"
+    transition.claim_unique(0, f"node_loss/{claim.node_id}/{claim.sequence}{suffix}")
     if claim != create_loss_claim(config, transition.state.epoch, claim.node_id):
         raise RefusedError(f"the votes against node {claim.node_id} are outdated", "replay")
     if transition.verify_signatures:
@@ -95,11 +112,32 @@ def find_movable_shards(config: Config, entry: BlobEntry) -> list[int]:
 
 
 def select_new_holder(
-    config: Config, holders: Sequence[int], shard_index: int, candidates: Sequence[int]
+    config: Config, holders: Sequence[int], shard_index: int, candidates: Iterable[int]
 ) -> int | None:
     """Return the first of `candidates` that can replace the holder of `shard_index` within the caps."""
     others = [node_id for index, node_id in enumerate(holders) if index != shard_index]
     return next(iter(select_nodes(config, config.storage, others, candidates, 1)), None)
+
+
+def find_exhausted_members(config: Config, entry: BlobEntry) -> set[str]:
+    """Return the members that have given up too many of the blob's shards to take another."""
+    counts = Counter(config.node_owners[node_id].name for node_id in entry.former_holders)
+    return {
+        name for name, count in counts.items() if count >= MAX_DEPARTURES_PER_SLOT * config.storage.member_cap
+    }
+
+
+def find_excluded_members(config: Config, entry: BlobEntry, repairer_id: int) -> set[str]:
+    """Return the members to whose nodes that repairer may move no shard of the blob.
+
+    A receipt proves no transfer, so the repairer's own member is excluded. The exception is a member that has
+    every repairer: the blob cannot be rebuilt without it, and nobody else could fill its slots.
+    """
+    excluded, own_member = find_exhausted_members(config, entry), config.node_owners[repairer_id].name
+    repairers = select_repairers(config, entry, find_movable_shards(config, entry))
+    if any(config.node_owners[node_id].name != own_member for node_id in repairers):
+        excluded.add(own_member)
+    return excluded
 
 
 def compute_next_generation(config: Config, entry: BlobEntry, shard_index: int) -> int:
@@ -117,7 +155,13 @@ def apply_moves(config: Config, entry: BlobEntry, moves: Sequence[Move]) -> Blob
     for move in moves:
         holders[move.shard_index] = move.receipt.node_id
         generations[move.shard_index] = compute_next_generation(config, entry, move.shard_index)
-    return replace(entry, holders=tuple(holders), generations=tuple(generations))
+    departed = tuple(entry.holders[move.shard_index] for move in moves) if config.version > 1 else ()
+    return replace(
+        entry,
+        holders=tuple(holders),
+        generations=tuple(generations),
+        former_holders=entry.former_holders + departed,
+    )
 
 
 def check_relocation(consortium_id: bytes, config: Config, relocation: Relocation) -> None:
@@ -137,15 +181,31 @@ def check_relocation(consortium_id: bytes, config: Config, relocation: Relocatio
         entry = apply_moves(config, entry, [move])
 
 
-def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
+def check_repairer(config: Config, relocation: Relocation, repairer_id: int) -> None:
+    """Check that the repairer may make these moves, which have passed `check_relocation`."""
+    entry, name = relocation.entry, config.nodes[repairer_id].name
+    if repairer_id not in select_repairers(config, entry, find_movable_shards(config, entry)):
+        raise RefusedError(f"{name} is not a repairer of the blob with ledger_index={entry.ledger_index}")
+    excluded = find_excluded_members(config, entry, repairer_id)
+    for move in relocation.moves:
+        if (member := config.node_owners[move.receipt.node_id].name) in excluded:
+            raise RefusedError(f"{name} may not move shard {move.shard_index} to a node of {member!r}")
+
+
+def move_shards(
+    transition: Transition,
+    record: RelocationRecord | Version1RelocationRecord,
+    relocations: Sequence[Relocation],
+) -> None:
+    """Apply `relocations`, which are those of `record` in the form of version 2."""
     config = transition.config
     get_node_owner(config, record.repairer_id)
     repairer_key = config.nodes[record.repairer_id].endpoint.public_key
     transition.check_signature([repairer_key], Tag.RELOCATION, record.relocations, record.signature)
     transition.claim_unique(0, f"relocation/{compute_digest(Tag.RELOCATION, record).hex()}")
-    if sum(len(relocation.moves) for relocation in record.relocations) > MAX_RECORD_MOVES:
+    if sum(len(relocation.moves) for relocation in relocations) > MAX_RECORD_MOVES:
         raise InvalidInputError(f"a relocation record may have at most {MAX_RECORD_MOVES} moves")
-    for relocation in record.relocations:
+    for relocation in relocations:
         entry, header = relocation.entry, relocation.entry.blob.header
         key = build_key(Table.BLOB, header.round_number, header.member)
         if transition.has_history:
@@ -155,3 +215,10 @@ def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
             if transition.verify_signatures:
                 check_relocation(transition.genesis.consortium_id, config, relocation)
         transition.tables.put(key, apply_moves(config, entry, relocation.moves))
+
+
+def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
+    move_shards(transition, record, record.relocations)
+    if transition.has_history and transition.verify_signatures:
+        for relocation in record.relocations:
+            check_repairer(transition.config, relocation, record.repairer_id)

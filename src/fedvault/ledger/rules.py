@@ -24,13 +24,13 @@ _COMMON_RULES: dict[type, Rule] = {
     round_records.RestartRecord: restarts.apply_restart,
     NodeStateRecord: repair.apply_node_state,
     NodeLossRecord: repair.apply_node_loss,
-    RelocationRecord: repair.apply_relocation,
     **governance.RULES,
 }
 RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
     1: _COMMON_RULES | VERSION_1_RULES,
     2: {
         **_COMMON_RULES,
+        RelocationRecord: repair.apply_relocation,
         KeyGenerationRecord: group_keys.apply_key_generation,
         SecretSharesRecord: group_keys.apply_secret_shares,
     },

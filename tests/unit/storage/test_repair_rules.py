@@ -7,6 +7,7 @@ from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger import health
 from fedvault.ledger.budgets import CONFIG_CHANGES
+from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium, get_key
 from tests.support.repair import (
@@ -14,6 +15,7 @@ from tests.support.repair import (
     create_move,
     create_relocation_record,
     create_state_record,
+    create_update_on_nodes,
     get_entry,
 )
 
@@ -23,12 +25,14 @@ MEMBER = "member-00"
 class Store:
     """Member i has nodes 2i and 2i + 1, in region i % 6. The update of MEMBER is on nodes 0, 2 and 4."""
 
-    def __init__(self):
+    def __init__(self, **storage):
         self.consortium = consortium = Consortium(8)
+        config = consortium.genesis.config
+        config = replace(config, storage=replace(config.storage, **storage))
+        consortium.genesis = replace(consortium.genesis, config=config)
+        consortium.consortium_id = consortium.genesis.consortium_id
         self.ledger = ledger = consortium.create_ledger()
-        update = consortium.create_update(ledger.head, MEMBER)
-        receipts = consortium.create_receipts(ledger.head, update.signed.statement.blob, [0, 2, 4])
-        self.commit(consortium.sign_holders(ledger.head, replace(update, receipts=receipts)))
+        self.commit(create_update_on_nodes(consortium, ledger.head, MEMBER, [0, 2, 4]))
 
     @property
     def entry(self):
@@ -41,9 +45,11 @@ class Store:
     def set_state(self, node_id, state):
         return self.commit(create_state_record(self.consortium, self.ledger.head, node_id, state))
 
-    def create_relocation(self, *targets, entry=None):
+    def create_relocation(self, *targets, entry=None, repairer_id=None):
         arguments = (self.consortium, self.ledger.head, entry or self.entry)
-        return create_relocation_record(*arguments, *(create_move(*arguments, *target) for target in targets))
+        return create_relocation_record(
+            *arguments, *(create_move(*arguments, *target) for target in targets), repairer_id=repairer_id
+        )
 
 
 @pytest.fixture
@@ -87,6 +93,17 @@ def test_state_changes_of_one_member_are_limited_in_a_round(store):
     store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 2))
 
 
+def test_other_changes_of_the_owner_do_not_void_loss_votes(store):
+    votes = create_loss_record(store.consortium, store.ledger.head, 2)
+    store.set_state(3, "draining")
+    store.set_state(3, "active")
+    store.set_state(2, "active")
+    store.commit(votes)
+    assert store.ledger.head.config.nodes[2].state == "lost"
+    with pytest.raises(RefusedError, match="is lost"):
+        store.set_state(2, "draining")
+
+
 def test_loss_needs_a_quorum_and_leaves_room_for_a_blob(store):
     with pytest.raises(IntegrityError):
         store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 2, range(5)))
@@ -123,6 +140,44 @@ def test_invalid_moves_are_refused(store, targets):
     store.ledger.check_record(store.create_relocation((0, 6)))
     with pytest.raises(FedvaultError):
         store.ledger.check_record(store.create_relocation(*targets))
+
+
+@pytest.mark.parametrize(
+    "repairer_id", [6, 7, 8, 0], ids=["new holder", "its other node", "no holder", "old holder"]
+)
+@pytest.mark.parametrize("state", ["lost", "draining"])
+def test_only_another_members_holder_commits_a_move(store, state, repairer_id):
+    store.set_state(0, state)
+    with pytest.raises(RefusedError, match="not a repairer"):
+        store.ledger.check_record(store.create_relocation((0, 6), repairer_id=repairer_id))
+    store.commit(store.create_relocation((0, 6), repairer_id=4))
+
+
+def test_holder_cannot_move_a_shard_to_its_own_member():
+    store = Store(member_cap=2, region_cap=2)
+    store.set_state(0, "lost")
+    with pytest.raises(RefusedError, match="to a node of 'member-01'"):
+        store.ledger.check_record(store.create_relocation((0, 3), repairer_id=2))
+    store.ledger.check_record(store.create_relocation((0, 3), repairer_id=4))
+    # Only member-01 has a repairer now, so nobody else could fill its slot.
+    store.set_state(4, "lost")
+    store.commit(store.create_relocation((0, 3), repairer_id=2))
+
+
+@pytest.mark.parametrize(
+    ("other_node_id", "expected_count"),
+    [(1, MAX_DEPARTURES_PER_SLOT), (6, 2 * MAX_DEPARTURES_PER_SLOT - 1)],
+    ids=["one member", "two members"],
+)
+def test_shard_cannot_alternate_between_two_nodes_forever(store, other_node_id, expected_count):
+    with pytest.raises(RefusedError, match="may not move"):
+        for _ in range(20):
+            holder = store.entry.holders[0]
+            store.set_state(holder, "draining")
+            store.commit(store.create_relocation((0, other_node_id - holder)))
+            store.set_state(holder, "active")
+    assert len(store.entry.former_holders) == expected_count
+    store.commit(store.create_relocation((0, 8)))
 
 
 def test_reinstatement_voids_a_pending_move(store):

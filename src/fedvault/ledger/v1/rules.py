@@ -2,8 +2,12 @@
 
 from typing import Any
 
+from msgspec.structs import astuple
+
 from fedvault.formats import round_records, v1
-from fedvault.ledger import governance, restarts, rounds
+from fedvault.formats.repair import NodeStateRecord, Relocation
+from fedvault.formats.state import BlobEntry
+from fedvault.ledger import governance, repair, restarts, rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1 import evidence, group_keys
 from fedvault.ledger.v1.upgrade import apply_upgrade
@@ -15,6 +19,11 @@ def _apply_governance(transition: Transition, record: Any) -> None:
     group_keys.discard_outdated_keys(transition, previous)
 
 
+def _apply_relocation(transition: Transition, record: v1.Version1RelocationRecord) -> None:
+    relocations = [Relocation(BlobEntry(*astuple(item.entry)), item.moves) for item in record.relocations]
+    repair.move_shards(transition, record, relocations)
+
+
 VERSION_1_RULES: dict[type, Rule] = {
     **dict.fromkeys(governance.RULES, _apply_governance),
     round_records.UpdateRecord: rounds.certify_update,
@@ -22,6 +31,8 @@ VERSION_1_RULES: dict[type, Rule] = {
     round_records.EvidenceRecord: evidence.apply_evidence,
     round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
     round_records.RestartRecord: restarts.apply_unlimited_restart,
+    NodeStateRecord: repair.change_node_state,
+    v1.Version1RelocationRecord: _apply_relocation,
     v1.GroupKeyRecord: group_keys.apply_group_key,
     v1.ShareRecord: group_keys.apply_shares,
     v1.ShareRejectionRecord: group_keys.apply_share_rejection,

@@ -3,11 +3,14 @@
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.formats.blobs import Code
 from fedvault.formats.config import GROUPS, Config
 from fedvault.formats.records import Record
 from fedvault.formats.round_records import RestartRecord
 from fedvault.formats.state import RollbackEntry, RoundState
 from fedvault.formats.v1 import UpgradeRecord
+from fedvault.ledger.former_readers import list_reading_members, record_former_readers
+from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.retractions import append_revocation
 from fedvault.ledger.tables import Table, Tables, build_key
@@ -21,6 +24,14 @@ def check_upgraded(config: Config, record: Record) -> None:
     """
     if config.version == 1 and not isinstance(record, UpgradeRecord | RestartRecord):
         raise UnavailableError("the ledger has version 1, and takes records once a quorum has upgraded it")
+
+
+def _find_key_holders(config: Config) -> set[str]:
+    """Return the members that read `updates`, or to whose keys one of its generations is wrapped."""
+    generations = (key for key in config.group_keys if key.group == "updates")
+    reader_keys = {wrapped.reader_key for key in generations for wrapped in key.wrapped_secrets}
+    names = {item.name for item in config.members if reader_keys.intersection(get_public_keys(item).values())}
+    return names | list_reading_members(config)
 
 
 def derive_upgrade_record(tables: Tables, current: RoundState) -> UpgradeRecord:
@@ -45,17 +56,30 @@ def derive_upgrade_record(tables: Tables, current: RoundState) -> UpgradeRecord:
     link = None
     for revocation in sorted(revocations):
         link = append_revocation(tables, link, *revocation)
-    configs = (find_config(tables, digest) for digest in dict.fromkeys(config_digests))
-    codes = dict.fromkeys(config.storage.code for config in configs if config)
-    return UpgradeRecord(2, link, tuple(rollbacks), tuple(codes)[1:])
+    codes: dict[Code, None] = {}
+    past_readers: set[str] = set()
+    for digest in dict.fromkeys(config_digests):
+        if config := find_config(tables, digest):
+            codes[config.storage.code] = None
+            if digest != current.config_digest:
+                past_readers |= _find_key_holders(config)
+    return UpgradeRecord(2, link, tuple(rollbacks), tuple(codes)[1:], tuple(sorted(past_readers)))
 
 
 def apply_upgrade(transition: Transition, record: UpgradeRecord) -> None:
     """End the epoch, and the round without a model. The next round awaits new generations of both keys."""
     if transition.has_history and record != derive_upgrade_record(transition.tables, transition.state.round):
-        raise InvalidInputError("the upgrade record lacks the ledger's codes, revocations and rollbacks")
+        raise InvalidInputError(
+            "the upgrade record lacks the ledger's readers, codes, revocations and rollbacks"
+        )
     config, parent = transition.config, transition.state.round.parent
     put_group_keys(transition.tables, *config.group_keys)
+    past_readers = {
+        *record.past_readers,
+        *_find_key_holders(transition.round_config),
+        *_find_key_holders(config),
+    }
+    config = record_former_readers(config, past_readers, transition.state.round.number)
     codes = (*record.codes, transition.round_config.storage.code)
     config = replace(
         config,

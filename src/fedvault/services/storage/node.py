@@ -64,13 +64,8 @@ class Node:
         return self.replica.node_id
 
     @property
-    def may_read_peers(self) -> bool:
-        """Other nodes refuse reads from the nodes of a suspended or removed member."""
-        return self.organization in self.replica.config.active_members
-
-    @property
     def can_repair_in_place(self) -> bool:
-        return self.may_read_peers and self.replica.config.nodes[self.node_id].state == "active"
+        return self.replica.config.nodes[self.node_id].state == "active"
 
     def has_enough_sources(self, entry: BlobEntry) -> bool:
         """Return False if too many holders are known to be down to rebuild a shard, or to copy one."""

@@ -10,14 +10,16 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
 from fedvault.formats.requests import ReadShard
-from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
+from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard, DamageReport
 from fedvault.network.server import Reply
+from fedvault.services.storage.access import authorize_read
 from fedvault.services.storage.cache import MAX_CACHE_BYTES, CachedShard, is_in_use
 from fedvault.services.storage.node import Node
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 
-MAX_DISK_READS_PER_PEER = 8
+# For each role, so that a member's repairs do not delay its other reads.
+MAX_DISK_READS_PER_ORGANIZATION = 8
 CERTIFICATION_WAIT_SECONDS = 15.0
 # Below a repairer's hedge for a first reply, so that a busy source slows the repair and does not fail it.
 MAX_REPAIR_READ_DELAY_SECONDS = 4.0
@@ -33,33 +35,11 @@ def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
 class Reads:
     def __init__(self, node: Node) -> None:
         self._node = node
-        # A slot is held until the reply is sent, which bounds the memory that one peer can occupy.
-        self._disk_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_DISK_READS_PER_PEER)
+        # A slot is held until the reply is sent, which bounds the memory that an organization can occupy.
+        self._disk_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_DISK_READS_PER_ORGANIZATION)
         )
         self._model_lock = asyncio.Lock()
-
-    def _is_owner_active(self, peer: Identity) -> bool:
-        """A suspended or removed member has old keys, so its servers must not get ciphertext."""
-        return peer.organization in self._node.replica.config.active_members
-
-    def _check_reader(self, peer: Identity, blob: Blob) -> None:
-        """The header is the reader's claim here. A shard is served only if its shard root commits to it."""
-        header = blob.header
-        is_member_allowed = (
-            header.is_model
-            or header.member == peer.organization
-            or self._node.replica.config.update_readers == "members"
-        )
-        is_allowed = {
-            "member": is_member_allowed,
-            # A replica that knows a new aggregator has reached the round of its appointment.
-            "aggregator": header.is_model or header.round_number >= self._node.replica.state.round.number,
-            "storage": self._is_owner_active(peer),
-            "auditor": True,
-        }
-        if not is_allowed.get(peer.role, False):
-            raise RefusedError(f"{peer.name} may not read {describe_blob(header)}")
 
     def _find_shard(self, blob: Blob, shard_index: int) -> ShardKey | None:
         """Return the key of the shard if the node may serve it."""
@@ -99,7 +79,7 @@ class Reads:
         assignment = self._node.database.find_assignment(get_position(blob.header))
         is_assigned = assignment is not None and (assignment.entry.blob, assignment.key) == (blob, key)
         verify = include_table or peer.role != "storage" or not is_assigned
-        slots = self._disk_slots[peer.name]
+        slots = self._disk_slots[peer.organization, peer.role]
         await slots.acquire()
         try:
             table, data = await self._node.read_shard(blob, key, stripes, verify)
@@ -108,10 +88,12 @@ class Reads:
             raise
         return Reply(table if include_table else b"", data, slots.release)
 
-    async def read_shard(self, peer: Identity, request: ReadShard) -> Reply:
+    async def read_shard(
+        self, peer: Identity, request: ReadShard, report: DamageReport | None = None
+    ) -> Reply:
         node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)
         stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
-        self._check_reader(peer, blob)
+        await authorize_read(node, peer, blob, report)
         start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
         arrival = node.cache.arriving.get((blob, request.shard_index)) if peer.role == "aggregator" else None
         if arrival and (shard := await asyncio.shield(arrival)):
@@ -146,6 +128,6 @@ class Reads:
         assignment = node.database.find_assignment(get_position(blob.header))
         if assignment and assignment.key == key and assignment.is_damaged:
             raise DamagedShardError(f"{key.file_name} is damaged")
-        async with self._disk_slots[peer.name]:
+        async with self._disk_slots[peer.organization, peer.role]:
             table, data = await node.read_shard(blob, key, stripes)
         return ChallengeAnswer(table, compute_challenge_digest(request.nonce, node.node_id, data))

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import replace
 
-from fedvault.client.hedging import compute_transfer_timeout
+from fedvault.client.hedging import NodeHealth, compute_transfer_timeout
 from fedvault.client.shard_reader import BlobSource, ShardReader
 from fedvault.disk.assignments import Assignment
 from fedvault.disk.shard_files import ShardImage
@@ -14,6 +14,7 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
+from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.read_window import ReadWindow
 from fedvault.shards.codec import rebuild_stripes
@@ -22,10 +23,17 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_chunks
 
 
-class Rebuilder(ShardReader):
-    def __init__(self, node: Node) -> None:
+class _SourceReader(ShardReader):
+    """The reads of one repair. `report` authorizes them if no shard has to move."""
+
+    def __init__(
+        self, node: Node, window: ReadWindow, health: NodeHealth, report: DamageReport | None
+    ) -> None:
         super().__init__(node.pool, node.consortium_id, node.window_buffers)
-        self._node, self._window = node, ReadWindow()
+        self._node, self._window, self.health, self._report = node, window, health, report
+
+    def route_request(self, holder: Endpoint, request: ReadShard) -> tuple[Endpoint, object]:
+        return holder, ReadForRebuild(request, self._report) if self._report else request
 
     async def _read_shard(
         self, source: BlobSource, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
@@ -40,7 +48,14 @@ class Rebuilder(ShardReader):
             table, data[:] = await node.read_shard(blob, assignment.key, stripes, source.verify_chunks)
         return table
 
-    async def download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
+
+class Rebuilder:
+    """A node's reads for repairs, which share one read window and one record of failed sources."""
+
+    def __init__(self, node: Node) -> None:
+        self._node, self._window, self.health = node, ReadWindow(), NodeHealth()
+
+    async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
         node, geometry = self._node, Geometry(blob.header)
         timeout = compute_transfer_timeout(geometry.shard_bytes)
@@ -53,7 +68,7 @@ class Rebuilder(ShardReader):
         return image
 
     async def _rebuild_shards(
-        self, assignment: Assignment, indexes: Collection[int]
+        self, assignment: Assignment, indexes: Collection[int], report: DamageReport | None
     ) -> dict[int, ShardImage]:
         node, blob = self._node, assignment.entry.blob
         geometry = Geometry(blob.header)
@@ -67,10 +82,11 @@ class Rebuilder(ShardReader):
                 None if assignment.is_damaged and index == assignment.shard_index else holder.endpoint
             )
         source = BlobSource(blob, holders, first_shard=assignment.shard_index)
+        reader = _SourceReader(node, self._window, self.health, report)
         images: dict[int, ShardImage] = {}
 
         async def rebuild_window(stripes: range, verify_sources: bool) -> None:
-            table, shards = await self.read_stripes(replace(source, verify_chunks=verify_sources), stripes)
+            table, shards = await reader.read_stripes(replace(source, verify_chunks=verify_sources), stripes)
             if not images:
                 images.update({index: node.files.create_image(blob, index, table) for index in indexes})
             table = next(iter(images.values())).table
@@ -96,7 +112,9 @@ class Rebuilder(ShardReader):
                 await rebuild_window(stripes, verify_sources=True)
         return images
 
-    async def obtain_shards(self, assignment: Assignment, indexes: Collection[int]) -> dict[int, ShardImage]:
+    async def obtain_shards(
+        self, assignment: Assignment, indexes: Collection[int], report: DamageReport | None = None
+    ) -> dict[int, ShardImage]:
         """Copy the shards at `indexes` from draining holders, or else rebuild them all in one pass.
 
         Raise InvalidBlobError if the blob's encoding contradicts its root, or another FedvaultError.
@@ -109,10 +127,10 @@ class Rebuilder(ShardReader):
             images = {}
             for index, holder in holders.items():
                 with suppress(FedvaultError):
-                    images[index] = await self.download_shard(entry.blob, index, holder.endpoint)
+                    images[index] = await self._download_shard(entry.blob, index, holder.endpoint)
                 if index not in images:
                     self.health.record_failure(holder.endpoint)
             if len(images) == len(indexes):
                 return images
         async with self._window.hold_reader_slot():
-            return await self._rebuild_shards(assignment, indexes)
+            return await self._rebuild_shards(assignment, indexes, report)

@@ -45,7 +45,12 @@ class Relocator:
         """Return the best node within the caps for each shard that has to move after `done`."""
         config, header = self._node.replica.config, entry.blob.header
         ranking = rank_nodes(config, self._node.consortium_id, header.round_number, header.member)
-        ranking = [node_id for node_id in ranking if node_id not in failed_nodes]
+        excluded = repair.find_excluded_members(config, entry, self._node.node_id)
+        ranking = [
+            node_id
+            for node_id in ranking
+            if node_id not in failed_nodes and config.node_owners[node_id].name not in excluded
+        ]
         ranking.sort(key=lambda node_id: self._health.is_suspect(config.nodes[node_id].endpoint))
         entry = repair.apply_moves(config, entry, done)
         holders, targets = list(entry.holders), {}
@@ -58,7 +63,8 @@ class Relocator:
         node = self._node
         claim = repair.create_move_claim(node.replica.config, entry, image.shard_index)
         endpoint = node.replica.config.nodes[node_id].endpoint
-        request, timeout = StoreRepairedShard(claim, image.table), compute_transfer_timeout(len(image.data))
+        request = StoreRepairedShard(claim, image.table, node.replica.header.height)
+        timeout = compute_transfer_timeout(len(image.data))
         try:
             reply = await node.pool.call(endpoint, request, Receipt, body=image.data, timeout=timeout)
             receipt = Receipt(node_id, reply.signature)
@@ -74,6 +80,7 @@ class Relocator:
         assignment = node.database.find_assignment(get_position(relocation.entry.blob.header))
         try:
             repair.check_relocation(node.consortium_id, node.replica.config, relocation)
+            repair.check_repairer(node.replica.config, relocation, node.node_id)
         except FedvaultError:
             return False
         return assignment is not None and assignment.entry == relocation.entry
@@ -100,24 +107,54 @@ class Relocator:
             if len(moves) == len(images):
                 break
         if moves:
-            self.pending[get_position(entry.blob.header)] = Relocation(entry, tuple(moves))
-            self._has_pending.set()
+            self.queue_relocation(Relocation(entry, tuple(moves)))
         return len(moves)
+
+    def queue_relocation(self, relocation: Relocation) -> None:
+        self.pending[get_position(relocation.entry.blob.header)] = relocation
+        self._has_pending.set()
+
+    def _refresh_relocation(self, position: Position) -> Relocation | None:
+        """Reduce a pending relocation to the moves that are still valid, for the blob's current entry."""
+        relocation = self.pending[position]
+        if self._is_valid(relocation):
+            return relocation
+        del self.pending[position]
+        if assignment := self._node.database.find_assignment(position):
+            moves: tuple[Move, ...] = ()
+            for move in relocation.moves:
+                if self._is_valid(reduced := Relocation(assignment.entry, (*moves, move))):
+                    self.pending[position], moves = reduced, reduced.moves
+        return self.pending.get(position)
 
     def _select_batch(self) -> list[Relocation]:
         batch, move_count = [], 0
-        for position, relocation in list(self.pending.items()):
-            move_count += len(relocation.moves)
-            if move_count > MAX_RECORD_MOVES:
-                break
-            if self._is_valid(relocation):
+        for position in list(self.pending):
+            if relocation := self._refresh_relocation(position):
+                move_count += len(relocation.moves)
+                if move_count > MAX_RECORD_MOVES:
+                    break
                 batch.append(relocation)
-            else:
-                del self.pending[position]
         return batch
 
+    async def _submit_relocations(self, *relocations: Relocation) -> list[Relocation]:
+        """Submit one record, and return what remains of `relocations` once the replica has its outcome."""
+        node = self._node
+        signature = node.key.sign(Tag.RELOCATION, node.consortium_id, relocations)
+        try:
+            proof = await node.ledger.submit_record(RelocationRecord(relocations, node.node_id, signature))
+            height = proof.header.height
+        except FedvaultError as error:
+            # Another repairer was first, or a node's state changed. Newer blocks show which part is void.
+            logger.info("a batch of relocations was refused: %s", error)
+            height = node.ledger.head.header.height
+            await asyncio.sleep(FINAL_COMMIT_INTERVAL_SECONDS)
+        await node.follower.wait_for_height(height, None)
+        remaining = (self._refresh_relocation(get_position(item.entry.blob.header)) for item in relocations)
+        return [relocation for relocation in remaining if relocation]
+
     async def commit_batch(self) -> None:
-        """Wait for pending relocations, and commit one record of them."""
+        """Wait for pending relocations, and commit one batch of them."""
         node = self._node
         await self._has_pending.wait()
         deadline = time.monotonic() + -time.time() % COMMIT_INTERVAL_SECONDS
@@ -126,20 +163,10 @@ class Relocator:
             if not self.has_more_work or time.monotonic() + FINAL_COMMIT_INTERVAL_SECONDS / 2 > deadline:
                 break
         await node.pacer.wait_for_turn(COMMIT_COST_BYTES)
-        if batch := tuple(self._select_batch()):
-            signature = node.key.sign(Tag.RELOCATION, node.consortium_id, batch)
-            try:
-                proof = await node.ledger.submit_record(RelocationRecord(batch, node.node_id, signature))
-                height = proof.header.height
-            except FedvaultError as error:
-                # Another repairer was first, or a node's state changed. Newer blocks show which part is void.
-                logger.info("a batch of relocations was refused: %s", error)
-                height = node.ledger.head.header.height
-                await asyncio.sleep(FINAL_COMMIT_INTERVAL_SECONDS)
-            await node.follower.wait_for_height(height, None)
-            for relocation in batch:
-                if not self._is_valid(relocation):
-                    del self.pending[get_position(relocation.entry.blob.header)]
+        if batch := self._select_batch():
+            remaining = await self._submit_relocations(*batch)
+            # One void relocation voids its record, and a faulty repairer can outdate one in every attempt.
+            await gather_all(map(self._submit_relocations, remaining))
         if not self.pending:
             self._has_pending.clear()
         node.repair_needed.set()

@@ -16,6 +16,7 @@ from fedvault.services.storage.node import Node
 from fedvault.services.storage.read_window import MAX_CONCURRENT_READERS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
+from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.turns import MAX_TURN_SECONDS, Turns
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.tasks import gather_all, wait_at_most
@@ -46,6 +47,7 @@ class Repairer:
         self._node, self._database = node, node.database
         self.rebuilder = Rebuilder(node)
         self.relocator = Relocator(node, self.rebuilder.health)
+        self.restorer = Restorer(node, self.rebuilder)
         self._turns = Turns(node)
         self._running: set[Position] = set()
         self._job_ended = asyncio.Event()
@@ -168,7 +170,10 @@ class Repairer:
                 # No node can take the shard within the caps. A new config ends this backoff.
                 self._postpone(assignment.position, time.time() + UNPLACEABLE_RETRY_SECONDS)
             return
-        images = await self.rebuilder.obtain_shards(assignment, movable + in_place)
+        if movable:
+            images = await self.rebuilder.obtain_shards(assignment, movable + in_place)
+        else:
+            images = {assignment.shard_index: await self.restorer.obtain_own_shard(assignment)}
         for index in in_place:
             await node.write_shard(images.pop(index), assignment.key.generation)
         placed_count = await self.relocator.relocate(entry, images) if images else 0

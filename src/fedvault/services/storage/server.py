@@ -143,6 +143,10 @@ class StorageServer:
                 return None
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
+            case storage.ReadForRebuild():
+                return await self._reads.read_shard(peer, request.request, request.report)
+            case storage.RebuildShard():
+                return await self._repairer.restorer.answer_request(peer, request)
             case storage.ReadMirror():
                 return await self._mirror.read_piece(peer, request)
             case storage.ChallengeShard():

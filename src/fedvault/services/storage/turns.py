@@ -1,6 +1,6 @@
 """Which holder repairs a blob, decided by each holder alone.
 
-The holders take turns in shard order, active ones first. A holder's turn comes when each earlier one is
+The holders that `select_repairers` names take turns. A holder's turn comes when each earlier one is
 unreachable or has stopped committing relocations. Two repairers only waste work: the ledger takes one.
 """
 
@@ -10,8 +10,11 @@ from collections.abc import Sequence
 from fedvault.client.node_probes import probe_node
 from fedvault.errors import FedvaultError
 from fedvault.formats.blocks import Block
+from fedvault.formats.config import Config
 from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.state import BlobEntry
+from fedvault.ledger import repair
+from fedvault.ledger.repairers import select_repairers
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.pacer import CYCLE_SECONDS
 
@@ -25,7 +28,31 @@ PROBE_INTERVAL_SECONDS = 5.0
 # A handshake costs as much CPU time as a transfer of this size.
 PROBE_COST_BYTES = 2**20
 
-_STATE_ORDER = {"active": 0, "draining": 1, "lost": 2}
+
+def _find_sole_recipient(config: Config, entry: BlobEntry, shard_index: int) -> str | None:
+    """Return the member that alone has a node to which the shard can move, if there is exactly one."""
+
+    def find_recipient(excluded: set[str]) -> str | None:
+        candidates = (
+            node_id
+            for node_id, node in config.nodes.items()
+            if node.state == "active" and config.node_owners[node_id].name not in excluded
+        )
+        node_id = repair.select_new_holder(config, entry.holders, shard_index, candidates)
+        return None if node_id is None else config.node_owners[node_id].name
+
+    exhausted = repair.find_exhausted_members(config, entry)
+    recipient = find_recipient(exhausted)
+    return recipient if recipient and not find_recipient({*exhausted, recipient}) else None
+
+
+def order_repairers(config: Config, entry: BlobEntry) -> list[int]:
+    """Return the repairers in turn order. None can move a shard to its own member, so that may come last."""
+    if not (shard_indexes := repair.find_movable_shards(config, entry)):
+        return []
+    recipient = _find_sole_recipient(config, entry, shard_indexes[0])
+    repairers = select_repairers(config, entry, shard_indexes)
+    return sorted(repairers, key=lambda node_id: config.node_owners[node_id].name == recipient)
 
 
 class Turns:
@@ -75,11 +102,9 @@ class Turns:
         return node_id not in self._unreachable
 
     def is_own_turn(self, entry: BlobEntry) -> bool:
-        if not self._node.may_read_peers:
+        order, now = order_repairers(self._node.replica.config, entry), time.monotonic()
+        if self._node.node_id not in order:
             return False
-        config, now = self._node.replica.config, time.monotonic()
-        order = [node_id for node_id in entry.holders if config.node_owners[node_id].state == "active"]
-        order.sort(key=lambda node_id: _STATE_ORDER[config.nodes[node_id].state])
         idle_seconds, skipped_count = now - self._start_time, 0
         own_index = order.index(self._node.node_id)
         for index, node_id in enumerate(order[:own_index]):

@@ -1,11 +1,9 @@
 """Receiving shards: admission before the body arrives, and a receipt once it is durable."""
 
 import asyncio
-import logging
 import sqlite3
 import time
 from collections import Counter
-from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -13,37 +11,33 @@ from fedvault.disk.assignments import get_position
 from fedvault.disk.shard_files import ShardImage, ShardKey, compute_file_size
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
-from fedvault.formats.blocks import Block
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import StoreShard
-from fedvault.formats.round_records import EvidenceRecord, UpdateRecord
 from fedvault.formats.statements import AttestedManifest, SignedStatement
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import authorization
+from fedvault.services.storage.access import STATE_WAIT_SECONDS
 from fedvault.services.storage.cache import CachedShard
+from fedvault.services.storage.move_admission import MoveAdmission
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.quota import Purpose
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import run_with_timeout
 
-MAX_UPLOADS_PER_PEER = 8
+# For each purpose, so that a member's repairs never hold up its update. Its four nodes repair 12 blobs.
+MAX_UPLOADS_PER_MEMBER = 12
 MAX_UNCERTIFIED_SHARDS_PER_MEMBER = 4
 # In units of the largest possible shard file.
-MAX_UNCOMMITTED_SHARDS_PER_REPAIRER = 256
-STATE_WAIT_SECONDS = 2.0
+MAX_UNCOMMITTED_SHARDS_PER_MEMBER = 256
 MODEL_WAIT_SECONDS = 10.0
-EVIDENCE_TIMEOUT_SECONDS = 600.0
 COLLECTION_DELAY_SECONDS = 5.0
 RELOCATION_CHECK_SECONDS = 600.0
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
 class _Upload:
-    peer_name: str
+    account: str
     claim: ReceiptClaim
     key: ShardKey
     image: ShardImage
@@ -60,42 +54,20 @@ def _get_claim(request: StoreShard | StoreRepairedShard) -> tuple[ReceiptClaim, 
     return ReceiptClaim(request.authorization.manifest.model.blob, request.shard_index, 0), "model"
 
 
+def _get_account(peer: Identity, purpose: Purpose) -> str:
+    """Return the name under which the limits count an upload. All of a member's keys share it."""
+    return f"{peer.organization} ({purpose})"
+
+
 class Uploads:
     def __init__(self, node: Node) -> None:
         self._node, self._replica = node, node.replica
+        self._move_admission = MoveAdmission(node)
         # By the id of the body buffer, which the server passes back.
         self._uploads: dict[int, _Upload] = {}
         self._upload_counts: Counter[str] = Counter()
         self._writing: dict[ShardKey, asyncio.Event] = {}
-        # The first statement seen from each member in the current round; None once evidence is submitted.
-        self._statements: dict[tuple[int, str], SignedStatement | None] = {}
-        node.follower.listeners.append(self._handle_blocks)
-
-    def _handle_blocks(self, blocks: Sequence[Block]) -> None:
-        round_state = self._replica.state.round
-        for block in blocks:
-            for record in block.records:
-                if isinstance(record, UpdateRecord):
-                    statement = record.signed.statement
-                    if statement.round_number == round_state.number or self._statements:
-                        self._record_statement(record.signed)
-        self._statements = {
-            key: item for key, item in self._statements.items() if key[0] >= round_state.number
-        }
-        self._node.cache.evict_unused(round_state)
-
-    def _record_statement(self, signed: SignedStatement) -> None:
-        subject = signed.statement.round_number, signed.statement.member
-        first = self._statements.setdefault(subject, signed)
-        if first and first.statement.fingerprint != signed.statement.fingerprint:
-            self._statements[subject] = None
-            self._node.start_task(self._submit_evidence(EvidenceRecord(first, signed)))
-
-    async def _submit_evidence(self, record: EvidenceRecord) -> None:
-        try:
-            await run_with_timeout(self._node.ledger.submit_record(record), EVIDENCE_TIMEOUT_SECONDS)
-        except FedvaultError as error:
-            logger.warning("evidence against %s was not committed: %s", record.first.statement.member, error)
+        node.follower.listeners.append(lambda blocks: node.cache.evict_unused(node.replica.state.round))
 
     def _check_statement(self, peer: Identity, signed: SignedStatement) -> None:
         replica, statement = self._replica, signed.statement
@@ -115,28 +87,15 @@ class Uploads:
         if manifest.round_number != replica.state.round.number:
             authorization.check_round_closed(replica.state.round, manifest.round_number)
 
-    def _check_repair(self, peer: Identity, claim: ReceiptClaim) -> None:
-        """The claim has no proof. The sender's limit bounds false ones, and the collector removes them."""
-        header = claim.blob.header
-        if peer.role != "storage" or claim.generation == 0:
-            raise RefusedError(
-                f"{peer.name} may not upload a repaired shard of generation {claim.generation}"
-            )
-        if header.length > self._replica.genesis.max_payload_length:
-            raise InvalidInputError(f"no blob has length={header.length}")
-        if header.round_number > self._replica.state.round.number:
-            raise RefusedError(f"round {header.round_number} is not open yet", "round_not_open")
-
     def _find_refusal(
         self, peer: Identity, request: StoreShard | StoreRepairedShard, key: ShardKey
     ) -> FedvaultError | None:
         try:
-            if isinstance(request, StoreRepairedShard):
-                self._check_repair(peer, request.claim)
-            elif isinstance(request.authorization, SignedStatement):
-                self._check_statement(peer, request.authorization)
-            else:
-                self._check_manifest(peer, request.authorization)
+            match request:
+                case StoreShard(SignedStatement() as signed):
+                    self._check_statement(peer, signed)
+                case StoreShard(AttestedManifest() as attested):
+                    self._check_manifest(peer, attested)
         except FedvaultError as error:
             is_repeated = self._replica.is_assigned(get_position(_get_claim(request)[0].blob.header), key)
             return None if is_repeated and error.code == "round_closed" else error
@@ -144,19 +103,19 @@ class Uploads:
             return UnavailableError(f"the node is {state}, and takes no new shards")
         return None
 
-    def _check_sender_limit(self, peer: Identity, key: ShardKey, size: int, purpose: Purpose) -> None:
-        if self._upload_counts[peer.name] >= MAX_UPLOADS_PER_PEER:
-            raise UnavailableError(f"{peer.name} already has {MAX_UPLOADS_PER_PEER} uploads in progress")
+    def _check_sender_limit(self, account: str, key: ShardKey, size: int, purpose: Purpose) -> None:
+        if self._upload_counts[account] >= MAX_UPLOADS_PER_MEMBER:
+            raise UnavailableError(f"{account} already has {MAX_UPLOADS_PER_MEMBER} uploads in progress")
         if purpose == "model":
             return
         first_round = key.round_number if purpose == "update" else 0
-        sizes = dict(self._node.database.list_sender_shards(peer.name, first_round)) | {key: size}
+        sizes = dict(self._node.database.list_sender_shards(account, first_round)) | {key: size}
         if (
             len(sizes) > MAX_UNCERTIFIED_SHARDS_PER_MEMBER
             if purpose == "update"
-            else sum(sizes.values()) > MAX_UNCOMMITTED_SHARDS_PER_REPAIRER * self._node.quota.max_file_bytes
+            else sum(sizes.values()) > MAX_UNCOMMITTED_SHARDS_PER_MEMBER * self._node.quota.max_file_bytes
         ):
-            message = f"{peer.name} already has {len(sizes) - 1} shards here that the ledger has not assigned"
+            message = f"{account} already has {len(sizes) - 1} shards here that the ledger has not assigned"
             raise UnavailableError(message, "no_capacity")
 
     async def admit(
@@ -171,6 +130,8 @@ class Uploads:
                 f"got shard_index={claim.shard_index} with {length} bytes, "
                 f"expected an index below {geometry.shard_count} and {geometry.shard_bytes} bytes"
             )
+        if isinstance(request, StoreRepairedShard):
+            await self._move_admission.check_move(peer, request)
         # Every refusal but round_closed may come from a replica that is a moment behind.
         if (refusal := self._find_refusal(peer, request, key)) and refusal.code != "round_closed":
             await node.follower.wait_until(
@@ -184,16 +145,15 @@ class Uploads:
             raise refusal
         if purpose != "repair":
             node.pacer.record_round_traffic()
-        if isinstance(request, StoreShard) and isinstance(request.authorization, SignedStatement):
-            self._record_statement(request.authorization)
         if key not in node.incoming and node.files.get_size(key) is None:
             await node.quota.check_capacity(size, purpose)
-        self._check_sender_limit(peer, key, size, purpose)
+        account = _get_account(peer, purpose)
+        self._check_sender_limit(account, key, size, purpose)
         try:
             image = node.files.create_image(blob, claim.shard_index, request.table)
             if not self._replica.is_assigned(get_position(blob.header), key):
                 delay = RELOCATION_CHECK_SECONDS if purpose == "repair" else COLLECTION_DELAY_SECONDS
-                node.database.add_unassigned(key, size, peer.name, time.time() + delay)
+                node.database.add_unassigned(key, size, account, time.time() + delay)
         except ShardHashError as error:
             raise InvalidInputError(str(error)) from None
         except sqlite3.OperationalError as error:
@@ -201,8 +161,8 @@ class Uploads:
         if purpose == "model" and key not in node.incoming:
             # Readers are waiting for this round to end, so the node must learn of it at once.
             node.start_task(node.follower.wait_for_round_end(key.round_number, MODEL_WAIT_SECONDS))
-        self._uploads[id(image.data)] = _Upload(peer.name, claim, key, image, purpose)
-        self._upload_counts[peer.name] += 1
+        self._uploads[id(image.data)] = _Upload(account, claim, key, image, purpose)
+        self._upload_counts[account] += 1
         node.incoming[key] += 1
         if purpose == "update" and node.files.get_size(key) is None:
             node.cache.arriving.setdefault(
@@ -212,7 +172,7 @@ class Uploads:
 
     def end_upload(self, body: memoryview) -> None:
         node, upload = self._node, self._uploads.pop(id(body))
-        self._upload_counts[upload.peer_name] -= 1
+        self._upload_counts[upload.account] -= 1
         node.incoming -= Counter([upload.key])
         arrival = node.cache.arriving.pop((upload.claim.blob, upload.key.shard_index), None)
         if arrival and not arrival.done():

@@ -1,0 +1,39 @@
+"""Which holders of a blob may repair it. A repairer reads the whole ciphertext and names the new holders."""
+
+from collections.abc import Iterable
+from itertools import groupby
+
+from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.config import Config
+from fedvault.formats.state import BlobEntry
+
+
+def is_former_reader(config: Config, member: str, header: BlobHeader) -> bool:
+    """Return whether `member` may have the key of a blob that it is no longer entitled to read."""
+    is_foreign_update = not header.is_model and header.member != member
+    return is_foreign_update and header.round_number <= config.last_read_rounds.get(member, -1)
+
+
+def select_repairers(config: Config, entry: BlobEntry, shard_indexes: Iterable[int]) -> list[int]:
+    """Return the ids of the holders that may rebuild `shard_indexes`, in the order of their turns.
+
+    A member can make a repair of its own shards due at will, and a former reader could decrypt the blob. So
+    their nodes are added, a former reader's last, only while the blob would survive the failure of every
+    repairer before them. A blob that can be rebuilt then always has a correct repairer.
+    """
+    affected_members = {config.node_owners[entry.holders[index]].name for index in shard_indexes}
+    if not affected_members:
+        return []
+    sources = [node_id for node_id in entry.holders if config.nodes[node_id].state != "lost"]
+    ranks = {
+        node_id: (is_former_reader(config, owner.name, entry.blob.header), affected_members == {owner.name})
+        for node_id in sources
+        if (owner := config.node_owners[node_id]).state == "active"
+    }
+    candidates = sorted(ranks, key=lambda node_id: (ranks[node_id], config.nodes[node_id].state != "active"))
+    repairers: list[int] = []
+    for _, node_ids in groupby(candidates, ranks.get):
+        repairers += node_ids
+        if len(sources) - len(repairers) < entry.blob.header.code.data_shards:
+            break
+    return repairers

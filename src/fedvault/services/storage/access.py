@@ -1,0 +1,91 @@
+"""Who may get a blob's ciphertext from this node."""
+
+from fedvault.disk.assignments import Assignment, get_position
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Identity
+from fedvault.formats.encoding import Tag
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.storage_requests import DamageReport, RebuildShard
+from fedvault.ledger.repair import find_movable_shards
+from fedvault.ledger.repairers import select_repairers
+from fedvault.services.storage.cache import is_in_use
+from fedvault.services.storage.node import Node
+from fedvault.shards.errors import describe_blob
+
+# A refusal may come from a replica that is a moment behind the peer's.
+STATE_WAIT_SECONDS = 2.0
+
+
+def _find_due_repair(
+    node: Node, repairer_name: str, blob: Blob, report: DamageReport | None
+) -> Assignment | None:
+    """Return this node's assignment of `blob` if the node `repairer_name` may rebuild the shard of `report`
+    or, without a report, the shards that have to move.
+    """
+    config, assignment = node.replica.config, node.database.find_assignment(get_position(blob.header))
+    if assignment is None or assignment.entry.blob != blob:
+        return None
+    entry = assignment.entry
+    repairer_id = next((item for item in entry.holders if config.nodes[item].name == repairer_name), None)
+    shard_indexes = find_movable_shards(config, entry)
+    if report is not None:
+        if report.shard_index >= len(entry.holders):
+            return None
+        holder, claim = (
+            config.nodes[entry.holders[report.shard_index]],
+            (blob, report.shard_index, repairer_id),
+        )
+        if holder.state != "active" or not is_signature_valid(
+            holder.endpoint.public_key, Tag.DAMAGE, node.consortium_id, claim, report.signature
+        ):
+            return None
+        shard_indexes = [report.shard_index]
+    return assignment if repairer_id in select_repairers(config, entry, shard_indexes) else None
+
+
+def _may_read(node: Node, peer: Identity, blob: Blob, report: DamageReport | None) -> bool:
+    config, header = node.replica.config, blob.header
+    is_current = is_in_use(blob, node.replica.state.round)
+    match peer.role:
+        case "auditor":
+            return True
+        case "member":
+            return header.is_model or header.member == peer.organization or config.update_readers == "members"
+        case "aggregator":
+            # A replica that knows a new aggregator has reached the round of its appointment.
+            return is_current
+        case "storage":
+            is_mirror = header.is_model and is_current and peer.organization in config.active_members
+            return is_mirror or _find_due_repair(node, peer.name, blob, report) is not None
+    return False
+
+
+async def authorize_read(node: Node, peer: Identity, blob: Blob, report: DamageReport | None) -> None:
+    """Raise RefusedError unless `peer` may read `blob`.
+
+    The header is the reader's claim here. A shard is served only if its shard root commits to it.
+    """
+    timeout = STATE_WAIT_SECONDS if peer.role == "storage" or blob.header.is_model else 0
+    if not await node.follower.wait_until(lambda: _may_read(node, peer, blob, report), timeout):
+        raise RefusedError(f"{peer.name} may not read {describe_blob(blob.header)}")
+
+
+async def authorize_rebuild(node: Node, peer: Identity, request: RebuildShard) -> Assignment:
+    """Return this node's assignment if it may rebuild that shard, and `peer` holds it; raise RefusedError."""
+
+    def find_assignment() -> Assignment | None:
+        nodes = node.replica.config.nodes
+        assignment = _find_due_repair(node, nodes[node.node_id].name, request.blob, request.report)
+        is_holder = (
+            assignment and nodes[assignment.entry.holders[request.report.shard_index]].name == peer.name
+        )
+        return assignment if is_holder else None
+
+    await node.follower.wait_until(lambda: find_assignment() is not None, STATE_WAIT_SECONDS)
+    if (assignment := find_assignment()) is None:
+        raise RefusedError(
+            f"this node may not rebuild shard_index={request.report.shard_index} "
+            f"of {describe_blob(request.blob.header)} for {peer.name}"
+        )
+    return assignment

@@ -1,0 +1,108 @@
+"""Repair in place: another holder rebuilds a damaged shard and returns only that shard.
+
+Nobody can check a report of damage, so it must not entitle the reporter to the blob's other shards.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+
+from fedvault.client.hedging import compute_transfer_timeout
+from fedvault.disk.assignments import Assignment
+from fedvault.disk.shard_files import ShardImage
+from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
+from fedvault.formats.config import Identity
+from fedvault.formats.encoding import Tag
+from fedvault.formats.storage_requests import DamageReport, RebuildShard
+from fedvault.ledger.repairers import is_former_reader, select_repairers
+from fedvault.network.server import Reply
+from fedvault.services.storage.access import authorize_rebuild
+from fedvault.services.storage.node import Node
+from fedvault.services.storage.pacer import BUSY_BYTES_PER_SECOND, MAX_PAUSE_SECONDS
+from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.shards.errors import InvalidBlobError, ShardHashError, describe_blob
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_chunks
+
+
+class Restorer:
+    """Both sides of RebuildShard: it obtains this node's damaged shards, and rebuilds those of others."""
+
+    def __init__(self, node: Node, rebuilder: Rebuilder) -> None:
+        self._node, self._rebuilder = node, rebuilder
+        # The member with the least total is asked next, so a slow one gets only an equal share of the time.
+        self._waited_seconds: defaultdict[str, float] = defaultdict(float)
+        # A member's lock is held until its shard is sent, which bounds the memory that it can occupy.
+        self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def _request_shard(self, assignment: Assignment, repairer_id: int) -> ShardImage:
+        node, blob, shard_index = self._node, assignment.entry.blob, assignment.shard_index
+        config, geometry = node.replica.config, Geometry(blob.header)
+        signature = node.key.sign(Tag.DAMAGE, node.consortium_id, (blob, shard_index, repairer_id))
+        request = RebuildShard(blob, DamageReport(shard_index, signature))
+        pause_seconds = min(MAX_PAUSE_SECONDS, blob.header.length / BUSY_BYTES_PER_SECOND)
+        timeout = compute_transfer_timeout(geometry.shard_bytes) + pause_seconds
+        endpoint, member = config.nodes[repairer_id].endpoint, config.node_owners[repairer_id].name
+        data, start_time = node.files.buffers.allocate(geometry.shard_bytes), time.monotonic()
+        # A request in progress counts with its whole timeout, so concurrent repairs ask other members.
+        self._waited_seconds[member] += timeout
+        try:
+            table = await node.pool.call(endpoint, request, bytes, into=data, timeout=timeout)
+        finally:
+            self._waited_seconds[member] += time.monotonic() - start_time - timeout
+        try:
+            image = node.files.create_image(blob, shard_index, table)
+            await asyncio.to_thread(verify_chunks, blob.header, table, shard_index, geometry.stripes, data)
+        except ShardHashError as error:
+            raise UnavailableError(f"a node of {member!r} rebuilt wrong bytes: {error}") from None
+        image.data[:] = data
+        return image
+
+    async def obtain_own_shard(self, assignment: Assignment) -> ShardImage:
+        """Return the verified shard of `assignment`, from the first repairer that can rebuild it.
+
+        Raise InvalidBlobError if every repairer finds the encoding invalid, and otherwise UnavailableError.
+        """
+        config, header = self._node.replica.config, assignment.entry.blob.header
+
+        def rank_repairer(node_id: int) -> tuple[bool, float]:
+            member = config.node_owners[node_id].name
+            return is_former_reader(config, member, header), self._waited_seconds[member]
+
+        repairers = sorted(
+            select_repairers(config, assignment.entry, [assignment.shard_index]), key=rank_repairer
+        )
+        description = describe_blob(header)
+        errors: list[FedvaultError] = []
+        for repairer_id in repairers:
+            try:
+                return await self._request_shard(assignment, repairer_id)
+            except FedvaultError as error:
+                errors.append(error)
+        if errors and all(isinstance(error, IntegrityError) for error in errors):
+            raise InvalidBlobError(f"the shards of {description} are not a valid encoding for any repairer")
+        cause = f"; last failure: {errors[-1]}" if errors else ""
+        raise UnavailableError(f"none of the {len(repairers)} repairers of {description} succeeded{cause}")
+
+    async def _rebuild_shard(self, assignment: Assignment, report: DamageReport) -> ShardImage:
+        try:
+            images = await self._rebuilder.obtain_shards(assignment, [report.shard_index], report)
+        except InvalidBlobError:
+            raise
+        except IntegrityError as error:
+            # The caller takes the code `integrity` for an invalid blob, and this is only a source's fault.
+            raise UnavailableError(str(error)) from None
+        return images[report.shard_index]
+
+    async def answer_request(self, peer: Identity, request: RebuildShard) -> Reply:
+        node = self._node
+        assignment = await authorize_rebuild(node, peer, request)
+        lock = self._member_locks[peer.organization]
+        await lock.acquire()
+        try:
+            image = await self._rebuild_shard(assignment, request.report)
+        except BaseException:
+            lock.release()
+            raise
+        node.counters["shards_rebuilt_for_peers"] += 1
+        return Reply(image.table, image.data, lock.release)

@@ -1,0 +1,71 @@
+"""A repairer commits its moves while a faulty one races it. The ledger and the replica are the real ones."""
+
+import asyncio
+from types import SimpleNamespace
+
+from fedvault.client.hedging import NodeHealth
+from fedvault.disk.assignments import AssignmentDatabase
+from fedvault.formats.blobs import Code
+from fedvault.formats.governance import SetParameters
+from fedvault.formats.repair import Relocation
+from fedvault.services.storage.pacer import Pacer
+from fedvault.services.storage.relocations import Relocator
+from fedvault.services.storage.replica import LedgerReplica
+from tests.support.consortium import Consortium, get_key
+from tests.support.governance import commit_changes
+from tests.support.repair import (
+    create_move,
+    create_relocation_record,
+    create_state_record,
+    create_update_on_nodes,
+    get_entry,
+)
+
+
+def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
+    """Each blob is on nodes 0, 2, 4 and 6. Nodes 4 and 6 are lost, node 0 repairs, and node 2 races it."""
+    consortium = Consortium(6)
+    ledger = consortium.create_ledger()
+    commit_changes(consortium, ledger, SetParameters(code=Code(2, 2)))
+    consortium.run_round(ledger)
+    members = list(ledger.head.config.active_members)
+    for member in members:
+        consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, member, [0, 2, 4, 6]))
+    for node_id in (4, 6):
+        consortium.commit(ledger, create_state_record(consortium, ledger.head, node_id, "lost"))
+    database = AssignmentDatabase(":memory:")
+    replica = LedgerReplica(consortium.genesis, "member-00-storage-0", database, lambda key: None)
+
+    async def submit_after_the_race(record):
+        entry = record.relocations[0].entry
+        if len(record.relocations) > 1:
+            arguments = consortium, ledger.head, entry
+            move = create_move(*arguments, 2, 5)
+            consortium.commit(ledger, create_relocation_record(*arguments, move, repairer_id=2))
+        return consortium.commit(ledger, record)
+
+    async def wait_for_height(height, timeout):
+        if blocks := ledger.store.blocks[replica.header.height + 1 :]:
+            replica.apply_blocks(blocks)
+
+    node = SimpleNamespace(
+        node_id=0,
+        key=get_key("member-00", "storage-0"),
+        consortium_id=consortium.consortium_id,
+        replica=replica,
+        database=database,
+        ledger=SimpleNamespace(submit_record=submit_after_the_race, head=ledger.head),
+        follower=SimpleNamespace(wait_for_height=wait_for_height),
+        pacer=Pacer(),
+        repair_needed=asyncio.Event(),
+    )
+    replica.apply_blocks(ledger.store.blocks[1:])
+    relocator = Relocator(node, NodeHealth())
+    for member in members:
+        entry = get_entry(ledger, 2, member)
+        moves = (create_move(consortium, ledger.head, entry, *target) for target in ((2, 8), (3, 10)))
+        relocator.queue_relocation(Relocation(entry, tuple(moves)))
+    asyncio.run(relocator.commit_batch())
+    holders = [get_entry(ledger, 2, member).holders for member in members]
+    assert holders == [(0, 2, 5, 10)] + [(0, 2, 8, 10)] * 5
+    assert not relocator.pending
