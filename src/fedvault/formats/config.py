@@ -1,7 +1,7 @@
 """The consortium's membership and parameters. Governance records replace the whole value."""
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Annotated, Literal, TypeAlias
 
 import msgspec
@@ -24,6 +24,18 @@ DEFAULT_KEY_ROTATION_ROUNDS = 144
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Base of the types that people also read as JSON: a map of the fields that differ from their default."""
+
+    def __post_init__(self) -> None:
+        # msgspec omits a field only if it is the very object of its default, and not if it merely equals it.
+        for name, default in _get_defaults(type(self)):
+            if (value := getattr(self, name)) is not default and value == default:
+                msgspec.structs.force_setattr(self, name, default)
+
+
+@cache
+def _get_defaults(document_type: type) -> list[tuple[str, object]]:
+    fields = msgspec.structs.fields(document_type)
+    return [(field.name, field.default) for field in fields if field.default is not msgspec.NODEFAULT]
 
 
 class Endpoint(Document, frozen=True):
