@@ -1,6 +1,5 @@
 """Fixtures for tests with real processes. The harness is imported on use, so unit tests do not load it."""
 
-import os
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -12,9 +11,9 @@ MAX_WORKER_COUNT = 16
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
     """A cluster test keeps about two cores busy, but on a small machine it also waits for timers."""
-    from fedvault.cli.resources import read_available_memory
+    from fedvault.host_resources import count_usable_cores, read_available_memory
 
-    worker_count = max(2, len(os.sched_getaffinity(0)) // 2)
+    worker_count = max(2, count_usable_cores() // 2)
     return max(1, min(worker_count, read_available_memory() // WORKER_MEMORY_BYTES, MAX_WORKER_COUNT))
 
 

@@ -64,7 +64,8 @@ def run_doctor(cluster, home, expected_status):
     findings = cluster.run_cli("doctor", home=home, expected_status=expected_status)["findings"]
     problems = [item for item in findings if item["level"] != "ok"]
     assert all(item["fix"] for item in problems)
-    return {(item["check"], item["level"]): item["message"] for item in problems}
+    # The findings of the check `host` depend on the machine that runs the test.
+    return {(item["check"], item["level"]): item["message"] for item in problems if item["check"] != "host"}
 
 
 def test_metrics_health_and_doctor_follow_failures(cluster):

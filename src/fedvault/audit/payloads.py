@@ -25,6 +25,7 @@ from fedvault.audit.bundle import open_regular_file
 from fedvault.audit.checks import Check, CheckError
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
+from fedvault.host_resources import count_usable_cores
 from fedvault.worker_processes import initialize_worker
 
 RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
@@ -134,7 +135,7 @@ def _compute_range_in_worker(computation: Computation, start: int) -> RangeResul
 
 
 def _get_worker_count(requested_count: int | None) -> int:
-    return requested_count or min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
+    return requested_count or min(count_usable_cores(), MAX_WORKER_COUNT)
 
 
 def start_processes(

@@ -34,6 +34,7 @@ from fedvault.buffers import create_memory_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.statements import Manifest
+from fedvault.host_resources import read_memory_limit
 
 MAX_MEMORY_FRACTION = 0.5
 LOCKED_RANGE_ELEMENTS = 4 * RANGE_ELEMENTS
@@ -130,7 +131,7 @@ class LiveMeasurer:
 
     def _create_copies(self, stack: ExitStack, manifest: Manifest) -> dict[str, _SharedArray]:
         byte_count = self._update_layout.element_count * self._update_layout.dtype.itemsize
-        max_bytes = int(MAX_MEMORY_FRACTION * os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE)
+        max_bytes = int(MAX_MEMORY_FRACTION * read_memory_limit())
         if (total_bytes := len(manifest.inputs) * byte_count) > max_bytes:
             raise InvalidInputError(
                 f"the trimmed mean of round {manifest.round_number} needs {total_bytes} bytes of memory, "

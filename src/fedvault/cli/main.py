@@ -14,6 +14,7 @@ import click
 from fedvault.cli.options import format_examples
 from fedvault.cli.output import escape_text, print_json
 from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, UnavailableError
+from fedvault.host_resources import raise_descriptor_limit
 
 # Command name: "module:attribute" in fedvault.cli.commands. `--help` imports every such module.
 COMMANDS = {
@@ -133,6 +134,7 @@ def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) == signal.SIG_DFL:
             signal.signal(signal_number, signal.default_int_handler)
+    raise_descriptor_limit()
     sys.unraisablehook = repeat_ignored_interrupt
     exit_status = run_command(sys.argv[1:])
     # The interpreter's final collections would otherwise traverse every object of every imported module.

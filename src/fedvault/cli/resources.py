@@ -1,32 +1,19 @@
 """The check of free disk and memory before a demo or benchmark."""
 
-import re
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 from rich.filesize import decimal
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
+from fedvault.host_resources import read_available_memory
 
 SERVER_MEMORY_BYTES = 35 * 10**6
 SERVER_DISK_BYTES = 2 * 10**6
 # In payloads: a submitting member holds a model, an update, its copy and its shards.
 WORKER_MEMORY_PAYLOADS = 6
 AGGREGATOR_MEMORY_PAYLOADS = 16
-
-_CGROUP_LIMIT_PATHS = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
-
-
-def read_available_memory() -> int:
-    match = re.search(r"MemAvailable:\s+(\d+) kB", Path("/proc/meminfo").read_text())
-    assert match
-    limits = [int(match[1]) * 1024]
-    for path in _CGROUP_LIMIT_PATHS:
-        with suppress(OSError, ValueError):
-            limits.append(int(Path(path).read_text()))
-    return min(limits)
 
 
 def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_count: int) -> None:

@@ -21,9 +21,12 @@ from fedvault.founding.ceremony import check_approvals
 from fedvault.founding.identity import list_decryption_keys, list_signing_keys
 from fedvault.governance.key_history import find_history_gaps
 from fedvault.ledger import risks
+from fedvault.network.limits import Limits
+from fedvault.network.resolver import Resolver
+from fedvault.operations.host_checks import HostWarning, check_host, check_own_addresses
 from fedvault.operations.probes import Probe, fetch_head, list_servers, probe_servers
 from fedvault.shards.keys import derive_encryption_public_key
-from fedvault.tasks import run_with_timeout
+from fedvault.tasks import run_with_timeout, start_tasks
 
 MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20
@@ -273,10 +276,19 @@ async def _check_history(session: Session, head: Head, timeout: float) -> list[F
     return findings or [Finding("history", "ok", "every auditor has every generation of the group keys")]
 
 
+def _create_host_finding(warning: HostWarning) -> Finding:
+    return Finding("host", "warning", warning.message, warning.fix)
+
+
 async def _check_consortium(session: Session, timeout: float) -> list[Finding]:
     head, has_quorum = await fetch_head(session.ledger, timeout * 3 / 8)
-    probes = await probe_servers(session.query_pool, list_servers(head.config), timeout / 2)
-    findings = [*_check_membership(session, head), *check_risks(head.config)]
+    servers = list_servers(head.config)
+    own_addresses = [server.endpoint.address for server in servers if server.member == session.home.name]
+    resolver = Resolver(limits=Limits(lookup_timeout=timeout / 2))
+    async with start_tasks(check_own_addresses(own_addresses, resolver)) as (address_check,):
+        probes = await probe_servers(session.query_pool, servers, timeout / 2)
+        findings = [*map(_create_host_finding, await address_check)]
+    findings += [*_check_membership(session, head), *check_risks(head.config)]
     if has_quorum and head.config.version > 1:
         findings += await _check_history(session, head, timeout / 2)
     for probe in probes:
@@ -295,6 +307,7 @@ def diagnose_home(directory: Path, data_directories: Sequence[Path], timeout: fl
     findings = [
         *_check_genesis(home),
         *_check_key_files(home),
+        *map(_create_host_finding, check_host()),
         *map(_check_disk, (directory, *data_directories)),
     ]
     for checked_directory in (directory, *data_directories):

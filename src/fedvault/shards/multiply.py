@@ -1,4 +1,4 @@
-"""The product of a GF(2^8) matrix and chunks, by ISA-L or, where the pyeclib wheel lacks it, by numpy."""
+"""The product of a GF(2^8) matrix and chunks, by ISA-L or, where that is missing, by numpy."""
 
 import ctypes
 from collections.abc import Sequence
@@ -46,14 +46,14 @@ def _get_addresses(views: Sequence[memoryview], flags: int) -> "ctypes.Array[cty
 
 @cache
 def load_isal() -> ctypes.CDLL | None:
-    """Return the ISA-L library bundled in the pyeclib wheel, or None if this platform's wheel has none."""
+    """Return the ISA-L library of the pyeclib wheel or else of the system, or None if neither has one."""
     specification = find_spec("pyeclib")
-    if specification is None or not specification.submodule_search_locations:
+    directories = (specification.submodule_search_locations if specification else None) or []
+    paths = [path for directory in directories for path in glob(escape(directory) + ".libs/libisal*.so*")]
+    try:
+        library = ctypes.CDLL(paths[0] if paths else "libisal.so.2")
+    except OSError:
         return None
-    paths = glob(escape(specification.submodule_search_locations[0]) + ".libs/libisal*.so*")
-    if not paths:
-        return None
-    library = ctypes.CDLL(paths[0])
     integer, pointer = ctypes.c_int, ctypes.c_void_p
     library.ec_init_tables.argtypes = (integer, integer, pointer, pointer)
     library.ec_init_tables.restype = None

@@ -9,7 +9,10 @@ from tests.unit.network.support import run_async
 
 def create_head(round_number):
     state = SimpleNamespace(round=SimpleNamespace(number=round_number))
-    return SimpleNamespace(state=state, header=SimpleNamespace(height=round_number))
+    round_config = SimpleNamespace(awaits_keys=False)
+    return SimpleNamespace(
+        state=state, round_config=round_config, header=SimpleNamespace(height=round_number)
+    )
 
 
 @run_async

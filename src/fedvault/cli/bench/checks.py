@@ -1,7 +1,5 @@
 """The check of a benchmark's model against the updates that its members generated."""
 
-import os
-
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.synthetic import generate_update
 from fedvault.cli import reference
@@ -9,6 +7,7 @@ from fedvault.cli.bench.traffic import Traffic
 from fedvault.client.api import Client
 from fedvault.client.results import Model
 from fedvault.errors import IntegrityError
+from fedvault.host_resources import count_usable_cores
 
 CHECK_BLOCK_ELEMENTS = 2**19
 MAX_CHECK_THREADS = 8
@@ -57,7 +56,7 @@ def fetch_checked_model(auditor: Client, parent: Model, traffic: Traffic, timeou
         )
         return _split_elements(layout, payload)
 
-    thread_count = min(MAX_CHECK_THREADS, len(os.sched_getaffinity(0)))
+    thread_count = min(MAX_CHECK_THREADS, count_usable_cores())
     expected = reference.compute_clipped_mean(
         _split_elements(model_layout, parent.payload), weights, get_update, thread_count
     )

@@ -1,6 +1,5 @@
 """A benchmark from start to end: a temporary cluster, a warm-up round and the timed rounds."""
 
-import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -26,6 +25,7 @@ from fedvault.cluster.temporary import create_guarded_directory
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
 from fedvault.founding.settings import Settings
+from fedvault.host_resources import count_usable_cores
 
 SETTLE_SECONDS = 3.0
 
@@ -141,7 +141,7 @@ def run_scenario(
             "members": len(settings.members),
             "update_bytes": benchmark.genesis.update_length,
             "model_bytes": len(benchmark.model.payload),
-            "cores": len(os.sched_getaffinity(0)),
+            "cores": count_usable_cores(),
             "scale": conditions.scale,
             "traffic": asdict(conditions.traffic),
             "network": _describe_network(benchmark),

@@ -1,6 +1,5 @@
 """Rounds on a temporary cluster, followed by a conflict, a revocation, node failures and an offline audit."""
 
-import os
 import time
 from concurrent.futures import Executor, as_completed
 from contextlib import ExitStack
@@ -34,6 +33,7 @@ from fedvault.disk.home import read_genesis
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.genesis import Genesis
 from fedvault.founding.settings import RoundSettings
+from fedvault.host_resources import count_usable_cores
 
 MAX_WORKER_COUNT = 8
 # One machine does the work of all members, which can take longer than the default deadline.
@@ -189,7 +189,7 @@ def _start_cluster(directory: Path, options: DemoOptions, worker_count: int) -> 
 
 def run_demo(options: DemoOptions) -> dict[str, Any]:
     """Return the demo's JSON result. Raise IntegrityError if any promise does not hold."""
-    worker_count = min(len(os.sched_getaffinity(0)), options.member_count, MAX_WORKER_COUNT)
+    worker_count = min(count_usable_cores(), options.member_count, MAX_WORKER_COUNT)
     with ExitStack() as stack:
         # The workers fork before this process has threads or the guard's pipe, and end before the cleanup.
         workers = stack.enter_context(start_workers(worker_count))

@@ -22,6 +22,7 @@ from fedvault.formats.encoding import decode_union
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.sizes import divide_rounding_up, round_up
+from fedvault.host_resources import count_usable_cores, read_memory_limit
 from fedvault.services.aggregator import commands
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
@@ -31,6 +32,7 @@ MAX_WORKER_COUNT = 12
 MIN_BYTES_PER_WORKER = 4 * 2**20
 SLOTS_PER_WORKER = 2
 MAX_SLOT_BYTES = 1300 * 10**6
+MAX_SLOT_MEMORY_FRACTION = 0.25
 
 
 class WorkerLostError(Exception):
@@ -106,11 +108,12 @@ class WorkerPool:
             PayloadLayout(genesis.spec, "float32"),
         )
         size_limit = max(1, self.update_layout.length // MIN_BYTES_PER_WORKER)
-        self._worker_count = min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)), size_limit)
+        self._worker_count = min(MAX_WORKER_COUNT, count_usable_cores(), size_limit)
         model_bytes = round_up(self.model_layout.length, HUGE_PAGE_BYTES)
         slot_bytes = round_up(self.update_layout.length, HUGE_PAGE_BYTES)
+        max_slot_bytes = min(MAX_SLOT_BYTES, int(MAX_SLOT_MEMORY_FRACTION * read_memory_limit()))
         slot_count = max(
-            2, min(SLOTS_PER_WORKER * max(self._worker_count, 8 // size_limit), MAX_SLOT_BYTES // slot_bytes)
+            2, min(SLOTS_PER_WORKER * max(self._worker_count, 8 // size_limit), max_slot_bytes // slot_bytes)
         )
         self.model_offsets = (0, model_bytes)
         self._slots_start = 2 * model_bytes
