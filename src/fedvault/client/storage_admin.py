@@ -40,9 +40,13 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 class RepairStatus(msgspec.Struct, frozen=True):
-    """Pending shards are damaged, or on a lost or draining node. A node that is only down causes none."""
+    """Pending shards are damaged, or on a lost or draining node. A node that is only down causes none.
+
+    `blocked_shard_count` of them have no active node to move to within the caps.
+    """
 
     pending_shard_count: int
+    blocked_shard_count: int
     pending_bytes: int
     bytes_per_second: float
     remaining_seconds: float | None
@@ -159,6 +163,7 @@ async def get_storage_status(session: Session) -> StorageStatus:
     rate = sum(report.repair_rate for report in reports.values()) if pending_bytes else 0.0
     repair = RepairStatus(
         sum(page.pending_shard_count for page in pages),
+        sum(page.blocked_shard_count for page in pages),
         pending_bytes,
         rate,
         pending_bytes / rate if rate else None,

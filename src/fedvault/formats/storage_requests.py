@@ -171,7 +171,8 @@ class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):
 
 class HealthPage(Struct, frozen=True):
     """`degraded_count` includes `unreadable_count`. Pending shards are those that repair restores or moves:
-    the damaged ones, and those on lost or draining nodes. `next` is None on the last page.
+    the damaged ones, and those on lost or draining nodes. Blocked shards are pending, but the caps leave
+    them no active node, so their blobs count as degraded. `next` is None on the last page.
     """
 
     blob_count: Unsigned
@@ -179,6 +180,7 @@ class HealthPage(Struct, frozen=True):
     unreadable_count: Unsigned
     missing_shard_count: Unsigned
     pending_shard_count: Unsigned
+    blocked_shard_count: Unsigned
     pending_bytes: Unsigned
     next: BlobName | None
 

@@ -6,6 +6,8 @@ from fedvault.formats.config import Config
 from fedvault.formats.encoding import decode
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import BlobName, HealthPage, ScanBlobs
+from fedvault.ledger.config_rules import count_slots
+from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, build_key
 from fedvault.shards.geometry import Geometry
@@ -14,9 +16,17 @@ from fedvault.shards.geometry import Geometry
 PAGE_SIZE = 2000
 
 
+def _count_blocked_shards(config: Config, entry: BlobEntry, active: set[int]) -> int:
+    holders = active.intersection(entry.holders)
+    pending_count = len(entry.holders) - len(holders)
+    return pending_count - len(select_nodes(config, config.storage, holders, active, pending_count))
+
+
 def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> HealthPage:
     lost = {node.node_id for node in config.nodes.values() if node.state == "lost"}
     inactive = {node.node_id for node in config.nodes.values() if node.state != "active"}
+    active = config.nodes.keys() - inactive
+    slot_count = count_slots(config.members, config.storage.member_cap, config.storage.region_cap)
     unavailable = lost.union(request.unavailable_nodes)
     damaged = defaultdict(set)
     for node_id, name in request.damaged:
@@ -25,13 +35,17 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
     rows = store.scan_values(start, build_key(Table.BLOB, 2**63), PAGE_SIZE + 1)
     entries = [decode(value, BlobEntry) for _, value in rows]
     degraded_count = unreadable_count = missing_shard_count = pending_shard_count = pending_bytes = 0
+    blocked_shard_count = 0
     for entry in entries[:PAGE_SIZE]:
         header = entry.blob.header
         missing, pending = unavailable.intersection(entry.holders), inactive.intersection(entry.holders)
         if damaged_nodes := damaged.get((header.round_number, header.member)):
             missing |= damaged_nodes.intersection(entry.holders)
             pending |= damaged_nodes.intersection(entry.holders)
-        degraded_count += bool(missing)
+        is_short = header.code.shard_count > slot_count
+        blocked_count = _count_blocked_shards(config, entry, active) if is_short else 0
+        blocked_shard_count += blocked_count
+        degraded_count += bool(missing or blocked_count)
         unreadable_count += len(missing) > header.code.parity_shards
         missing_shard_count += len(missing)
         if pending:
@@ -46,6 +60,7 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
         unreadable_count,
         missing_shard_count,
         pending_shard_count,
+        blocked_shard_count,
         pending_bytes,
         next_name,
     )

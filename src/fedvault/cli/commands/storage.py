@@ -42,6 +42,11 @@ def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
         else:
             remaining = timedelta(seconds=min(round(repair.remaining_seconds), 10**9))
             yield f"{pending} at {format_bytes(repair.bytes_per_second)}/s, {remaining} remaining"
+    if repair.blocked_shard_count:
+        yield (
+            f"{repair.blocked_shard_count} shards cannot move: the caps leave them no active node. Keep "
+            "draining nodes running, and add or reinstate nodes, or raise member_cap or region_cap."
+        )
     for blob in status.invalid_blobs:
         yield f"Invalid encoding, not repairable: round {blob.round}, {blob.member or 'the model'}"
     used_bytes = sum(node.used_bytes or 0 for node in status.nodes)
