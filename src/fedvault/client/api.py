@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fedvault.arguments import Adapter, RoundNumber, check_arguments
 from fedvault.client import blob_reads, ledger_reads, results, submission
+from fedvault.client.lineage import Origin, read_modification_time
 from fedvault.client.session import Session
 from fedvault.disk.home import Home
 from fedvault.errors import InvalidInputError
@@ -143,11 +144,12 @@ class Client:
             model_spec = replace(genesis.spec, dtype="float32")
             parent_fingerprint = blake3(build_payload(parent, model_spec, output=buffer)).digest()
         payload = build_payload(adapter, genesis.spec, skip_checks=skip_checks, output=buffer)
+        origin = Origin(parent is not None, read_modification_time(adapter))
 
         async def submit() -> results.Certificate:
             if (number := round_number) is None:
                 number = await submission.find_round_of_parent(session, payload, parent_fingerprint)
-            return await submission.submit_update(session, payload, number, skip_checks)
+            return await submission.submit_update(session, payload, number, skip_checks, origin)
 
         return self.run(submit(), timeout)
 

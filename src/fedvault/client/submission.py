@@ -290,7 +290,7 @@ def _check_member_home(session: Session) -> None:
 
 
 async def submit_update(
-    session: Session, payload: memoryview, round_number: int, skip_checks: bool, origin: Origin | None = None
+    session: Session, payload: memoryview, round_number: int, skip_checks: bool, origin: Origin
 ) -> results.Certificate:
     """Return the certificate of the canonical `payload` once it is saved. A retry returns the same one."""
     _check_member_home(session)
@@ -298,10 +298,8 @@ async def submit_update(
         raise InvalidInputError(
             f"the payload has {len(payload)} bytes, more than twice the size of the adapter spec"
         )
-    submission, log = (
-        _Submission(session, payload, round_number, origin or Origin(True, 0), skip_checks),
-        TrainingLog(session.home),
-    )
+    submission = _Submission(session, payload, round_number, origin, skip_checks)
+    log = TrainingLog(session.home)
     log.record_attempt(submission.fingerprint, round_number)
     certificate = await submission.run()
     log.delete_attempt(submission.fingerprint)
