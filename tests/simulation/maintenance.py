@@ -97,7 +97,4 @@ class Maintainer:
                     ranking = rank_nodes(head.config, consortium.consortium_id, round_number, member)
                     holder = select_new_holder(head.config, entry.holders, shard_index, ranking)
                     move = repair.create_move(consortium, head, entry, shard_index, holder)
-                    repairer_id = entry.holders[shard_index - 1]
-                    yield repair.create_relocation_record(
-                        consortium, head, entry, move, repairer_id=repairer_id
-                    )
+                    yield repair.create_relocation_record(consortium, head, entry, move)
