@@ -66,7 +66,7 @@ class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
 
 
 class ChallengeAnswer(Struct, frozen=True):
-    """The blob's hash table, and the BLAKE3 hash of the challenged chunks with the nonce as its key."""
+    """The blob's hash table, and the chunks' BLAKE3 hash, keyed by the nonce and the answering node."""
 
     table: bytes
     digest: Digest
