@@ -22,6 +22,8 @@ On the code without the signed holder list, the new check reported `replaced hol
 update and once for a model. The review had tested only updates.
 
 With that list, 5,000 further seeds with 4 validators, 1,200 with 7 and 200 with 10 had no failure.
+After the ledger restricted who may repair a blob, seed 224 with 7 validators failed: the simulated repairer was a removed
+member's node. With a permitted one, that seed passed, among 3,000 with 4 validators and 1,500 each with 6 and 7.
 
 The first 200 seeds took 11.9 and 11.2 s of CPU time, against 7.8 and 8.5 s in release 0.1, on a shared machine. They commit 20%
 more blocks. A profile showed no single cause, and I kept the size of the default sample.
