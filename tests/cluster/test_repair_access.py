@@ -30,6 +30,7 @@ from tests.support.storage import (
     call_node,
     list_shard_files,
     load_key,
+    locate_shards,
     set_node_states,
     wait_for_full_redundancy,
 )
@@ -128,6 +129,24 @@ def test_former_aggregator_gets_no_shard_but_its_own(create_cluster):
         set_node_states(cluster, [node.name], "draining")
         assert len(fetch_shards(cluster, repairer_caller, entry, read_directly)) == 4
         assert fetch_shards(cluster, caller, entry, read_directly) == []
+
+
+def test_former_readers_repair_what_no_other_holder_can(create_cluster):
+    """Only member-00 still reads updates, and its node is down."""
+    aggregation = {"aggregators": ["member-00"], "threshold": 1}
+    cluster = create_cluster(
+        7, storage_nodes=1, storage=SMALL_CODE, update_readers="members", aggregation=aggregation
+    )
+    cluster.run_round()
+    execute_proposal(cluster, "--set", "update_readers", "auditors")
+    assert len(read_head(cluster).config.former_readers) == 6
+    lost = next(name for name in locate_shards(cluster, 1, "member-00") if name != "member-00-storage-0")
+    cluster.kill("member-00-storage-0")
+    cluster.wipe(lost)
+    set_node_states(cluster, [lost], "lost")
+    wait_until(
+        lambda: all(lost not in locate_shards(cluster, 1, member) for member in cluster.members), interval=0.2
+    )
 
 
 def test_server_keys_read_only_the_model_of_the_current_round(cluster):
