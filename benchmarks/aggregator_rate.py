@@ -7,10 +7,10 @@ import time
 from contextlib import suppress
 
 from fedvault import Client
-from fedvault.cli.bench import usage
-from fedvault.cli.bench.scenario import SETTLE_SECONDS, run_benchmark_cluster
-from fedvault.cluster import control
-from fedvault.cluster.creation import create_default_settings
+from fedvault.local_cluster import control
+from fedvault.local_cluster.bench import usage
+from fedvault.local_cluster.bench.scenario import SETTLE_SECONDS, run_benchmark_cluster
+from fedvault.local_cluster.creation import create_default_settings
 
 CORE_COUNT = 8
 

@@ -57,8 +57,8 @@ def time_command(arguments, fingerprint, worker_count=0):
 def run_live_round(cluster_directory, member_count, rule, layout, connection):
     """Send the auditor's home and the fingerprints, and keep the cluster until a message arrives."""
     from fedvault import Client
-    from fedvault.adapters.synthetic import load_layout
     from fedvault.adapters.writer import save_adapter
+    from fedvault.local_cluster.synthetic import load_layout
     from tests.cluster.harness import run_cluster
 
     spec, payload = load_layout(layout)

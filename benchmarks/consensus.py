@@ -19,7 +19,7 @@ from fedvault.consensus.context import ValidatorSet
 from fedvault.consensus.settings import Settings
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import compute_fault_limit
-from fedvault.network.loop import run_event_loop
+from fedvault.runtime.loop import run_event_loop
 from fedvault.services.validator.service import run_validator
 from tests.support.validator_client import ValidatorClient
 from tests.support.validator_homes import create_validator_homes

@@ -26,11 +26,11 @@ import msgspec
 from benchmarks.repair import print_figures
 from benchmarks.synthetic_history import SyntheticHistory
 from fedvault import Client
-from fedvault.cli.bench import usage
 from fedvault.formats.repair import MAX_RECORD_MOVES
 from fedvault.formats.requests import SubmitRecord
+from fedvault.local_cluster.bench import usage
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.validator.data_directory import DATABASE_NAME
-from fedvault.tasks import gather_all
 from tests.cluster.harness import run_cluster, wait_until
 from tests.support.storage import set_node_states
 

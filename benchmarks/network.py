@@ -8,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from statistics import median
 
-from fedvault.cluster.creation import REGION_COUNT
-from fedvault.cluster.emulation.counters import read_overflow_count
-from fedvault.cluster.emulation.network import start_network
-from fedvault.cluster.emulation.profile import draw_topology, load_profile
+from fedvault.local_cluster.creation import REGION_COUNT
+from fedvault.local_cluster.emulation.counters import read_overflow_count
+from fedvault.local_cluster.emulation.network import start_network
+from fedvault.local_cluster.emulation.profile import draw_topology, load_profile
 
 PING_COUNT = 10
 RAMP_SECONDS, FLOW_SECONDS = 2.0, 3.0

@@ -24,14 +24,14 @@ import msgspec
 from blake3 import blake3
 
 from fedvault import Client
-from fedvault.buffers import BufferPool
-from fedvault.cli.bench import usage
-from fedvault.cli.bench.scenario import run_benchmark_cluster
 from fedvault.client import storage_admin
-from fedvault.cluster import control
-from fedvault.cluster.creation import create_default_settings
 from fedvault.formats.repair import RelocationRecord
 from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.local_cluster import control
+from fedvault.local_cluster.bench import usage
+from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
+from fedvault.local_cluster.creation import create_default_settings
+from fedvault.runtime.buffers import BufferPool
 
 TIMEOUT = 600
 # Above one takeover, so that a slow repair is timed and only a stalled one fails.

@@ -17,9 +17,9 @@ import numpy as np
 from blake3 import blake3
 
 from fedvault.aggregation.kernels import accumulate_updates
-from fedvault.buffers import BufferPool
 from fedvault.formats.blobs import BlobHeader, Code
 from fedvault.formats.sizes import round_up
+from fedvault.runtime.buffers import BufferPool
 from fedvault.shards.codec import decode_stripes, encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_chunks

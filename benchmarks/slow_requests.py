@@ -7,13 +7,13 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from fedvault.cli.bench.scenario import run_benchmark_cluster
-from fedvault.cluster import control
-from fedvault.cluster.creation import create_default_settings
 from fedvault.consensus.context import ValidatorSet
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import compute_fault_limit
 from fedvault.ledger.placement import rank_nodes
+from fedvault.local_cluster import control
+from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
+from fedvault.local_cluster.creation import create_default_settings
 
 SLOWDOWN = 20
 SLOW_RUN_SECONDS = 0.005

@@ -14,11 +14,6 @@ from multiprocessing import get_context
 
 from msgspec.structs import replace
 
-from fedvault.cluster.directory import ClusterDirectory
-from fedvault.disk.assignments import AssignmentDatabase
-from fedvault.disk.home import Home
-from fedvault.disk.ledger_database import LedgerDatabase
-from fedvault.disk.shard_files import ShardFiles, ShardKey, compute_file_size
 from fedvault.formats import merkle
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import Block, CommitProof, QuorumCertificate
@@ -35,12 +30,17 @@ from fedvault.formats.statements import (
     Statement,
     ValidatorSignatures,
 )
+from fedvault.home.directory import Home
 from fedvault.ledger.chain import Checkpoint, Ledger, build_history_key
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.repair import create_move_claim, select_new_holder
 from fedvault.ledger.tables import Table, build_key
+from fedvault.local_cluster.directory import ClusterDirectory
+from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.service import DATABASE_FILE_NAME
+from fedvault.services.storage.shard_files import ShardFiles, ShardKey, compute_file_size
 from fedvault.services.validator.data_directory import DATABASE_NAME
+from fedvault.services.validator.ledger_database import LedgerDatabase
 from tests.support.memory_store import MemoryStore
 
 RECORDS_PER_BLOCK = 6

@@ -9,8 +9,8 @@ from datetime import datetime
 from pathlib import Path
 from statistics import median
 
-from fedvault.cli.bench.scenario import run_benchmark_cluster
-from fedvault.cluster.creation import create_default_settings
+from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
+from fedvault.local_cluster.creation import create_default_settings
 
 
 def collect_events(benchmark, start):

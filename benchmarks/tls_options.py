@@ -15,10 +15,10 @@ from functools import partial
 
 from OpenSSL import SSL
 
-from fedvault.buffers import create_memory_file
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import tls
 from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, _ffi, _lib
+from fedvault.runtime.buffers import create_memory_file
 
 BODY_BYTES = 23 * CHUNK_BYTES
 BODY_COUNT = 100

@@ -18,9 +18,9 @@ from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Struct, encode
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.limits import Limits
-from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Reply, Server
+from fedvault.runtime.loop import run_event_loop
 
 SERVER_KEY, CLIENT_KEY = SigningKey(bytes([1]) * 32), SigningKey(bytes([2]) * 32)
 # Bodies rotate through this many bytes, so that they do not stay in the CPU cache.

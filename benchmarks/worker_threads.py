@@ -13,8 +13,8 @@ import numpy as np
 from fedvault import Client
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation.kernels import accumulate_updates
-from fedvault.cli.bench.scenario import run_benchmark_cluster
-from fedvault.cluster.creation import create_default_settings
+from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
+from fedvault.local_cluster.creation import create_default_settings
 
 MEMBER_COUNT, ROUND_NUMBER, TIMEOUT_SECONDS = 16, 1, 120
 SPAWN = multiprocessing.get_context("spawn")

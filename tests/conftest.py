@@ -11,7 +11,7 @@ MAX_WORKER_COUNT = 16
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
     """A cluster test keeps about two cores busy, but on a small machine it also waits for timers."""
-    from fedvault.host_resources import count_usable_cores, read_available_memory
+    from fedvault.runtime.host_resources import count_usable_cores, read_available_memory
 
     worker_count = max(2, count_usable_cores() // 2)
     return max(1, min(worker_count, read_available_memory() // WORKER_MEMORY_BYTES, MAX_WORKER_COUNT))

@@ -16,11 +16,11 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from fedvault.adapters.synthetic import load_layout
-from fedvault.cluster import control
-from fedvault.cluster.creation import create_cluster
-from fedvault.cluster.directory import ClusterDirectory
 from fedvault.founding.settings import convert_settings
+from fedvault.local_cluster import control
+from fedvault.local_cluster.creation import create_cluster
+from fedvault.local_cluster.directory import ClusterDirectory
+from fedvault.local_cluster.synthetic import load_layout
 
 PATH = click.Path(path_type=Path)
 LISTEN_HOST = "0.0.0.0"

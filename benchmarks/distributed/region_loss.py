@@ -13,8 +13,8 @@ from types import SimpleNamespace
 import click
 
 from benchmarks.repair import TIMEOUT, Operator, print_figures
-from fedvault.cluster.directory import ClusterDirectory
-from fedvault.disk.home import Home
+from fedvault.home.directory import Home
+from fedvault.local_cluster.directory import ClusterDirectory
 
 # From the start on every host, so that the observer's two status calls come between the owners' steps.
 DELETION_AT_SECONDS = 3.0

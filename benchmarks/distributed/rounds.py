@@ -22,11 +22,11 @@ import click
 from blake3 import blake3
 
 from fedvault import Client
-from fedvault.cli.bench.checks import fetch_checked_model
-from fedvault.cli.bench.figures import summarize_times
-from fedvault.cli.bench.member import Member, MemberTimes
-from fedvault.cli.bench.traffic import TRAFFIC_PRESETS
-from fedvault.cluster.directory import ClusterDirectory
+from fedvault.local_cluster.bench.checks import fetch_checked_model
+from fedvault.local_cluster.bench.figures import summarize_times
+from fedvault.local_cluster.bench.member import Member, MemberTimes
+from fedvault.local_cluster.bench.traffic import TRAFFIC_PRESETS
+from fedvault.local_cluster.directory import ClusterDirectory
 
 PATH = click.Path(path_type=Path)
 TIMEOUT = 200

@@ -6,18 +6,18 @@ import threading
 from blake3 import blake3
 
 from fedvault.adapters.reader import build_payload
-from fedvault.adapters.synthetic import generate_update
 from fedvault.client.blob_reads import locate_blob
-from fedvault.client.keyring import iterate_group_keys
-from fedvault.cluster.creation import create_local_member, list_processes
-from fedvault.disk.home import Home
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.config import GROUPS
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import SecretSharesRecord
 from fedvault.formats.requests import ReadShard
-from fedvault.founding.identity import create_auditor_home
+from fedvault.home.directory import Home
+from fedvault.home.identity import create_auditor_home
+from fedvault.local_cluster.creation import create_local_member, list_processes
+from fedvault.local_cluster.synthetic import generate_update
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.keyring import iterate_group_keys
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until
 

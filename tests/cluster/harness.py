@@ -11,13 +11,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedvault.adapters.reader import create_spec
-from fedvault.adapters.synthetic import generate_update, load_layout
-from fedvault.cluster import control
-from fedvault.cluster.creation import count_ports, create_cluster
-from fedvault.cluster.directory import AUDITOR_NAME, ClusterDirectory
-from fedvault.cluster.ports import reserve_ports
-from fedvault.cluster.temporary import guard_cluster
 from fedvault.founding.settings import convert_settings
+from fedvault.local_cluster import control
+from fedvault.local_cluster.creation import count_ports, create_cluster
+from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
+from fedvault.local_cluster.ports import reserve_ports
+from fedvault.local_cluster.synthetic import generate_update, load_layout
+from fedvault.local_cluster.temporary import guard_cluster
 
 ADAPTERS = Path(__file__).parents[1] / "data" / "adapters"
 SMALL_MODEL = ADAPTERS / "llama_f32" / "reference"

@@ -3,14 +3,14 @@
 import pytest
 
 from fedvault import RefusedError
-from fedvault.client.node_probes import compute_challenge_digest
 from fedvault.consensus.messages import Envelope
 from fedvault.errors import FedvaultError
 from fedvault.formats import requests, storage_requests
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey
-from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import compute_challenge_digest
+from fedvault.runtime.loop import run_event_loop
 from fedvault.services.aggregator import messages
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until

@@ -7,12 +7,13 @@ import threading
 
 import pytest
 
-from fedvault.audit import payloads, replay
+from fedvault.audit import payloads
 from fedvault.audit.checks import Check, CheckError
-from fedvault.audit.export import export_rounds
-from fedvault.audit.live import LiveCluster
-from fedvault.audit.readers import Readers
-from fedvault.audit.replay import replay_rounds
+from fedvault.audit.online import replay
+from fedvault.audit.online.export import export_rounds
+from fedvault.audit.online.live import LiveCluster
+from fedvault.audit.online.readers import Readers
+from fedvault.audit.online.replay import replay_rounds
 from fedvault.audit.verify import verify_export
 from fedvault.errors import UnavailableError
 from tests.cluster.governance_support import execute_proposal

@@ -10,12 +10,12 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from fedvault.adapters.synthetic import generate_update
-from fedvault.cli.bench.checks import fetch_checked_model
-from fedvault.cli.bench.traffic import PLAIN_TRAFFIC, Traffic
 from fedvault.cli.bench_text import format_report
-from fedvault.cluster.directory import ClusterDirectory
 from fedvault.errors import IntegrityError
+from fedvault.local_cluster.bench.checks import fetch_checked_model
+from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
+from fedvault.local_cluster.directory import ClusterDirectory
+from fedvault.local_cluster.synthetic import generate_update
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until, write_small_layout
 
 MEMBERS = ["north", "east", "south", "west"]

@@ -3,7 +3,7 @@
 import pytest
 
 from fedvault import Client, IntegrityError
-from fedvault.client.hedging import NodeHealth
+from fedvault.remote.hedging import NodeHealth
 from tests.cluster.harness import TIMEOUT, write_small_layout
 from tests.support import faulty_storage as behaviors
 from tests.support.faulty_rounds import ControlledRound, flatten_tensors

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from fedvault.disk.home import Home
+from fedvault.home.directory import Home
 from tests.cluster.harness import run_cli, wait_until
 
 SERVICE_USER = (54321, 54322)

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
-from fedvault.cluster.ports import reserve_ports
+from fedvault.local_cluster.ports import reserve_ports
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
 
 MEMBERS = ["north", "east", "south", "west"]

@@ -5,16 +5,16 @@ import secrets
 import pytest
 from msgspec.structs import replace
 
-from fedvault.client.keyring import Keyring
-from fedvault.disk.home import Home
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.config import DEFAULT_TASK, GROUPS, KeyId, WrappedSecret
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import KeyGenerationRecord, SecretShare
 from fedvault.formats.statements import MemberSignature
+from fedvault.home.directory import Home
 from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.keyring import Keyring
 from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import build_group_key, wrap_group_secret
 from tests.cluster.governance_support import (

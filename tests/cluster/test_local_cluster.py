@@ -13,9 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from fedvault.cluster.creation import create_local_member
-from fedvault.cluster.ports import reserve_ports
-from fedvault.cluster.temporary import guard_cluster
+from fedvault.local_cluster.creation import create_local_member
+from fedvault.local_cluster.ports import reserve_ports
+from fedvault.local_cluster.temporary import guard_cluster
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import SMALL_MODEL, run_cli, wait_until, write_small_layout
 

@@ -3,12 +3,12 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fedvault.client.node_probes import MIN_PROBE_INTERVAL_SECONDS
-from fedvault.disk.home import Home
 from fedvault.errors import UnavailableError
 from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
-from fedvault.network.loop import run_event_loop
+from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import MIN_PROBE_INTERVAL_SECONDS
+from fedvault.runtime.loop import run_event_loop
 from fedvault.services.storage.reads import Reads
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_servers import record_fault, start_faulty, wrap_method

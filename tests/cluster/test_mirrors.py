@@ -2,12 +2,13 @@
 
 import pytest
 
-from fedvault.client import blob_reads, shard_reader
-from fedvault.client.hedging import NodeHealth
+from fedvault.client import blob_reads
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.storage_requests import ReadMirror
-from fedvault.ledger.mirrors import assign_pieces
+from fedvault.remote import shard_reader
+from fedvault.remote.hedging import NodeHealth
+from fedvault.remote.mirrors import assign_pieces
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT
 from tests.support import faulty_storage

@@ -13,10 +13,10 @@ from urllib.parse import urlsplit
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from fedvault.doctor.checks import check_clocks
 from fedvault.errors import RefusedError
 from fedvault.formats.requests import Status
-from fedvault.operations.doctor import check_clocks
-from fedvault.operations.probes import Probe, Server
+from fedvault.remote.status_probes import Probe, Server
 from tests.cluster.harness import ADAPTERS, wait_until
 
 DEPLOY = Path(__file__).parents[2] / "deploy"

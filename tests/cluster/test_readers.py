@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.client.blob_reads import locate_blob
-from fedvault.client.keyring import Keyring
-from fedvault.cluster.creation import list_processes
-from fedvault.disk.home import Home
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, Code
-from fedvault.founding.identity import _write_public_file, create_member_home
+from fedvault.home.directory import Home
+from fedvault.home.identity import _write_public_file, create_member_home
+from fedvault.local_cluster.creation import list_processes
+from fedvault.remote.keyring import Keyring
 from tests.cluster.governance_support import (
     complete_key_rotation,
     execute_proposal,

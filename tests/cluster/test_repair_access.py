@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from fedvault.client.blob_reads import locate_blob
-from fedvault.disk.shard_files import compute_file_size
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Receipt
 from fedvault.formats.encoding import Tag
@@ -16,11 +15,12 @@ from fedvault.formats.storage_requests import (
     StoreRepairedShard,
 )
 from fedvault.ledger.repair import create_move_claim
-from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
+from fedvault.runtime.loop import run_event_loop
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.messages import RelayShard
+from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import gather_all
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support import faulty_storage, interrupted_repairs

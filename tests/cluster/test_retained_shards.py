@@ -5,12 +5,12 @@ from contextlib import closing
 
 import pytest
 
-from fedvault.disk.assignments import NEVER, AssignmentDatabase
-from fedvault.disk.shard_files import ShardKey
 from fedvault.formats.storage_requests import ChallengeAnswer
 from fedvault.services.storage import collector
+from fedvault.services.storage.assignments import NEVER, AssignmentDatabase
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.service import DATABASE_FILE_NAME
+from fedvault.services.storage.shard_files import ShardKey
 from tests.cluster.harness import wait_until
 from tests.support.faulty_servers import count_faults, record_fault, start_faulty, wrap_method
 from tests.support.storage import SMALL_CODE, get_gauge, list_shard_files, locate_shards, set_node_states

@@ -8,7 +8,7 @@ from fedvault import Client
 from fedvault.client import submission
 from fedvault.errors import RefusedError
 from fedvault.formats.round_records import RevocationRecord, UpdateRecord
-from fedvault.operations.probes import list_servers, probe_servers
+from fedvault.remote.status_probes import list_servers, probe_servers
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_servers import count_faults, run_faulty
 from tests.support.faulty_storage import delay_blocks

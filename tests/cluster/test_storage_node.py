@@ -28,12 +28,12 @@ from fedvault.formats.statements import (
 from fedvault.formats.storage_requests import ChallengeShard, StoreRepairedShard
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import select_nodes
-from fedvault.network.loop import DURABILITY_EXIT_STATUS
+from fedvault.runtime.loop import DURABILITY_EXIT_STATUS
+from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
-from fedvault.tasks import start_tasks
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support import storage
 from tests.support.storage import (
@@ -278,9 +278,9 @@ def test_shard_of_an_inconsistent_blob_is_no_evidence_against_its_holder(create_
 FAILING_NODE_PROGRAM = """
 import errno, os, sys
 from pathlib import Path
-from fedvault.disk.home import Home
-from fedvault.network.loop import run_event_loop
-from fedvault.services.runtime import ServiceOptions
+from fedvault.home.directory import Home
+from fedvault.runtime.loop import run_event_loop
+from fedvault.services.lifecycle import ServiceOptions
 from fedvault.services.storage.service import run_storage_node
 
 home, data_directory, function_name, error_name = sys.argv[1:]

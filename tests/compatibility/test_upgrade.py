@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.audit.chain import ChainReplay, create_genesis_opening
+from fedvault.doctor.checks import check_risks
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Code
 from fedvault.formats.blocks import BlockBatch
@@ -23,7 +24,6 @@ from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.rules import RULES_BY_VERSION
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
-from fedvault.operations.doctor import check_risks
 from tests.support.consortium import Consortium, create_member, get_key
 from tests.support.governance import commit_changes, create_key_rotation
 from tests.support.memory_store import MemoryStore

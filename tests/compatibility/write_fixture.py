@@ -15,11 +15,11 @@ from pathlib import Path
 import pytest
 
 from fedvault import RefusedError
-from fedvault.adapters.synthetic import load_layout
-from fedvault.cluster.creation import create_cluster
-from fedvault.cluster.temporary import guard_cluster
-from fedvault.disk.home import read_genesis
 from fedvault.founding.settings import convert_settings
+from fedvault.home.directory import read_genesis
+from fedvault.local_cluster.creation import create_cluster
+from fedvault.local_cluster.synthetic import load_layout
+from fedvault.local_cluster.temporary import guard_cluster
 from tests.cluster.governance_support import complete_key_rotation, execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, Cluster, wait_until, write_small_layout
 from tests.support.storage import wait_for_full_redundancy

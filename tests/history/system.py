@@ -8,8 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fedvault.cluster.control import fetch_statuses
-from fedvault.cluster.directory import AUDITOR_NAME
+from fedvault.local_cluster.control import fetch_statuses
+from fedvault.local_cluster.directory import AUDITOR_NAME
 from tests.cluster.harness import wait_until
 from tests.history.proxy import create_environment
 from tests.history.recorder import Recorder

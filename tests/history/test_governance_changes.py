@@ -8,8 +8,8 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 from fedvault import Client
-from fedvault.cluster.directory import AUDITOR_NAME
 from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.local_cluster.directory import AUDITOR_NAME
 from tests.cluster.governance_support import (
     complete_key_rotation,
     create_newcomer,

@@ -10,16 +10,16 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
-from fedvault.disk.assignments import FIRST_POSITION, NEVER, AssignmentDatabase
-from fedvault.disk.shard_files import ShardKey, compute_file_size
 from fedvault.errors import FedvaultError
 from fedvault.formats.encoding import decode
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger import repair
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.tables import Table
+from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, AssignmentDatabase
 from fedvault.services.storage.collector import Verdict, decide_collection
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.shard_files import ShardKey, compute_file_size
 from tests.support.consortium import Consortium
 from tests.support.repair import create_move, create_relocation_record, create_state_record, get_entry
 

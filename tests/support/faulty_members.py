@@ -4,12 +4,12 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.adapters.reader import build_payload
-from fedvault.client.shard_writer import Upload, send_shard
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.statements import Statement, sign_statement
+from fedvault.remote.shard_writer import Upload, send_shard
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import HASH_BYTES, Geometry
 from fedvault.shards.hashes import compute_shard_root, hash_chunk

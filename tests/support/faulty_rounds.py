@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from fedvault.disk.home import Home
 from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import CloseRecord
 from fedvault.formats.statements import ValidatorSignatures
+from fedvault.home.directory import Home
 from tests.cluster.harness import TIMEOUT
 
 # With these settings, a round stays open until `ControlledRound.close`.

@@ -67,7 +67,7 @@ def run_faulty(cluster, behavior, names, *arguments):
 
 
 if __name__ == "__main__":
-    from fedvault.cluster import launcher
+    from fedvault.local_cluster import launcher
 
     getattr(importlib.import_module(sys.argv[4]), sys.argv[5])(*sys.argv[6:])
     sys.exit(launcher.main())

@@ -5,10 +5,10 @@ import errno
 import os
 from pathlib import Path
 
-from fedvault.client.ledger_client import LedgerClient
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.blobs import Receipt
 from fedvault.network.server import Reply, Server
+from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import uploads as uploads_module
 from fedvault.services.storage.mirror import Mirror
 from fedvault.services.storage.node import Node

@@ -7,14 +7,14 @@ import signal
 import sys
 from pathlib import Path
 
-from fedvault.client.ledger_client import LedgerClient
-from fedvault.cluster import control
-from fedvault.cluster.directory import ClusterDirectory
-from fedvault.disk.home import read_genesis
 from fedvault.errors import UnavailableError
 from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.storage_requests import StoreRepairedShard
+from fedvault.home.directory import read_genesis
+from fedvault.local_cluster import control
+from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.network.dispatch import ServerConnection
+from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import collector, uploads
 from tests.support.faulty_servers import record_fault, wrap_method
 

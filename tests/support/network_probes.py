@@ -8,9 +8,9 @@ import socket
 import sys
 from contextlib import contextmanager
 
-from fedvault.cluster.emulation import counters
-from fedvault.cluster.emulation.network import start_network
-from fedvault.cluster.emulation.profile import draw_topology, load_profile
+from fedvault.local_cluster.emulation import counters
+from fedvault.local_cluster.emulation.network import start_network
+from fedvault.local_cluster.emulation.profile import draw_topology, load_profile
 
 REGIONS = {"sender": "east", "neighbor": "east", "distant": "west"}
 PORT, TIMEOUT_SECONDS, RESEND_SECONDS = 7000, 60, 0.05

@@ -1,9 +1,9 @@
 """Inspection of a local cluster's storage."""
 
 from fedvault.client import storage_admin
-from fedvault.disk.home import Home
-from fedvault.network.loop import run_event_loop
+from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
+from fedvault.runtime.loop import run_event_loop
 from tests.cluster.harness import TIMEOUT, wait_until
 
 # 7 members with 2 nodes each and 3+2 shards, so that 2 members can be lost and repaired.

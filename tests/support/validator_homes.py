@@ -5,9 +5,9 @@ from contextlib import ExitStack
 
 from msgspec.structs import replace
 
-from fedvault.disk.home import GENESIS_FILE_NAME, IDENTITY_FILE_NAME, Home, HomeIdentity, write_json_file
 from fedvault.formats.genesis import GenesisFile
-from fedvault.services.runtime import ServiceOptions
+from fedvault.home.directory import GENESIS_FILE_NAME, IDENTITY_FILE_NAME, Home, HomeIdentity, write_json_file
+from fedvault.services.lifecycle import ServiceOptions
 from fedvault.services.validator.service import initialize_validator
 from tests.support.consortium import Consortium, get_key
 

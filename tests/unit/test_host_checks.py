@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from fedvault.network.loop import run_event_loop
+from fedvault.doctor.host_checks import check_own_addresses
 from fedvault.network.resolver import Resolver
-from fedvault.operations.host_checks import check_own_addresses
+from fedvault.runtime.loop import run_event_loop
 
 
 def run_doctor(directory, setup=""):

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from fedvault.host_resources import count_usable_cores, read_memory_limit
+from fedvault.runtime.host_resources import count_usable_cores, read_memory_limit
 
 VERSION_2 = {
     "proc/self/cgroup": "0::/fedvault.slice/aggregator.service\n",

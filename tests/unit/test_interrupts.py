@@ -46,7 +46,7 @@ def register_with_signal(base, subclass):
 @main.root.command()
 def generate():
     abc.ABCMeta.register = register_with_signal
-    from fedvault.adapters.synthetic import load_layout
+    from fedvault.local_cluster.synthetic import load_layout
     load_layout(None)
 
 main.root.get_command = lambda context, name: generate

@@ -54,7 +54,7 @@ def test_package_is_pure(package):
     [
         "import time",
         "def read():\n    from os import urandom",
-        "from fedvault.disk.files import write_file",
+        "from fedvault.runtime.files import write_file",
         "from fedvault import network",
         "from numpy import random",
         "np.random.default_rng()",

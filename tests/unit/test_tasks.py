@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from fedvault.errors import UnavailableError
-from fedvault.network.loop import run_event_loop
-from fedvault.tasks import gather_all, start_background_task, start_tasks
+from fedvault.runtime.loop import run_event_loop
+from fedvault.runtime.tasks import gather_all, start_background_task, start_tasks
 
 
 async def raise_error(error):

@@ -8,11 +8,11 @@ from contextlib import closing, contextmanager
 import pytest
 
 from fedvault.consensus.log_entries import FloorEntry
-from fedvault.disk.assignments import AssignmentDatabase
-from fedvault.disk.ledger_database import LedgerDatabase
-from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import InvalidInputError
+from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.validator.data_directory import DATABASE_NAME, discard_database, load_vote_log
+from fedvault.services.validator.ledger_database import LedgerDatabase
+from fedvault.services.validator.vote_log import VoteLog
 
 
 @contextmanager

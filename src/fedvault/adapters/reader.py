@@ -13,9 +13,9 @@ from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_
 from fedvault.adapters.names import normalize_names
 from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.adapters.sources import TensorSource, open_tensor_file, wrap_tensors
-from fedvault.arguments import Adapter
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
+from fedvault.runtime.arguments import Adapter
 
 _LISTED_NAME_COUNT = 3
 _DOUBLED_PREFIX = "base_model.model.base_model.model."

@@ -6,10 +6,10 @@ from tempfile import TemporaryDirectory
 
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE
 from fedvault.adapters.reader import prefix_errors
-from fedvault.disk.files import stage_directory, sync_directory, write_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.spec import AdapterSpec
+from fedvault.runtime.files import stage_directory, sync_directory, write_file
 
 
 def _replace_adapter(directory: Path, payload: Buffer, config: bytes) -> None:

@@ -25,8 +25,8 @@ from fedvault.audit.bundle import open_regular_file
 from fedvault.audit.checks import Check, CheckError
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
-from fedvault.host_resources import count_usable_cores
-from fedvault.worker_processes import initialize_worker
+from fedvault.runtime.host_resources import count_usable_cores
+from fedvault.runtime.worker_processes import initialize_worker
 
 RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
 MAX_WORKER_COUNT = 8

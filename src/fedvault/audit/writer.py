@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from fedvault.audit import bundle
 from fedvault.audit.anchors import create_canonical_anchor
-from fedvault.disk.files import create_directory, stage_directory, sync_descriptor, write_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import BlockBatch, EpochProof, RecordProof
@@ -18,6 +17,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.state import State
+from fedvault.runtime.files import create_directory, stage_directory, sync_descriptor, write_file
 
 FILE_MODE = 0o600
 DIRECTORY_MODE = 0o700

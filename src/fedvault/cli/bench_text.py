@@ -6,7 +6,7 @@ from statistics import median
 from typing import Any, TypeAlias
 
 from fedvault.cli.output import format_bytes, format_table
-from fedvault.cluster.emulation.relay import LATE_SECONDS
+from fedvault.local_cluster.emulation.relay import LATE_SECONDS
 
 Report: TypeAlias = dict[str, Any]
 

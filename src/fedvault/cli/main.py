@@ -14,7 +14,7 @@ import click
 from fedvault.cli.options import format_examples
 from fedvault.cli.output import escape_text, print_json
 from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, UnavailableError
-from fedvault.host_resources import raise_descriptor_limit
+from fedvault.runtime.host_resources import raise_descriptor_limit
 
 # Command name: "module:attribute" in fedvault.cli.commands. `--help` imports every such module.
 COMMANDS = {

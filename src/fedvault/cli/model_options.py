@@ -23,7 +23,7 @@ def model_options(function: F) -> F:
 def load_initial_model(model: Path | None, layout: Path | None) -> "tuple[AdapterSpec, memoryview]":
     """Return the adapter spec and model 0's payload."""
     from fedvault.adapters.reader import create_spec
-    from fedvault.adapters.synthetic import load_layout
+    from fedvault.local_cluster.synthetic import load_layout
 
     if (model is None) == (layout is None):
         raise click.UsageError("expected exactly one of --model and --layout")

@@ -12,15 +12,15 @@ from blake3 import blake3
 from msgspec import Meta
 from msgspec.structs import replace
 
-from fedvault.arguments import Adapter, RoundNumber, check_arguments
 from fedvault.client import blob_reads, ledger_reads, results, submission
 from fedvault.client.lineage import Origin, read_modification_time
 from fedvault.client.session import Session
-from fedvault.disk.home import Home
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Unsigned
-from fedvault.network.loop import create_event_loop
-from fedvault.tasks import cancel_tasks, run_with_timeout
+from fedvault.home.directory import Home
+from fedvault.runtime.arguments import Adapter, RoundNumber, check_arguments
+from fedvault.runtime.loop import create_event_loop
+from fedvault.runtime.tasks import cancel_tasks, run_with_timeout
 
 T = TypeVar("T")
 

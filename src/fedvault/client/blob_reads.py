@@ -9,11 +9,8 @@ from typing import TypeVar
 from blake3 import blake3
 
 from fedvault.client import results
-from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.ledger_reads import read_recent_head
 from fedvault.client.session import Session
-from fedvault.client.shard_reader import BlobSource, get_endpoints
-from fedvault.disk.training_log import TrainingLog
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
@@ -21,12 +18,15 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import Manifest, Statement, StoredModel
-from fedvault.ledger.mirrors import READ_WINDOW_BYTES, assign_pieces
+from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.retractions import find_rollback_index
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.mirrors import READ_WINDOW_BYTES, assign_pieces
+from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
-from fedvault.tasks import set_stage, start_tasks
 
 T = TypeVar("T")
 

@@ -7,8 +7,6 @@ from dataclasses import replace
 from functools import partial
 
 from fedvault.client import results
-from fedvault.client.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
-from fedvault.client.validators import REPLY_TIMEOUT_SECONDS
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blocks import Block, BlockBatch, RecordProof
@@ -18,7 +16,9 @@ from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.proofs import Verifier
 from fedvault.ledger.retractions import find_rollback_index, verify_revocations
-from fedvault.tasks import wait_at_most
+from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
+from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS
+from fedvault.runtime.tasks import wait_at_most
 
 STATUS_TIMEOUT_SECONDS = 1.0
 HEAD_TIMEOUT_SECONDS = 5.0

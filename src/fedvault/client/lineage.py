@@ -11,14 +11,14 @@ from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
-from fedvault.arguments import Adapter
 from fedvault.client.blob_reads import read_model
-from fedvault.client.ledger_client import Head
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.session import Session
-from fedvault.disk.training_log import TrainingLog
 from fedvault.errors import RefusedError
+from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.retractions import find_rollback_index
+from fedvault.remote.ledger_client import Head
+from fedvault.runtime.arguments import Adapter
 
 # A home that reads no models compares its updates for this many rounds after a rollback.
 COMPARISON_ROUNDS = 16

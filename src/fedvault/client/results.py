@@ -6,12 +6,12 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from fedvault.arguments import check_arguments
-from fedvault.disk.files import write_file
 from fedvault.errors import InvalidInputError
 from fedvault.formats import statements
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
+from fedvault.runtime.arguments import check_arguments
+from fedvault.runtime.files import write_file
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import Array

@@ -7,21 +7,21 @@ from contextlib import suppress
 from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
-from fedvault.buffers import BufferPool
-from fedvault.client.keyring import Keyring
-from fedvault.client.ledger_client import LedgerClient
-from fedvault.client.shard_reader import ShardReader
-from fedvault.client.shard_writer import rank_upload_nodes
-from fedvault.disk.home import Home
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import AnnounceUpload
+from fedvault.home.directory import Home
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import parse_address
+from fedvault.remote.keyring import Keyring
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.shard_reader import ShardReader
+from fedvault.remote.shard_writer import rank_upload_nodes
+from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.tasks import start_background_task
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import start_background_task
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout

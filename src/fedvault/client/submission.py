@@ -10,15 +10,9 @@ from blake3 import blake3
 
 from fedvault.client import results
 from fedvault.client.blob_reads import find_certified
-from fedvault.client.certification import UPLOAD_STAGE, certify_blob
-from fedvault.client.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
 from fedvault.client.lineage import Origin, check_lineage
-from fedvault.client.send_queue import SendQueue
 from fedvault.client.session import Session
-from fedvault.client.shard_writer import Upload
-from fedvault.disk.signing_log import read_reserved_fingerprint, reserve_round
-from fedvault.disk.training_log import TrainingLog
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
@@ -28,13 +22,19 @@ from fedvault.formats.round_records import EvidenceRecord, Revocation, Revocatio
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
 from fedvault.formats.statements import SignedStatement, Statement, sign_statement
+from fedvault.home.signing_log import read_reserved_fingerprint, reserve_round
+from fedvault.home.training_log import TrainingLog
 from fedvault.ledger import authorization
 from fedvault.ledger.retractions import find_revocation_index
+from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
+from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
+from fedvault.remote.send_queue import SendQueue
+from fedvault.remote.shard_writer import Upload
+from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key, wrap_content_key
-from fedvault.tasks import set_stage, start_tasks
 
 UPLOAD_RETRY_SECONDS = 0.5
 RESERVATION_ATTEMPT_SECONDS = 15.0

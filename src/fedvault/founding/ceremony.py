@@ -10,9 +10,6 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.adapters.payload import PayloadLayout
-from fedvault.disk.files import create_directory, write_file
-from fedvault.disk.home import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
-from fedvault.disk.owner_marker import DirectoryOwner, check_marker
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats import config as formats
 from fedvault.formats.config import DEFAULT_TASK, GROUPS, Auditor, Config, Document, KeyId, Member
@@ -20,9 +17,10 @@ from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Tag
 from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.spec import AdapterSpec
-from fedvault.founding.identity import PUBLIC_FILE_NAME, list_decryption_keys, read_public_file
 from fedvault.founding.planning import choose_aggregators, choose_storage
 from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
+from fedvault.home.identity import PUBLIC_FILE_NAME, list_decryption_keys, read_public_file
 from fedvault.ledger.config_rules import check_config, check_unique
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.risks import (
@@ -31,6 +29,8 @@ from fedvault.ledger.risks import (
     describe_risk,
     suggest_private_settings,
 )
+from fedvault.runtime.files import create_directory, write_file
+from fedvault.services.owner_marker import DirectoryOwner, check_marker
 from fedvault.shards import keys
 
 T = TypeVar("T")

@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import product, zip_longest
 
-from fedvault.client.shard_writer import rank_upload_nodes
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Code
 from fedvault.formats.config import Member, StorageParameters, compute_fault_limit
@@ -14,6 +13,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.founding.settings import StorageSettings
 from fedvault.ledger.config_rules import count_slots
 from fedvault.ledger.placement import select_nodes
+from fedvault.remote.shard_writer import rank_upload_nodes
 
 MAX_DEFAULT_DATA_SHARDS = 10
 SECONDS_PER_YEAR = 365 * 86400

@@ -5,11 +5,11 @@ from typing import Any
 
 from msgspec.structs import asdict
 
-from fedvault.client.ledger_client import Head
 from fedvault.formats import governance as formats
 from fedvault.formats.config import GROUPS, Config
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
 from fedvault.ledger.risks import describe_risk
+from fedvault.remote.ledger_client import Head
 
 _STATE_VERBS = {"active": "reinstate", "suspended": "suspend", "removed": "remove"}
 

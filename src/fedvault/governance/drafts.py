@@ -8,15 +8,15 @@ import msgspec
 from msgspec.structs import replace
 
 from fedvault.client.blob_reads import locate_blob
-from fedvault.client.ledger_client import LedgerClient
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import Config, Group, Member
-from fedvault.founding.identity import read_public_file
 from fedvault.governance.descriptions import get_parameters
 from fedvault.governance.own_keys import NewKey
+from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
+from fedvault.remote.ledger_client import LedgerClient
 
 
 @dataclass(frozen=True)

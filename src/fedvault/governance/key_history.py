@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from fedvault.client.keyring import iterate_group_keys
-from fedvault.client.ledger_client import Head
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import GROUPS, Auditor, Config, Group, GroupKey, Member
 from fedvault.formats.governance import Change, SetState
 from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.remote.keyring import iterate_group_keys
+from fedvault.remote.ledger_client import Head
 
 
 @dataclass

@@ -13,12 +13,12 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from fedvault.client.session import Session
-from fedvault.disk.home import Home
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Aggregator, Config, Endpoint, Member
 from fedvault.formats.encoding import Tag, decode_union, encode
 from fedvault.formats.signatures import SigningKey
+from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import check_address, check_name
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import (

@@ -10,7 +10,6 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from fedvault.client.ledger_client import Head, LedgerClient
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
@@ -29,6 +28,7 @@ from fedvault.governance.key_history import check_auditor_removal
 from fedvault.governance.own_keys import load_admin_key
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_counted_approvers, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
+from fedvault.remote.ledger_client import Head, LedgerClient
 
 DEFAULT_LIFETIME_SECONDS = 14 * 86_400
 

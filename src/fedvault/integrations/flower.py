@@ -16,12 +16,12 @@ from flwr.compat.common.recorddict_compat import fitins_to_recorddict, recorddic
 from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
-from fedvault.arguments import check_arguments
 from fedvault.client.results import Model
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.updates import Tensors, check_dependence, is_nearest_to_parent
+from fedvault.runtime.arguments import check_arguments
 
 _RUN_ID = 1
 _SERVER_NODE_ID = 1

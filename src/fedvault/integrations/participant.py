@@ -11,12 +11,12 @@ from typing import Any, TypeVar
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.arguments import RoundNumber, check_arguments
 from fedvault.client.api import Client
 from fedvault.client.results import Model
-from fedvault.disk.files import create_directory
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.integrations.updates import Tensors, check_changed
+from fedvault.runtime.arguments import RoundNumber, check_arguments
+from fedvault.runtime.files import create_directory
 
 T = TypeVar("T")
 

@@ -12,13 +12,13 @@ import torch.distributed
 from transformers import TrainerCallback
 
 from fedvault.adapters.payload import Array
-from fedvault.arguments import check_arguments
 from fedvault.client.results import Model
 from fedvault.errors import FedvaultError, InvalidInputError, create_error
 from fedvault.integrations.local_round import LocalRound, Progress
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.peft import check_model, get_adapter_tensors, unwrap_model
 from fedvault.integrations.updates import UnchangedUpdateError
+from fedvault.runtime.arguments import check_arguments
 
 # The entry of TrainerState.stateful_callbacks. Under the callback's class name, the Trainer would use it to
 # replace the callback, with the arguments of the earlier run.

@@ -16,9 +16,9 @@ from fedvault.errors import DurabilityError, FedvaultError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.network.frames import DATA, HEADER, FrameParser, IncomingBody, OutgoingBody
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
-from fedvault.network.loop import stop_process
 from fedvault.network.sockets import read_round_trip
 from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, ProtocolVersionError, TlsContext, TlsSession
+from fedvault.runtime.loop import stop_process
 
 # Chunks that one connection moves before the event loop serves the others.
 CHUNKS_PER_EVENT = 4

@@ -14,7 +14,7 @@ from itertools import chain, zip_longest
 from fedvault.errors import InvalidInputError
 from fedvault.network.limits import Limits
 from fedvault.network.resolver import Resolver
-from fedvault.tasks import cancel_tasks
+from fedvault.runtime.tasks import cancel_tasks
 
 # Unsent bytes in the kernel, which a small message cannot overtake.
 MAX_UNSENT_BYTES = 512 << 10

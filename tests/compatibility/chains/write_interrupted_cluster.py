@@ -11,10 +11,10 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from fedvault.governance.generations import wrap_secret
-
 from fedvault.adapters.synthetic import load_layout
 from fedvault.cluster.creation import create_cluster
+from fedvault.governance.generations import wrap_secret
+
 from fedvault.formats.config import GroupKey
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import GroupKeyRecord

@@ -5,8 +5,8 @@ import pytest
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
-from fedvault.adapters.synthetic import generate_update, load_layout
 from fedvault.errors import InvalidInputError
+from fedvault.local_cluster.synthetic import generate_update, load_layout
 
 TENSORS = [["m.q_proj.lora_B.weight", [40000, 2]], ["m.q_proj.lora_A.weight", [2, 8]]]
 

@@ -9,12 +9,12 @@ import pytest
 from msgspec import inspect
 
 from fedvault.audit.bundle import BundleProof, RecordFile
-from fedvault.disk.home import write_json_file
 from fedvault.formats.blobs import ReceiptClaim
 from fedvault.formats.blocks import Block
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.governance import AddMember
+from fedvault.home.directory import write_json_file
 from fedvault.ledger.proofs import create_genesis_state
 from tests.support import independent_verifier
 from tests.support.bundles import AuditedConsortium, create_spec

@@ -7,10 +7,10 @@ from statistics import median_low
 import pytest
 from msgspec.structs import replace
 
-from fedvault.cli.bench.floors import compute_floors
-from fedvault.cli.bench.traffic import PLAIN_TRAFFIC, Traffic
-from fedvault.cluster.emulation.profile import Link, draw_topology, load_profile
 from fedvault.errors import InvalidInputError
+from fedvault.local_cluster.bench.floors import compute_floors
+from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
+from fedvault.local_cluster.emulation.profile import Link, draw_topology, load_profile
 from tests.support.consortium import Consortium
 
 REGIONS = {f"member-{index:02}": f"region-{index % 6}" for index in range(40)}

@@ -12,8 +12,8 @@ import pytest
 
 from fedvault.cli.main import root, run_command
 from fedvault.cli.output import format_table
-from fedvault.cli.reference import check_model, compute_clipped_mean
 from fedvault.errors import IntegrityError
+from fedvault.local_cluster.reference import check_model, compute_clipped_mean
 from tests.cluster.harness import SMALL_MODEL, run_cli
 
 DOCS = Path(__file__).parents[3] / "docs"

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from fedvault import Client, InvalidInputError
-from fedvault.arguments import RoundNumber, check_arguments
 from fedvault.client.results import Model, Update
 from fedvault.integrations.participant import Participant
+from fedvault.runtime.arguments import RoundNumber, check_arguments
 from tests.cluster.harness import SMALL_MODEL
 
 VALID_ARGUMENTS = {"adapter": SMALL_MODEL, "round_number": 1, "reason": "test", "member": "member-00"}

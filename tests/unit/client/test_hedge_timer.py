@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.client import hedging
+from fedvault.remote import hedging
 
 
 @pytest.mark.parametrize(("completed_count", "expected_timeout"), [(6, 3.0), (7, 2.5), (11, 2.5), (12, 0.9)])

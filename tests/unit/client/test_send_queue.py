@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from fedvault.client import send_queue
 from fedvault.formats.config import Endpoint
+from fedvault.remote import send_queue
 
 SHARD_COUNT = 14
 

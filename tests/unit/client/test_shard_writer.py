@@ -6,14 +6,14 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fedvault.client import shard_writer
-from fedvault.client.hedging import NodeHealth
-from fedvault.client.shard_writer import Upload
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob, BlobHeader, Code, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.ledger.authorization import check_receipts
 from fedvault.ledger.placement import rank_nodes, select_nodes
+from fedvault.remote import shard_writer
+from fedvault.remote.hedging import NodeHealth
+from fedvault.remote.shard_writer import Upload
 from tests.support.consortium import Consortium
 
 

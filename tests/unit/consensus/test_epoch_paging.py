@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.audit.bundle import MAX_PROOF_BYTES
-from fedvault.client.head_cache import CachedHead
-from fedvault.client.ledger_client import MAX_CACHED_CONFIGS, LedgerClient
 from fedvault.formats import requests
 from fedvault.formats.encoding import decode, encode
 from fedvault.ledger import proofs, prover
 from fedvault.ledger.budgets import KEY_ROTATIONS
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.head_cache import CachedHead
+from fedvault.remote.ledger_client import MAX_CACHED_CONFIGS, LedgerClient
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import create_key_rotation
 from tests.support.repair import create_state_record

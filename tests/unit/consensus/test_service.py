@@ -13,7 +13,7 @@ from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.governance import AddMember, SetState
 from fedvault.formats.round_records import EvidenceRecord
-from fedvault.network.loop import run_event_loop
+from fedvault.runtime.loop import run_event_loop
 from fedvault.services.validator.data_directory import DATABASE_NAME, order_recovery
 from fedvault.services.validator.service import run_validator
 from tests.support.consortium import create_member, get_key

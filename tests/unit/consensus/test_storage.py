@@ -10,10 +10,10 @@ import pytest
 
 from fedvault.consensus.log_entries import BlockEntry, FloorEntry, VoteEntry
 from fedvault.consensus.messages import Vote, VoteKind
-from fedvault.disk.ledger_database import CorruptDatabaseError, LedgerDatabase
-from fedvault.disk.vote_log import MIN_FILE_SIZE, SECTOR_SIZE, VoteLog
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
 from fedvault.services.validator.data_directory import load_vote_log
+from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
+from fedvault.services.validator.vote_log import MIN_FILE_SIZE, SECTOR_SIZE, VoteLog
 from tests.support.consortium import Consortium
 
 
@@ -127,7 +127,7 @@ def test_flipped_bit_in_a_database_row_is_detected(tmp_path):
 
 def test_log_of_a_later_release_is_refused_and_kept(tmp_path, monkeypatch):
     with monkeypatch.context() as patch, closing(VoteLog(tmp_path)) as log:
-        patch.setattr("fedvault.disk.vote_log.FORMAT_VERSION", 2)
+        patch.setattr("fedvault.services.validator.vote_log.FORMAT_VERSION", 2)
         log.replace([create_vote_entry(1)])
     contents = log.path.read_bytes()
     with pytest.raises(InvalidInputError, match="format version 2, expected 1"):

@@ -6,13 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.adapters.reader import create_spec
-from fedvault.client.keyring import Keyring
-from fedvault.disk.home import Home
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.founding import ceremony
-from fedvault.founding.identity import create_auditor_home, create_member_home, read_public_file
 from fedvault.founding.settings import convert_settings
+from fedvault.home.directory import Home
+from fedvault.home.identity import create_auditor_home, create_member_home, read_public_file
 from fedvault.ledger.config_rules import check_config
+from fedvault.remote.keyring import Keyring
 from fedvault.shards.keys import wrap_group_secret
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL
 

@@ -1,10 +1,10 @@
 import pytest
 
 from fedvault.adapters.reader import create_spec
-from fedvault.cluster.creation import create_cluster
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
 from fedvault.founding.settings import read_settings
+from fedvault.local_cluster.creation import create_cluster
 from tests.cluster.harness import SMALL_MODEL, run_cli
 
 MEMBERS = "".join(f'[[members]]\nname = "{name}"\n' for name in ("north", "east", "south", "west"))

@@ -10,13 +10,13 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from fedvault.disk.ledger_database import LedgerDatabase
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.blocks import CommitProof
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import EvidenceRecord
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
+from fedvault.services.validator.ledger_database import LedgerDatabase
 from tests.support.consortium import Consortium
 from tests.support.memory_store import MemoryStore
 

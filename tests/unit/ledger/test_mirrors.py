@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code
-from fedvault.ledger.mirrors import READ_WINDOW_BYTES, assign_pieces
+from fedvault.remote.mirrors import READ_WINDOW_BYTES, assign_pieces
 from fedvault.shards.geometry import Geometry
 from tests.support.consortium import Consortium
 

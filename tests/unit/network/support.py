@@ -15,9 +15,9 @@ from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Struct
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.limits import DEFAULT_LIMITS
-from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Server
+from fedvault.runtime.loop import run_event_loop
 
 SERVER_KEY, CLIENT_KEY, OTHER_KEY = (SigningKey(bytes([index]) * 32) for index in (1, 2, 3))
 CLIENT = Identity("member", "north", "north")

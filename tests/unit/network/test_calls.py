@@ -10,9 +10,9 @@ import pytest
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import encode
 from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
-from fedvault.network.loop import DURABILITY_EXIT_STATUS
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import parse_address
+from fedvault.runtime.loop import DURABILITY_EXIT_STATUS
 from tests.unit.network.support import (
     CLIENT_KEY,
     OTHER_KEY,

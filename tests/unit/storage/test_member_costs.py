@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-from fedvault.disk.shard_files import compute_file_size
 from fedvault.formats.blobs import Blob, BlobHeader, Code, Receipt
 from fedvault.formats.repair import Move, Relocation, RelocationRecord
 from fedvault.formats.state import BlobEntry
@@ -10,6 +9,7 @@ from fedvault.ledger.budgets import measure_record
 from fedvault.ledger.config_rules import MAX_ORGANIZATION_NAME_LENGTH
 from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT
 from fedvault.services.storage import reads, uploads
+from fedvault.services.storage.shard_files import compute_file_size
 
 ROUND_COUNT, MEMBER_COUNT, CODE = 144, 40, Code(10, 4)
 LARGEST_HEADER = BlobHeader(2**31, "x" * MAX_ORGANIZATION_NAME_LENGTH, 2 * 60 * 10**6 + 2**16, CODE)

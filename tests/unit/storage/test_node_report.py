@@ -2,15 +2,15 @@ import asyncio
 
 import pytest
 
-from fedvault.buffers import BufferPool
-from fedvault.disk.assignments import AssignmentDatabase
-from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import UnavailableError
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import GetNodeReport
+from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import server
+from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis
 
 

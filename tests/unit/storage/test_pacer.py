@@ -3,15 +3,15 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.buffers import BufferPool
-from fedvault.disk.assignments import AssignmentDatabase
-from fedvault.disk.shard_files import ShardFiles
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import AnnounceUpload
+from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import pacer
+from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.server import StorageServer
+from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis
 
 

@@ -4,14 +4,14 @@ from types import SimpleNamespace
 import pytest
 from blake3 import blake3
 
-from fedvault.buffers import BufferPool
-from fedvault.disk.assignments import Assignment
-from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.state import BlobEntry
+from fedvault.runtime.buffers import BufferPool
+from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.shard_files import ShardFiles
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry

@@ -6,17 +6,17 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.buffers import BufferPool
-from fedvault.disk.assignments import PAGE_SIZE, Assignment, AssignmentDatabase
-from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repair import _replace_node_state
+from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import repairer as repairer_module
+from fedvault.services.storage.assignments import PAGE_SIZE, Assignment, AssignmentDatabase
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis
 
 GENESIS = create_genesis(4)

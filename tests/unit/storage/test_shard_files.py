@@ -8,10 +8,10 @@ import stat
 import pytest
 from blake3 import blake3
 
-from fedvault.buffers import MIN_COLLECTION_BYTES, BufferPool
-from fedvault.disk.shard_files import DamagedShardError, ShardFiles, ShardKey
 from fedvault.errors import DurabilityError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
+from fedvault.runtime.buffers import MIN_COLLECTION_BYTES, BufferPool
+from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardKey
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry

@@ -19,8 +19,8 @@ from fedvault.cli.options import (
 from fedvault.cli.output import format_records, print_result, show_progress
 
 if TYPE_CHECKING:
-    from fedvault.audit.live import LiveCluster
-    from fedvault.audit.readers import Readers
+    from fedvault.audit.online.live import LiveCluster
+    from fedvault.audit.online.readers import Readers
     from fedvault.audit.reports import Report
 
 READ_TIMEOUT_SECONDS = 300.0
@@ -43,7 +43,7 @@ _workers_option = click.option(
 @contextmanager
 def _connect(home: Path, timeout: float, description: str) -> "Iterator[LiveCluster]":
     """An explicit --timeout bounds the command. The default bounds each read, as an audit can take hours."""
-    from fedvault.audit.live import LiveCluster
+    from fedvault.audit.online.live import LiveCluster
     from fedvault.client.api import Client
 
     with Client(home) as client, show_progress(description) as on_progress:
@@ -51,8 +51,8 @@ def _connect(home: Path, timeout: float, description: str) -> "Iterator[LiveClus
 
 
 def _start_readers(home: Path, worker_count: int | None) -> "Readers":
-    from fedvault.audit.readers import Readers
-    from fedvault.disk.home import Home
+    from fedvault.audit.online.readers import Readers
+    from fedvault.home.directory import Home
 
     return Readers(Home(home.expanduser()), worker_count)
 
@@ -85,7 +85,7 @@ def replay(
     round_number: int, last_round: int | None, workers: int | None, home: Path, timeout: float
 ) -> None:
     """Recompute a round's model from the running cluster."""
-    from fedvault.audit.replay import replay_rounds
+    from fedvault.audit.online.replay import replay_rounds
 
     with _start_readers(home, workers) as readers, _connect(home, timeout, "Replaying") as cluster:
         report = replay_rounds(
@@ -106,7 +106,7 @@ def export(
     round_number: int, last_round: int | None, output: Path, workers: int | None, home: Path, timeout: float
 ) -> None:
     """Write a bundle of rounds. It has the members' updates in plaintext."""
-    from fedvault.audit.export import export_rounds
+    from fedvault.audit.online.export import export_rounds
 
     last_round = round_number if last_round is None else last_round
     with _start_readers(home, workers) as readers, _connect(home, timeout, "Exporting") as cluster:
@@ -123,7 +123,7 @@ def export(
 @_live_options
 def export_ledger(output: Path, home: Path, timeout: float) -> None:
     """Write every block since genesis. It has no plaintext."""
-    from fedvault.audit import export
+    from fedvault.audit.online import export
 
     with _connect(home, timeout, "Exporting") as cluster:
         height = export.export_ledger(cluster, output)
@@ -144,7 +144,7 @@ def export_certificate(
     round_number: int, member: str | None, output: Path, home: Path, timeout: float
 ) -> None:
     """Write the certificate of an update or a model as one small file."""
-    from fedvault.audit import export
+    from fedvault.audit.online import export
 
     with _connect(home, timeout, "Exporting") as cluster:
         ledger_index = export.export_certificate(cluster, round_number, member, output)
@@ -163,7 +163,7 @@ def export_certificate(
 @_live_options
 def export_evidence(round_number: int, member: str, output: Path, home: Path, timeout: float) -> None:
     """Write the evidence against a member as one small file."""
-    from fedvault.audit import export
+    from fedvault.audit.online import export
 
     with _connect(home, timeout, "Exporting") as cluster:
         ledger_index = export.export_evidence(cluster, round_number, member, output)
@@ -179,7 +179,7 @@ def export_evidence(round_number: int, member: str, output: Path, home: Path, ti
 @_live_options
 def export_record(index: int, output: Path, home: Path, timeout: float) -> None:
     """Write any record of the ledger as one small file."""
-    from fedvault.audit import export
+    from fedvault.audit.online import export
 
     with _connect(home, timeout, "Exporting") as cluster:
         ledger_index = export.export_record(cluster, index, output)
@@ -201,7 +201,7 @@ def _print_record_export(ledger_index: int, output: Path) -> None:
 def verify(export_path: Path, genesis: Path, workers: int | None) -> None:
     """Verify a bundle, a ledger or a record file. Needs no network, home or key."""
     from fedvault.audit.verify import verify_export
-    from fedvault.disk.home import read_genesis
+    from fedvault.home.directory import read_genesis
 
     _print_report(verify_export(export_path, read_genesis(genesis), workers))
 
@@ -214,7 +214,7 @@ def impact(round_number: int, member: str, home: Path, timeout: float) -> None:
     """List every model that descends from an update."""
     import msgspec
 
-    from fedvault.audit.queries import compute_impact
+    from fedvault.audit.online.queries import compute_impact
     from fedvault.cli.audit_text import format_impact
 
     with _connect(home, timeout, "Reading rounds") as cluster:
@@ -232,8 +232,8 @@ def signatures(member: str, first_round: int, home: Path, timeout: float) -> Non
     """List what a member's submit keys signed, for example after a theft."""
     import msgspec
 
-    from fedvault.audit.queries import list_signatures
-    from fedvault.disk.signing_log import read_reserved_fingerprint
+    from fedvault.audit.online.queries import list_signatures
+    from fedvault.home.signing_log import read_reserved_fingerprint
 
     with _connect(home, timeout, "Reading blocks") as cluster:
         entries = msgspec.to_builtins(list_signatures(cluster, member, first_round))

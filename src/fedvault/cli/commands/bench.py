@@ -8,9 +8,9 @@ from typing import Any
 
 import click
 
-from fedvault.cli.bench.traffic import TRAFFIC_PRESETS
 from fedvault.cli.options import DIRECTORY, INPUT_FILE, F, format_examples, json_option, timeout_option
 from fedvault.cli.output import print_progress, print_result
+from fedvault.local_cluster.bench.traffic import TRAFFIC_PRESETS
 
 DEFAULT_MEMBER_COUNT = 40
 LOOPBACK_SPREAD_SECONDS, NETWORK_SPREAD_SECONDS = 6.0, 30.0
@@ -120,11 +120,11 @@ def bench(
 
     Start-up, one warm-up round and the check of every model are not timed.
     """
-    from fedvault.cli.bench.scenario import Conditions, run_scenario
     from fedvault.cli.bench_text import format_report, format_round
-    from fedvault.cluster.creation import create_default_settings
-    from fedvault.cluster.emulation.profile import load_profile
     from fedvault.founding.settings import read_settings
+    from fedvault.local_cluster.bench.scenario import Conditions, run_scenario
+    from fedvault.local_cluster.creation import create_default_settings
+    from fedvault.local_cluster.emulation.profile import load_profile
 
     if members and config:
         raise click.UsageError("expected at most one of --members and --config")

@@ -47,9 +47,9 @@ def initialize_cluster(
 ) -> None:
     """Create the genesis, homes and data directories in DIRECTORY."""
     from fedvault.cli.summary import summarize_genesis
-    from fedvault.cluster.creation import count_ports, create_cluster, create_default_settings
-    from fedvault.cluster.ports import reserve_ports
     from fedvault.founding.settings import read_settings
+    from fedvault.local_cluster.creation import count_ports, create_cluster, create_default_settings
+    from fedvault.local_cluster.ports import reserve_ports
 
     if members and config:
         raise click.UsageError("expected at most one of --members and --config")
@@ -72,9 +72,9 @@ def initialize_cluster(
 @json_option
 def start_cluster(directory: Path, names: tuple[str, ...], no_wait: bool, timeout: float) -> None:
     """Start all or the named processes, and wait until they are ready."""
-    from fedvault.cluster.control import start_processes
-    from fedvault.cluster.directory import ClusterDirectory
-    from fedvault.cluster.membership import update_processes
+    from fedvault.local_cluster.control import start_processes
+    from fedvault.local_cluster.directory import ClusterDirectory
+    from fedvault.local_cluster.membership import update_processes
 
     local_cluster = ClusterDirectory(directory)
     update_processes(local_cluster)
@@ -99,8 +99,8 @@ def start_cluster(directory: Path, names: tuple[str, ...], no_wait: bool, timeou
 @json_option
 def stop_cluster(directory: Path, names: tuple[str, ...], timeout: float) -> None:
     """Stop all or the named processes. Any that outlasts the timeout is killed."""
-    from fedvault.cluster.control import stop_processes
-    from fedvault.cluster.directory import ClusterDirectory
+    from fedvault.local_cluster.control import stop_processes
+    from fedvault.local_cluster.directory import ClusterDirectory
 
     stopped = stop_processes(ClusterDirectory(directory), names, timeout)
     print_result({"stopped": stopped}, f"Stopped: {len(stopped)} process(es)")
@@ -112,8 +112,8 @@ def stop_cluster(directory: Path, names: tuple[str, ...], timeout: float) -> Non
 @json_option
 def show_cluster_status(directory: Path, timeout: float) -> None:
     """List each process with its state: ready, recovering or down."""
-    from fedvault.cluster.control import STATUS_TIMEOUT_SECONDS, describe_processes
-    from fedvault.cluster.directory import ClusterDirectory
+    from fedvault.local_cluster.control import STATUS_TIMEOUT_SECONDS, describe_processes
+    from fedvault.local_cluster.directory import ClusterDirectory
 
     entries = describe_processes(ClusterDirectory(directory), min(timeout, STATUS_TIMEOUT_SECONDS))
     keys = ["name", "region", "state", "pid", "address", "round", "height"]

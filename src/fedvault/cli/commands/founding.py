@@ -38,7 +38,7 @@ def found() -> None:
 
 
 def _print_home(home: Path, name: str) -> None:
-    from fedvault.founding.identity import PUBLIC_FILE_NAME
+    from fedvault.home.identity import PUBLIC_FILE_NAME
 
     path = home / PUBLIC_FILE_NAME
     print_result(
@@ -49,7 +49,7 @@ def _print_home(home: Path, name: str) -> None:
 
 def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
     from fedvault.cli.summary import summarize_genesis
-    from fedvault.disk.home import write_json_file
+    from fedvault.home.directory import write_json_file
 
     write_json_file(output, genesis_file)
     result, lines = summarize_genesis(genesis_file.genesis)
@@ -94,7 +94,7 @@ def create_member(
     overrides: tuple[str, ...],
 ) -> None:
     """Each member: create a home, its keys and its public file."""
-    from fedvault.founding.identity import create_member_home
+    from fedvault.home.identity import create_member_home
 
     roles = ["validator", "aggregator", *(f"storage-{index}" for index in range(storage_nodes))]
     addresses = {role: f"{host}:{base_port + index}" for index, role in enumerate(roles)}
@@ -116,7 +116,7 @@ def create_member(
 @offline_options
 def create_auditor(home: Path, name: str) -> None:
     """Each auditor: create a home, its keys and its public file."""
-    from fedvault.founding.identity import create_auditor_home
+    from fedvault.home.identity import create_auditor_home
 
     create_auditor_home(home, name)
     _print_home(home, name)
@@ -139,8 +139,8 @@ def create_draft(
     """Anyone: assemble a draft genesis from the public files."""
     from fedvault.formats.genesis import GenesisFile
     from fedvault.founding.ceremony import assemble_draft
-    from fedvault.founding.identity import read_public_file
     from fedvault.founding.settings import read_settings
+    from fedvault.home.identity import read_public_file
 
     organizations = [read_public_file(path) for path in public_files]
     draft = assemble_draft(organizations, read_settings(config), *load_initial_model(model, layout))
@@ -154,9 +154,9 @@ def create_draft(
 @offline_options
 def create_group_keys(draft: Path, home: Path, output: Path) -> None:
     """One auditor: add the group keys to the draft."""
-    from fedvault.disk.home import Home, read_genesis
     from fedvault.formats.genesis import GenesisFile
     from fedvault.founding.ceremony import add_group_keys
+    from fedvault.home.directory import Home, read_genesis
 
     _write_genesis(output, GenesisFile(add_group_keys(read_genesis(draft), Home(home)), {}))
 
@@ -167,7 +167,7 @@ def create_group_keys(draft: Path, home: Path, output: Path) -> None:
 def show_genesis(genesis: Path) -> None:
     """Anyone: print what a genesis decides and survives."""
     from fedvault.cli.summary import summarize_genesis
-    from fedvault.disk.home import read_genesis
+    from fedvault.home.directory import read_genesis
     from fedvault.ledger.config_rules import check_config
 
     value = read_genesis(genesis)
@@ -195,8 +195,8 @@ def approve_proposal(
     printed parameters before you send the approval to the others.
     """
     from fedvault.cli.summary import summarize_genesis
-    from fedvault.disk.home import Home, read_genesis, write_json_file
     from fedvault.founding.ceremony import approve_genesis, check_model
+    from fedvault.home.directory import Home, read_genesis, write_json_file
 
     genesis = read_genesis(proposal)
     check_model(genesis, *load_initial_model(model, layout))
@@ -212,8 +212,8 @@ def approve_proposal(
 @offline_options
 def merge_genesis(proposal: Path, approvals: tuple[Path, ...], output: Path) -> None:
     """Anyone: merge every member's approval into the genesis file."""
-    from fedvault.disk.home import read_genesis, read_json_file
     from fedvault.founding.ceremony import Approval, merge_approvals
+    from fedvault.home.directory import read_genesis, read_json_file
 
     values = [read_json_file(path, Approval) for path in approvals]
     _write_genesis(output, merge_approvals(read_genesis(proposal), values))
@@ -239,9 +239,9 @@ def install_genesis(
     For a member, this also creates the validator's first vote log, so run it on the validator's machine.
     A member that runs an aggregator also passes model 0.
     """
-    from fedvault.disk.home import Home, read_json_file
     from fedvault.formats.genesis import GenesisFile
     from fedvault.founding import ceremony
+    from fedvault.home.directory import Home, read_json_file
 
     genesis_file, payload = read_json_file(genesis, GenesisFile), None
     if model or layout:

@@ -189,8 +189,8 @@ def add_node(
     address: str, index: int | None, public_key: "NewKey | None", home: Path, timeout: float
 ) -> None:
     """Add a storage node of your own. It needs no approval."""
-    from fedvault.disk.home import Home
     from fedvault.governance.own_keys import add_storage_node
+    from fedvault.home.directory import Home
 
     key_name, ledger_index = run_operation(
         home, timeout, lambda session: add_storage_node(session, address, index, public_key)

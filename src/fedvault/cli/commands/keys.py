@@ -42,8 +42,8 @@ def list_own_keys(home: Path, timeout: float) -> None:
 @offline_options
 def create(name: str, home: Path) -> None:
     """Create a secret in this home and print its public key. Nothing uses it until the ledger names it."""
-    from fedvault.disk.home import Home
     from fedvault.governance.own_keys import create_key
+    from fedvault.home.directory import Home
 
     public_key = create_key(Home(home), name).to_hex()
     print_result({"name": name, "public_key": public_key}, public_key)
@@ -83,8 +83,8 @@ def disable_submit(home: Path, timeout: float) -> None:
 @client_options()
 def sync(watch: bool, home: Path, timeout: float) -> None:
     """Give new readers the group keys that this home has, including those of earlier rounds."""
-    from fedvault.client.keyring import Keyring
-    from fedvault.governance.key_sharing import KeySharer
+    from fedvault.remote.key_sharing import KeySharer
+    from fedvault.remote.keyring import Keyring
 
     async def synchronize(session: "Session") -> list[str]:
         actions = list[str]()

@@ -28,8 +28,8 @@ DEFAULT_MONITOR_ADDRESS = "127.0.0.1:7390"
 def monitor(home: Path, listen: str, allow_host: tuple[str, ...]) -> None:
     """Serve the status page, /metrics, /healthz and /readyz."""
     from fedvault.client.api import Client
-    from fedvault.operations.logs import configure_logging
-    from fedvault.operations.monitor import open_monitor
+    from fedvault.monitor.server import open_monitor
+    from fedvault.runtime.logs import configure_logging
 
     with (
         suppress(KeyboardInterrupt),
@@ -59,7 +59,7 @@ def doctor(data_directories: tuple[Path, ...], home: Path, timeout: float) -> No
 
     Each warning or error comes with its fix. The exit status is 1 if there is an error.
     """
-    from fedvault.operations.doctor import diagnose_home
+    from fedvault.doctor.checks import diagnose_home
 
     findings = diagnose_home(home, data_directories, timeout)
     lines = []

@@ -27,11 +27,11 @@ from fedvault.cli.options import DIRECTORY, format_examples, home_option, json_o
 @json_option
 def serve(role: str, home: Path, data_directory: Path, listen: str | None, log_level: str) -> None:
     """Run one server until SIGTERM. ROLE is validator, aggregator or storage-N."""
-    from fedvault.disk.home import Home
+    from fedvault.home.directory import Home
     from fedvault.ledger.config_rules import check_address
-    from fedvault.operations.logs import configure_logging
-    from fedvault.operations.serving import run_service
-    from fedvault.services.runtime import ServiceOptions
+    from fedvault.runtime.logs import configure_logging
+    from fedvault.services.lifecycle import ServiceOptions
+    from fedvault.services.serving import run_service
 
     if listen is not None:
         check_address(listen, "--listen")

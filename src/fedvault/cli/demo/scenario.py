@@ -11,29 +11,28 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
-from fedvault.adapters.synthetic import generate_update, load_layout
-from fedvault.audit.export import export_rounds
-from fedvault.audit.live import LiveCluster
-from fedvault.audit.readers import Readers
+from fedvault.audit.online.export import export_rounds
+from fedvault.audit.online.live import LiveCluster
+from fedvault.audit.online.readers import Readers
 from fedvault.audit.reports import RoundsReport
 from fedvault.audit.verify import verify_export
-from fedvault.cli import reference
 from fedvault.cli.demo.workers import kill_workers, run_member, start_workers
 from fedvault.cli.output import escape_text, format_bytes, is_json_mode, show_progress
-from fedvault.cli.resources import check_resources
 from fedvault.client.api import Client
 from fedvault.client.blob_reads import locate_blob
 from fedvault.client.results import Model
-from fedvault.cluster import control
-from fedvault.cluster.creation import count_ports, create_cluster, create_default_settings
-from fedvault.cluster.directory import ClusterDirectory
-from fedvault.cluster.ports import reserve_ports
-from fedvault.cluster.temporary import create_guarded_directory
-from fedvault.disk.home import read_genesis
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.genesis import Genesis
 from fedvault.founding.settings import RoundSettings
-from fedvault.host_resources import count_usable_cores
+from fedvault.home.directory import read_genesis
+from fedvault.local_cluster import control, reference
+from fedvault.local_cluster.creation import count_ports, create_cluster, create_default_settings
+from fedvault.local_cluster.directory import ClusterDirectory
+from fedvault.local_cluster.ports import reserve_ports
+from fedvault.local_cluster.resources import check_resources
+from fedvault.local_cluster.synthetic import generate_update, load_layout
+from fedvault.local_cluster.temporary import create_guarded_directory
+from fedvault.runtime.host_resources import count_usable_cores
 
 MAX_WORKER_COUNT = 8
 # One machine does the work of all members, which can take longer than the default deadline.

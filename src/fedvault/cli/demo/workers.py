@@ -6,10 +6,10 @@ from concurrent.futures import BrokenExecutor, Executor, ProcessPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from fedvault.adapters.synthetic import generate_update
 from fedvault.client.api import Client
 from fedvault.errors import UnavailableError
-from fedvault.worker_processes import initialize_worker
+from fedvault.local_cluster.synthetic import generate_update
+from fedvault.runtime.worker_processes import initialize_worker
 
 
 def run_member(home: Path, member_index: int, round_number: int, timeout: float) -> None:

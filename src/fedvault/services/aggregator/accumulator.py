@@ -10,6 +10,7 @@ from fedvault.aggregation.kernels import Measurement, merge_measurements
 from fedvault.aggregation.outcome import Assessment, Outcome, get_multiplier
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.duty import Duty
 from fedvault.services.aggregator.loader import BlobLoader
@@ -17,7 +18,6 @@ from fedvault.services.aggregator.read_limiter import ReadLimiter
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import gather_all
 
 RETRY_SECONDS = 1.0
 # The sender of an update that was only announced chose its holders, which may never answer a second read.

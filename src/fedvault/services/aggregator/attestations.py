@@ -10,9 +10,9 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import AttestationEvidenceRecord, ModelRecord
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature
+from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.messages import ShareAttestation
-from fedvault.tasks import gather_all, wait_at_most
 
 RESEND_SECONDS = 1.0
 

@@ -2,14 +2,14 @@
 
 from dataclasses import dataclass
 
-from fedvault.client.hedging import NodeHealth
-from fedvault.client.keyring import Keyring
-from fedvault.client.ledger_client import LedgerClient
-from fedvault.disk.home import Home
 from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey, is_signature_valid
+from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.hedging import NodeHealth
+from fedvault.remote.keyring import Keyring
+from fedvault.remote.ledger_client import LedgerClient
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,12 +5,12 @@ import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from fedvault.client.ledger_client import Head
 from fedvault.errors import FedvaultError
-from fedvault.governance.key_sharing import KeySharer
+from fedvault.remote.key_sharing import KeySharer
+from fedvault.remote.ledger_client import Head
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.key_rotation import rotate_due_keys
-from fedvault.tasks import gather_all
 
 RETRY_SECONDS = 1.0
 STAGGER_SECONDS = 0.5

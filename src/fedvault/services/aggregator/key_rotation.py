@@ -7,7 +7,6 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from fedvault.client.ledger_client import Head
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.config import GROUPS, Endpoint, GroupKey
 from fedvault.formats.encoding import Signature, Tag
@@ -15,10 +14,11 @@ from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.statements import MemberSignature
 from fedvault.ledger.group_keys import build_confirmation, check_next_generation
 from fedvault.ledger.readers import list_reader_keys
+from fedvault.remote.ledger_client import Head
+from fedvault.runtime.tasks import start_tasks, wait_at_most
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import KEY_BYTES, build_group_key
-from fedvault.tasks import start_tasks, wait_at_most
 
 CONFIRMATION_TIMEOUT_SECONDS = 10.0
 

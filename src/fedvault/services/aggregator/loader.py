@@ -8,12 +8,12 @@ from contextlib import suppress
 from typing import TypeVar
 
 from fedvault.client.blob_reads import locate_blob, try_content_keys
-from fedvault.client.shard_reader import get_endpoints
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import FoundRecord
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
+from fedvault.remote.shard_reader import get_endpoints
 from fedvault.services.aggregator.commands import EncryptedBlob
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.worker_pool import WorkerPool

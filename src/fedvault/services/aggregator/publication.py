@@ -9,8 +9,6 @@ from dataclasses import dataclass
 from functools import partial
 
 from fedvault.aggregation.outcome import Outcome
-from fedvault.client.certification import certify_blob
-from fedvault.client.shard_writer import HEDGE_SLACK_SECONDS, Upload
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import Endpoint
@@ -24,6 +22,9 @@ from fedvault.formats.statements import (
     PublishedManifest,
     StoredModel,
 )
+from fedvault.remote.certification import certify_blob
+from fedvault.remote.shard_writer import HEDGE_SLACK_SECONDS, Upload
+from fedvault.runtime.tasks import cancel_tasks, start_tasks
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.context import Context
@@ -32,7 +33,6 @@ from fedvault.services.aggregator.messages import StoreModelShard
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
-from fedvault.tasks import cancel_tasks, start_tasks
 
 RETRY_SECONDS = 0.5
 TAKEOVER_SECONDS = 0.5

@@ -3,10 +3,10 @@
 import asyncio
 from collections import defaultdict
 
-from fedvault.client.hedging import compute_transfer_timeout
-from fedvault.client.shard_reader import WINDOW_BYTES
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.network.server import Reply
+from fedvault.remote.hedging import compute_transfer_timeout
+from fedvault.remote.shard_reader import WINDOW_BYTES
 from fedvault.services.aggregator.context import Context
 from fedvault.services.aggregator.messages import RelayShard
 from fedvault.shards.geometry import Geometry

@@ -5,13 +5,14 @@ import logging
 from functools import partial
 
 from fedvault.aggregation.outcome import decide_outcome
-from fedvault.client.ledger_client import Head
-from fedvault.disk.home import INITIAL_MODEL_FILE_NAME
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.state import ModelReference, RoundState
+from fedvault.home.directory import INITIAL_MODEL_FILE_NAME
 from fedvault.ledger.authorization import check_statement
 from fedvault.ledger.rounds import is_round_complete
+from fedvault.remote.ledger_client import Head
+from fedvault.runtime.tasks import cancel_tasks
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.accumulator import Accumulator
 from fedvault.services.aggregator.attestations import Attestations
@@ -22,7 +23,6 @@ from fedvault.services.aggregator.inputs import Inputs
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.publication import Candidate, Publisher, encode_model
 from fedvault.services.aggregator.worker_pool import WorkerPool
-from fedvault.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 

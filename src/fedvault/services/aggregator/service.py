@@ -5,16 +5,16 @@ import logging
 import time
 from functools import partial
 
-from fedvault.client.hedging import NodeHealth
-from fedvault.client.keyring import Keyring
-from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.disk.owner_marker import check_marker, write_marker
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Identity
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
+from fedvault.remote.hedging import NodeHealth
+from fedvault.remote.keyring import Keyring
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.tasks import open_task_group, start_tasks, wait_at_most
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.context import Context
@@ -32,8 +32,8 @@ from fedvault.services.aggregator.messages import (
 from fedvault.services.aggregator.relay import Relay
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.worker_pool import WorkerLostError, WorkerPool
-from fedvault.services.runtime import KEY_POLL_SECONDS, ServiceOptions
-from fedvault.tasks import open_task_group, start_tasks, wait_at_most
+from fedvault.services.lifecycle import KEY_POLL_SECONDS, ServiceOptions
+from fedvault.services.owner_marker import check_marker, write_marker
 
 RETRY_SECONDS = 1.0
 

@@ -13,22 +13,22 @@ import numpy as np
 
 from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.aggregation import kernels
-from fedvault.buffers import BufferPool
-from fedvault.client.shard_reader import BlobSource, ShardReader
-from fedvault.client.shard_writer import send_shard
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import encode
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.signatures import SigningKey
-from fedvault.network.loop import run_event_loop
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.shard_reader import BlobSource, ShardReader
+from fedvault.remote.shard_writer import send_shard
+from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.loop import run_event_loop
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.messages import RelayShard
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import gather_all
 
 IDLE_BUFFER_BYTES = 160 * 2**20
 BATCH_SIZE = 6

@@ -15,18 +15,18 @@ from blake3 import blake3
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation.kernels import SEGMENT_ELEMENTS
-from fedvault.buffers import HUGE_PAGE_BYTES, create_memory_file
 from fedvault.errors import create_error
 from fedvault.formats.blobs import MAX_SHARD_COUNT
 from fedvault.formats.encoding import decode_union
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.sizes import divide_rounding_up, round_up
-from fedvault.host_resources import count_usable_cores, read_memory_limit
+from fedvault.runtime.buffers import HUGE_PAGE_BYTES, create_memory_file
+from fedvault.runtime.host_resources import count_usable_cores, read_memory_limit
+from fedvault.runtime.tasks import gather_all, start_background_task, wait_uninterrupted
 from fedvault.services.aggregator import commands
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import gather_all, start_background_task, wait_uninterrupted
 
 MAX_WORKER_COUNT = 12
 MIN_BYTES_PER_WORKER = 4 * 2**20

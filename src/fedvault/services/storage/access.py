@@ -1,6 +1,5 @@
 """Who may get a blob's ciphertext from this node."""
 
-from fedvault.disk.assignments import Assignment, get_position
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
@@ -9,6 +8,7 @@ from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.storage_requests import DamageReport, RebuildShard
 from fedvault.ledger.repair import find_movable_shards
 from fedvault.ledger.repairers import select_repairers
+from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.cache import is_in_use
 from fedvault.services.storage.node import Node
 from fedvault.shards.errors import describe_blob

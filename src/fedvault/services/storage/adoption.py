@@ -9,11 +9,11 @@ import random
 from collections import Counter
 from contextlib import suppress
 
-from fedvault.client.ledger_client import LedgerClient
-from fedvault.disk.assignments import FIRST_POSITION
-from fedvault.disk.owner_marker import DirectoryOwner, ForeignDirectoryError, write_marker
-from fedvault.disk.shard_files import DamagedShardError, ShardKey
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.services.owner_marker import DirectoryOwner, ForeignDirectoryError, write_marker
+from fedvault.services.storage.assignments import FIRST_POSITION
 from fedvault.services.storage.node import Node
+from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
 
 SAMPLE_SIZE = 32
 # A node that has all of its own shards may have a few of one other node's too, from hedged uploads.

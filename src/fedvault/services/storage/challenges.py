@@ -5,19 +5,19 @@ import logging
 import secrets
 from contextlib import suppress
 
-from fedvault.client.node_probes import (
+from fedvault.errors import FedvaultError
+from fedvault.formats.state import BlobEntry
+from fedvault.formats.storage_requests import BlobName, ChallengeShard, LossVote, ReportNode
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import (
     compute_challenge_digest,
     compute_probe_interval,
     probe_node,
     send_challenge,
 )
-from fedvault.disk.assignments import FIRST_POSITION, get_position
-from fedvault.disk.shard_files import DamagedShardError, ShardKey
-from fedvault.errors import FedvaultError
-from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import BlobName, ChallengeShard, LossVote, ReportNode
-from fedvault.network.pool import ConnectionPool
+from fedvault.services.storage.assignments import FIRST_POSITION, get_position
 from fedvault.services.storage.node import Node
+from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
 from fedvault.shards.geometry import Geometry
 
 REPORTED_VALIDATOR_COUNT = 2

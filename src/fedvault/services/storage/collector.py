@@ -9,14 +9,14 @@ import time
 from contextlib import suppress
 from enum import Enum, auto
 
-from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.client.node_probes import find_confirming_holders
-from fedvault.disk.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.formats.config import Config
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repair import compute_next_generation
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.node_probes import find_confirming_holders
 from fedvault.services.storage.challenges import verify_copy
 from fedvault.services.storage.node import Node
+from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
 
 COLLECTION_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 15.0

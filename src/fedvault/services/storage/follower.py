@@ -5,11 +5,11 @@ once while a request waits for newer state.
 import asyncio
 from collections.abc import Callable, Sequence
 
-from fedvault.client.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.formats.blocks import Block, BlockBatch
 from fedvault.formats.repair import RelocationRecord
+from fedvault.remote.ledger_client import HEDGE_SECONDS, LedgerClient
+from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.tasks import ConditionWaiters, start_tasks, wait_at_most
 
 LAZY_INTERVAL_SECONDS = 1.0
 # A second of relocations at the ledger's full rate takes 0.1 s to apply, which a round's reader would await.

@@ -2,20 +2,20 @@
 
 import asyncio
 
-from fedvault.client.hedging import compute_transfer_timeout
-from fedvault.client.shard_reader import get_endpoints
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.storage_requests import ReadMirror
-from fedvault.ledger.mirrors import assign_pieces
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.network.server import Reply
+from fedvault.remote.hedging import compute_transfer_timeout
+from fedvault.remote.mirrors import assign_pieces
+from fedvault.remote.shard_reader import get_endpoints
+from fedvault.runtime.tasks import run_with_timeout
 from fedvault.services.storage.node import Node
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import run_with_timeout
 
 LEDGER_WAIT_SECONDS = 2.0
 # The region has read the model by then.

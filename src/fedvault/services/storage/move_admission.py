@@ -3,8 +3,6 @@
 import asyncio
 from collections import defaultdict
 
-from fedvault.client.ledger_client import HEDGE_SECONDS
-from fedvault.disk.assignments import get_position
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import ReceiptClaim
 from fedvault.formats.config import Config, Endpoint, Identity
@@ -13,8 +11,10 @@ from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import repair
 from fedvault.ledger.repairers import select_repairers
+from fedvault.remote.ledger_client import HEDGE_SECONDS
+from fedvault.runtime.tasks import run_with_timeout, set_stage
+from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.node import Node
-from fedvault.tasks import run_with_timeout, set_stage
 
 ADMISSION_TIMEOUT_SECONDS = 15.0
 MAX_QUERIES_PER_ORGANIZATION = 4

@@ -8,24 +8,24 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
 
-from fedvault.client.ledger_client import Head, LedgerClient
-from fedvault.disk.assignments import Position, get_position
-from fedvault.disk.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
 from fedvault.errors import DurabilityError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import BlobQuery
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
-from fedvault.network.loop import stop_process
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.loop import stop_process
+from fedvault.runtime.tasks import run_with_timeout, wait_uninterrupted
+from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.cache import ShardCache
 from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import Quota
 from fedvault.services.storage.read_window import WindowBuffers
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.tasks import run_with_timeout, wait_uninterrupted
+from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
 
 QUERY_TIMEOUT_SECONDS = 30.0
 

@@ -4,10 +4,10 @@ import asyncio
 import os
 from typing import Literal, TypeAlias
 
-from fedvault.disk.shard_files import ShardFiles, compute_file_size
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.shard_files import ShardFiles, compute_file_size
 
 Purpose: TypeAlias = Literal["update", "repair", "model"]
 

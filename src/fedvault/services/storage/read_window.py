@@ -8,9 +8,9 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from fedvault.buffers import HUGE_PAGE_BYTES, MIN_POOLED_BYTES, BufferPool
-from fedvault.disk.shard_files import BLOCK_BYTES
-from fedvault.tasks import ConditionWaiters
+from fedvault.runtime.buffers import HUGE_PAGE_BYTES, MIN_POOLED_BYTES, BufferPool
+from fedvault.runtime.tasks import ConditionWaiters
+from fedvault.services.storage.shard_files import BLOCK_BYTES
 
 # Bytes from each source. Smaller reads cost a fifth more CPU time.
 MIN_WINDOW_BYTES = 2**19

@@ -3,18 +3,18 @@
 import asyncio
 from collections import defaultdict
 
-from fedvault.client.node_probes import compute_challenge_digest
-from fedvault.disk.assignments import get_position
-from fedvault.disk.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard, DamageReport
 from fedvault.network.server import Reply
+from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.storage.access import authorize_read
+from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import MAX_CACHE_BYTES, CachedShard, is_in_use
 from fedvault.services.storage.node import Node
+from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 

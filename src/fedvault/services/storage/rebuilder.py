@@ -6,17 +6,17 @@ from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import replace
 
-from fedvault.client.hedging import NodeHealth, compute_transfer_timeout
-from fedvault.client.shard_reader import BlobSource, ShardReader
-from fedvault.disk.assignments import Assignment
-from fedvault.disk.shard_files import ShardImage
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
+from fedvault.remote.hedging import NodeHealth, compute_transfer_timeout
+from fedvault.remote.shard_reader import BlobSource, ShardReader
+from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.read_window import ReadWindow
+from fedvault.services.storage.shard_files import ShardImage
 from fedvault.shards.codec import rebuild_stripes
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry

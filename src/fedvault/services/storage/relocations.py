@@ -5,9 +5,6 @@ import logging
 import time
 from collections.abc import Mapping, Sequence
 
-from fedvault.client.hedging import NodeHealth, compute_transfer_timeout
-from fedvault.disk.assignments import Position, get_position
-from fedvault.disk.shard_files import ShardImage
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.encoding import Tag
@@ -17,8 +14,11 @@ from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import repair
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes
+from fedvault.remote.hedging import NodeHealth, compute_transfer_timeout
+from fedvault.runtime.tasks import gather_all
+from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.node import Node
-from fedvault.tasks import gather_all
+from fedvault.services.storage.shard_files import ShardImage
 
 MAX_PENDING_RELOCATIONS = 256
 MAX_PLACEMENT_ATTEMPTS = 8

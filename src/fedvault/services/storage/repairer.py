@@ -8,18 +8,18 @@ from collections import deque
 from contextlib import suppress
 from dataclasses import replace
 
-from fedvault.disk.assignments import FIRST_POSITION, NEVER, Assignment, Position
-from fedvault.disk.shard_files import compute_file_size
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.state import BlobEntry
+from fedvault.runtime.tasks import gather_all, wait_at_most
+from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, Assignment, Position
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.read_window import MAX_CONCURRENT_READERS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
 from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.services.storage.turns import MAX_TURN_SECONDS, Turns
 from fedvault.shards.errors import InvalidBlobError
-from fedvault.tasks import gather_all, wait_at_most
 
 # One more than may read, so that the upload of one blob overlaps with the reads of the next.
 CONCURRENT_REPAIRS = MAX_CONCURRENT_READERS + 1

@@ -4,8 +4,6 @@ import sqlite3
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
-from fedvault.disk.assignments import NEVER, Assignment, AssignmentDatabase, Position, get_position
-from fedvault.disk.shard_files import ShardKey, compute_file_size
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
 from fedvault.formats.blocks import Block, Header
 from fedvault.formats.config import Config
@@ -16,6 +14,14 @@ from fedvault.ledger import proofs
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.tables import Table, Tables
 from fedvault.ledger.transition import Transition
+from fedvault.services.storage.assignments import (
+    NEVER,
+    Assignment,
+    AssignmentDatabase,
+    Position,
+    get_position,
+)
+from fedvault.services.storage.shard_files import ShardKey, compute_file_size
 
 
 class ForeignDatabaseError(InvalidInputError):

@@ -7,19 +7,19 @@ import asyncio
 import time
 from collections import defaultdict
 
-from fedvault.client.hedging import compute_transfer_timeout
-from fedvault.disk.assignments import Assignment
-from fedvault.disk.shard_files import ShardImage
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.storage_requests import DamageReport, RebuildShard
 from fedvault.ledger.repairers import is_former_reader, select_repairers
 from fedvault.network.server import Reply
+from fedvault.remote.hedging import compute_transfer_timeout
 from fedvault.services.storage.access import authorize_rebuild
+from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.pacer import BUSY_BYTES_PER_SECOND, MAX_PAUSE_SECONDS
 from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.shard_files import ShardImage
 from fedvault.shards.errors import InvalidBlobError, ShardHashError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_chunks

@@ -6,15 +6,15 @@ import time
 
 from msgspec.structs import replace
 
-from fedvault.disk.assignments import FIRST_POSITION, Assignment, Position
-from fedvault.disk.shard_files import ROUNDS_PER_BUCKET, DamagedShardError, compute_file_size
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import decode
 from fedvault.formats.storage_requests import RunScrub, ScrubReport
+from fedvault.runtime.tasks import wait_at_most
+from fedvault.services.storage.assignments import FIRST_POSITION, Assignment, Position
 from fedvault.services.storage.node import Node
+from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, DamagedShardError, compute_file_size
 from fedvault.shards.geometry import Geometry
-from fedvault.tasks import wait_at_most
 
 # The pauses add up to this. It leaves a day of the promised 14 for the reads and for round traffic.
 SCRUB_PERIOD_SECONDS = 13 * 86_400

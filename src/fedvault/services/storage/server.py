@@ -13,6 +13,7 @@ from fedvault.formats.blocks import Block
 from fedvault.formats.config import Identity
 from fedvault.formats.requests import GetStatus, ReadShard, Status, StoreShard
 from fedvault.network.server import Call, Server
+from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.follower import LAZY_INTERVAL_SECONDS
@@ -22,7 +23,6 @@ from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer import Repairer
 from fedvault.services.storage.scrubber import Scrubber
 from fedvault.services.storage.uploads import Uploads
-from fedvault.tasks import wait_at_most
 
 READY_WAIT_SECONDS = 1.0
 REPORT_WAIT_SECONDS = 5.0

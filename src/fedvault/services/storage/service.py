@@ -7,19 +7,19 @@ import sqlite3
 from contextlib import closing
 from functools import partial
 
-from fedvault.buffers import BufferPool
-from fedvault.disk.assignments import AssignmentDatabase, discard_database
-from fedvault.disk.files import create_empty_file
-from fedvault.disk.owner_marker import ForeignDirectoryError, check_marker
-from fedvault.disk.shard_files import ShardFiles
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.config import Endpoint
-from fedvault.services.runtime import ServiceOptions
+from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.files import create_empty_file
+from fedvault.runtime.tasks import open_task_group
+from fedvault.services.lifecycle import ServiceOptions
+from fedvault.services.owner_marker import ForeignDirectoryError, check_marker
 from fedvault.services.storage.adoption import adopt_directory
+from fedvault.services.storage.assignments import AssignmentDatabase, discard_database
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
-from fedvault.tasks import open_task_group
+from fedvault.services.storage.shard_files import ShardFiles
 
 DATABASE_FILE_NAME = "assignments.sqlite"
 # Ten shards of a 60 MB update: fresh pages for the next round would cost more than the transfers.

@@ -7,7 +7,6 @@ unreachable or has stopped committing relocations. Two repairers only waste work
 import time
 from collections.abc import Sequence
 
-from fedvault.client.node_probes import probe_node
 from fedvault.errors import FedvaultError
 from fedvault.formats.blocks import Block
 from fedvault.formats.config import Config
@@ -15,6 +14,7 @@ from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger import repair
 from fedvault.ledger.repairers import select_repairers
+from fedvault.remote.node_probes import probe_node
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.pacer import CYCLE_SECONDS
 

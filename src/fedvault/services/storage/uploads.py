@@ -7,8 +7,6 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
 
-from fedvault.disk.assignments import get_position
-from fedvault.disk.shard_files import ShardImage, ShardKey, compute_file_size
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.config import Identity
@@ -18,10 +16,12 @@ from fedvault.formats.statements import AttestedManifest, SignedStatement
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import authorization
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
+from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import CachedShard
 from fedvault.services.storage.move_admission import MoveAdmission
 from fedvault.services.storage.node import Node
 from fedvault.services.storage.quota import Purpose
+from fedvault.services.storage.shard_files import ShardImage, ShardKey, compute_file_size
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
 

@@ -7,13 +7,13 @@ from pathlib import Path
 
 from fedvault.consensus.log_entries import LogEntry, VoteEntry
 from fedvault.consensus.messages import VOTE_TAGS
-from fedvault.disk.files import find_unused_path, sync_directory
-from fedvault.disk.home import Home, read_json_file, write_json_file
-from fedvault.disk.locks import lock_directory
-from fedvault.disk.owner_marker import ForeignDirectoryError, check_role
-from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import IntegrityError
 from fedvault.formats.signatures import is_signature_valid
+from fedvault.home.directory import Home, read_json_file, write_json_file
+from fedvault.runtime.files import find_unused_path, sync_directory
+from fedvault.runtime.locks import lock_directory
+from fedvault.services.owner_marker import ForeignDirectoryError, check_role
+from fedvault.services.validator.vote_log import VoteLog
 
 DATABASE_NAME = "ledger.sqlite"
 RECOVERY_ORDER_NAME = "recovery.json"

@@ -9,11 +9,11 @@ from typing import Generic, TypeVar
 from fedvault.consensus import effects
 from fedvault.consensus.events import BarrierRequested, Event, PeerDisconnected, RecordSubmitted
 from fedvault.consensus.replica import Replica
-from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import FedvaultError
 from fedvault.formats.records import Record, compute_record_digest
 from fedvault.services.validator.data_directory import remove_recovery_order
 from fedvault.services.validator.peers import Peers
+from fedvault.services.validator.vote_log import VoteLog
 
 K = TypeVar("K", bound=Hashable)
 V = TypeVar("V")

@@ -3,7 +3,6 @@
 from collections import Counter, deque
 from contextlib import suppress
 
-from fedvault.client.node_probes import find_confirming_holders, probe_node
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.round_records import ModelRecord
@@ -13,6 +12,7 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import find_confirming_holders, probe_node
 
 # Blobs whose repair one member can block count only if they have this many different senders.
 REQUIRED_SENDER_COUNT = 2

@@ -13,7 +13,7 @@ from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.encoding import encode
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
-from fedvault.tasks import start_background_task
+from fedvault.runtime.tasks import start_background_task
 
 
 class Peers:

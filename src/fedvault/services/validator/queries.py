@@ -17,7 +17,7 @@ from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_config
-from fedvault.tasks import ConditionWaiters
+from fedvault.runtime.tasks import ConditionWaiters
 
 EVIDENCE_PAGE_SIZE = 10_000
 GROUP_KEY_PAGE_BYTES = 2**18

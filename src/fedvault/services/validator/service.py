@@ -13,27 +13,27 @@ from fedvault.consensus.events import MessageReceived
 from fedvault.consensus.messages import Envelope
 from fedvault.consensus.replica import Replica
 from fedvault.consensus.settings import Settings
-from fedvault.disk.home import Home
-from fedvault.disk.ledger_database import CorruptDatabaseError, LedgerDatabase
-from fedvault.disk.locks import lock_directory
-from fedvault.disk.owner_marker import check_marker, write_marker
-from fedvault.disk.vote_log import VoteLog
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import ReportNode, ScanBlobs, StorageLedgerRequest
+from fedvault.home.directory import Home
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
-from fedvault.network.loop import stop_process
 from fedvault.network.server import Call, Server
-from fedvault.services.runtime import KEY_POLL_SECONDS, ServiceOptions
+from fedvault.runtime.locks import lock_directory
+from fedvault.runtime.loop import stop_process
+from fedvault.services.lifecycle import KEY_POLL_SECONDS, ServiceOptions
+from fedvault.services.owner_marker import check_marker, write_marker
 from fedvault.services.validator import data_directory as files
 from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
+from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.queries import LedgerQueries
 from fedvault.services.validator.reservations import Reservations
 from fedvault.services.validator.storage_monitor import StorageMonitor
+from fedvault.services.validator.vote_log import VoteLog
 
 VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
 # Each corrupt database is kept, so a disk that corrupts every new one would fill up.

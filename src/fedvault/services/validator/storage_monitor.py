@@ -11,7 +11,6 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from fedvault.client.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Identity, compute_quorum
 from fedvault.formats.encoding import Tag
@@ -29,9 +28,10 @@ from fedvault.formats.storage_requests import (
 from fedvault.ledger import health, repair
 from fedvault.ledger.chain import Ledger
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval
+from fedvault.runtime.tasks import cancel_tasks, start_background_task
 from fedvault.services.validator.node_check import NodeCheck
 from fedvault.services.validator.queries import LedgerQueries
-from fedvault.tasks import cancel_tasks, start_background_task
 
 logger = logging.getLogger(__name__)
 

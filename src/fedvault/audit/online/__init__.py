@@ -1,0 +1,1 @@
+"""The audits and exports that read from a running consortium."""

@@ -1,0 +1,131 @@
+"""Verified reads of many payloads from a running cluster, in several processes.
+
+One event loop receives, decrypts and re-encodes a few hundred MB a second, so each worker has its own client.
+A worker also consumes what it reads, and only the consumer's small result returns to the caller.
+"""
+
+import os
+import threading
+from collections.abc import Callable, Collection
+from concurrent.futures import BrokenExecutor, as_completed
+from contextlib import closing
+from functools import cache, partial
+from multiprocessing import Pipe
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Self, TypeAlias, TypeVar
+
+from fedvault.audit.online.live import LiveCluster
+from fedvault.audit.payloads import create_lost_worker_error, start_processes
+from fedvault.client import blob_reads
+from fedvault.client.api import Client
+from fedvault.client.session import Session
+from fedvault.errors import IntegrityError
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.round_records import ModelRecord
+from fedvault.home.directory import Home
+from fedvault.runtime.worker_processes import initialize_worker
+
+T = TypeVar("T")
+# (round, member)
+PayloadKey: TypeAlias = tuple[int, str]
+
+MAX_CONCURRENT_READS = 6
+MAX_CONCURRENT_READ_BYTES = 2**28
+
+
+async def _read_payload(session: Session, key: PayloadKey) -> tuple[PayloadKey, memoryview]:
+    """Return the certified bytes without parsing them, as a wrong model need not match the spec."""
+    round_number, member = key
+    if member != MODEL_MEMBER:
+        return key, (await blob_reads.get_update(session, round_number, member)).payload
+    found = await blob_reads.find_certified(session.ledger, round_number, MODEL_MEMBER)
+    record = found.proof.record
+    if not isinstance(record, ModelRecord) or (model := record.attested.manifest.model) is None:
+        raise IntegrityError(f"round {round_number} is named as a parent, but has no model")
+    return key, await blob_reads.read_model_payload(session, model, found.holders)
+
+
+def _initialize_reader(stop_receiver: Connection) -> None:
+    def exit_when_stopped() -> None:
+        stop_receiver.poll(None)
+        os._exit(0)
+
+    initialize_worker()
+    threading.Thread(target=exit_when_stopped, daemon=True).start()
+
+
+@cache
+def _get_worker_client(home_directory: Path) -> Client:
+    client = Client(home_directory)
+    # The first touch of huge pages costs more than a short-lived worker gains (journal/97-command-times.md).
+    client.session.buffers.uses_huge_pages = False
+    return client
+
+
+def _consume_in_worker(
+    home_directory: Path,
+    get_timeout: Callable[[], float],
+    consume: Callable[[PayloadKey, memoryview], T],
+    key: PayloadKey,
+) -> T:
+    client = _get_worker_client(home_directory)
+    return consume(*client.run(_read_payload(client.session, key), get_timeout()))
+
+
+class Readers:
+    """Create it before any client, so that its processes can fork. Small rounds use no processes."""
+
+    def __init__(self, home: Home, worker_count: int | None = None) -> None:
+        self.worker_count, self._home_directory = worker_count, home.directory
+        self._stop_receiver, self._stop_sender = Pipe(duplex=False)
+        initializer = partial(_initialize_reader, self._stop_receiver)
+        self._processes = start_processes(home.genesis, worker_count, initializer)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._stop_processes()
+        self._stop_sender.close()
+        self._stop_receiver.close()
+
+    def _stop_processes(self) -> None:
+        """Return once no worker runs, also one that waits for a holder."""
+        self._stop_sender.send_bytes(b"")
+        if self._processes:
+            self._processes.shutdown(cancel_futures=True)
+
+    def read_payloads(
+        self,
+        cluster: LiveCluster,
+        keys: Collection[PayloadKey],
+        consume: Callable[[PayloadKey, memoryview], T],
+    ) -> dict[PayloadKey, T]:
+        """Return the result of `consume`, which must be picklable, for each payload.
+
+        No call of `consume` outlasts this method. After an exception, the readers are unusable.
+        """
+        results: dict[PayloadKey, T] = {}
+        if self._processes is None:
+            window_size = min(
+                MAX_CONCURRENT_READ_BYTES // cluster.genesis.update_length, MAX_CONCURRENT_READS
+            )
+            reads = (partial(_read_payload, cluster.session, key) for key in keys)
+            with closing(cluster.run_ahead(reads, max(window_size, 1))) as payloads:
+                for key, payload in payloads:
+                    results[key] = consume(key, payload)
+                    cluster.report_progress(len(results), len(keys))
+            return results
+        task = partial(_consume_in_worker, self._home_directory, cluster.get_timeout, consume)
+        try:
+            futures = {self._processes.submit(task, key): key for key in keys}
+            for future in as_completed(futures):
+                results[futures[future]] = future.result()
+                cluster.report_progress(len(results), len(keys))
+        except BaseException as error:
+            self._stop_processes()
+            if isinstance(error, BrokenExecutor):
+                raise create_lost_worker_error() from error
+            raise
+        return results

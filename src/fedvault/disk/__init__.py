@@ -1,1 +1,0 @@
-"""Durable files: the vote log, the ledger database, shard files and homes."""

@@ -1,0 +1,1 @@
+"""The diagnosis of a home, its host and its servers."""

@@ -1,0 +1,123 @@
+"""A home: one organization's private keys and its copy of the genesis file."""
+
+import logging
+import secrets
+from functools import cached_property
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.config import Document
+from fedvault.formats.encoding import Name
+from fedvault.formats.genesis import Genesis, GenesisFile
+from fedvault.formats.signatures import SigningKey
+from fedvault.runtime.files import create_directory, write_file
+
+T = TypeVar("T")
+
+GENESIS_FILE_NAME = "genesis.json"
+IDENTITY_FILE_NAME = "identity.json"
+INITIAL_MODEL_FILE_NAME = "model-0.safetensors"
+
+logger = logging.getLogger(__name__)
+
+
+class HomeIdentity(Document, frozen=True):
+    version: Literal[1]
+    name: Name
+    kind: Literal["member", "auditor"]
+
+
+def read_json_file(path: Path, value_type: type[T]) -> T:
+    """Raise InvalidInputError, naming `path`, if it is unreadable or does not hold a `value_type`."""
+    try:
+        return msgspec.json.decode(path.read_text("utf-8-sig"), type=value_type)
+    except (OSError, UnicodeDecodeError, RecursionError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"cannot read {path}: {error}") from error
+
+
+def write_json_file(path: Path, value: object) -> None:
+    write_file(path, msgspec.json.format(msgspec.json.encode(value), indent=1) + b"\n")
+
+
+def read_genesis(path: Path) -> Genesis:
+    return read_json_file(path, GenesisFile).genesis
+
+
+class Home:
+    """`keys/NAME.key` has one secret in hex per line; the last is the current one.
+
+    Key names: admin, submit, client, decryption, validator, storage-N, aggregator, aggregator-decryption.
+    A machine needs only the keys of what it runs.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        if not (directory / IDENTITY_FILE_NAME).exists():
+            raise InvalidInputError(
+                f"{directory} has no {IDENTITY_FILE_NAME}, expected a home: a directory from "
+                "`fedvault found`, or members/NAME or auditors/NAME in a local cluster's directory"
+            )
+        self.identity = read_json_file(directory / IDENTITY_FILE_NAME, HomeIdentity)
+        self.name = self.identity.name
+
+    @cached_property
+    def genesis(self) -> Genesis:
+        return read_genesis(self.directory / GENESIS_FILE_NAME)
+
+    def get_key_path(self, key_name: str) -> Path:
+        return self.directory / "keys" / f"{key_name}.key"
+
+    def load_secrets(self, key_name: str) -> list[bytes]:
+        """Return every secret of the key, oldest first."""
+        path = self.get_key_path(key_name)
+        try:
+            values = [bytes.fromhex(line) for line in path.read_text("utf-8-sig").split()]
+        except (OSError, ValueError) as error:
+            raise InvalidInputError(f"cannot read the key file {path}: {error}") from error
+        if not values or any(len(value) != 32 for value in values):
+            raise InvalidInputError(f"{path} must have 64 hex digits on each line")
+        return values
+
+    def load_signing_keys(self, key_name: str) -> list[SigningKey]:
+        return [SigningKey(seed) for seed in self.load_secrets(key_name)]
+
+    def load_signing_key(self, key_name: str, public_key: bytes | None = None) -> SigningKey:
+        """Return the key with `public_key` if the home has it, and otherwise the current one."""
+        keys = self.load_signing_keys(key_name)
+        return next((key for key in keys if key.public_key == public_key), keys[-1])
+
+    def save_secrets(self, key_name: str, values: list[bytes]) -> None:
+        path = self.get_key_path(key_name)
+        create_directory(path.parent, 0o700)
+        write_file(path, "".join(f"{value.hex()}\n" for value in values).encode(), mode=0o600)
+
+    def create_secret(self, key_name: str) -> bytes:
+        """Generate a secret and make it the current one. Earlier ones stay, for what they encrypted."""
+        earlier = self.load_secrets(key_name) if self.get_key_path(key_name).exists() else []
+        secret = secrets.token_bytes(32)
+        self.save_secrets(key_name, [*earlier, secret])
+        return secret
+
+
+class ServerHome(Home):
+    """A running server's home. While a key file is unreadable, the secrets last read from it stay in use."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._last_secrets: dict[str, list[bytes]] = {}
+        self._unreadable_key_names: set[str] = set()
+
+    def load_secrets(self, key_name: str) -> list[bytes]:
+        try:
+            self._last_secrets[key_name] = super().load_secrets(key_name)
+            self._unreadable_key_names.discard(key_name)
+        except InvalidInputError as error:
+            if key_name not in self._last_secrets:
+                raise
+            if key_name not in self._unreadable_key_names:
+                self._unreadable_key_names.add(key_name)
+                logger.error("%s; the keys last read from it stay in use", error)
+        return list(self._last_secrets[key_name])

@@ -1,0 +1,165 @@
+"""An organization's home and keys, and the public file that it gives to the others."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Literal
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.config import Aggregator, Auditor, Document, Endpoint, Member, StorageNode
+from fedvault.formats.encoding import ZERO_DIGEST, Name, Signature, Tag
+from fedvault.formats.signatures import SigningKey, is_signature_valid
+from fedvault.home.directory import IDENTITY_FILE_NAME, Home, HomeIdentity, read_json_file, write_json_file
+from fedvault.ledger.config_rules import check_address, check_name
+from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.runtime.files import inherit_directory_owner, stage_directory, sync_directory
+from fedvault.shards.keys import derive_encryption_public_key
+
+PUBLIC_FILE_NAME = "public.json"
+
+
+class PublicFile(Document, frozen=True):
+    """Exactly one of `member` and `auditor` is set. The genesis replaces its weight and node ids.
+
+    `proofs` maps the name of each signing key to that key's POSSESSION signature of the organization, so
+    nobody can register a key that it does not hold, or change an address in transit.
+    """
+
+    version: Literal[1]
+    proofs: dict[Name, Signature]
+    member: Member | None = None
+    auditor: Auditor | None = None
+
+
+def list_signing_keys(organization: Member | Auditor) -> dict[str, bytes]:
+    """Return the organization's Ed25519 public keys, by key name."""
+    keys = get_public_keys(organization)
+    return {name: key for name, key in keys.items() if key and not name.endswith("decryption")}
+
+
+def list_decryption_keys(organization: Member | Auditor) -> dict[str, bytes]:
+    """Return the organization's X25519 public keys, by key name."""
+    keys = get_public_keys(organization)
+    return {name: key for name, key in keys.items() if key and name.endswith("decryption")}
+
+
+def require_empty_directory(directory: Path) -> None:
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise InvalidInputError(f"{directory} already exists, expected a new or empty directory")
+
+
+@contextmanager
+def populate_directory(directory: Path, marker_name: str) -> Iterator[Path]:
+    """Yield a temporary directory whose entries become those of `directory`, which must be absent or empty.
+
+    An existing directory is kept, as it may be a mount point. The entry `marker_name` then appears last.
+    """
+    require_empty_directory(directory)
+    if not directory.exists():
+        with stage_directory(directory) as staged:
+            yield staged
+        return
+    with TemporaryDirectory(prefix=".", suffix=".tmp", dir=directory) as name:
+        inherit_directory_owner(Path(name))
+        yield Path(name)
+        for path in sorted(Path(name).iterdir(), key=lambda path: path.name == marker_name):
+            path.rename(directory / path.name)
+    sync_directory(directory)
+
+
+def _create_signing_key(home: Home, key_name: str) -> bytes:
+    return SigningKey(home.create_secret(key_name)).public_key
+
+
+def _create_decryption_key(home: Home, key_name: str) -> bytes:
+    return derive_encryption_public_key(home.create_secret(key_name))
+
+
+def _write_public_file(home: Home, organization: Member | Auditor) -> None:
+    proofs = {
+        key_name: home.load_signing_key(key_name).sign(Tag.POSSESSION, ZERO_DIGEST, organization)
+        for key_name in list_signing_keys(organization)
+    }
+    if isinstance(organization, Member):
+        public_file = PublicFile(1, proofs, member=organization)
+    else:
+        public_file = PublicFile(1, proofs, auditor=organization)
+    write_json_file(home.directory / PUBLIC_FILE_NAME, public_file)
+
+
+def create_member_home(
+    directory: Path,
+    name: str,
+    region: str,
+    validator_address: str,
+    aggregator_address: str,
+    storage_addresses: Sequence[str],
+) -> Member:
+    """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty."""
+    check_name(name)
+    for address in (validator_address, aggregator_address, *storage_addresses):
+        check_address(address)
+    with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
+        write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "member"))
+        home = Home(staged)
+
+        def create_endpoint(key_name: str, address: str) -> Endpoint:
+            return Endpoint(address, _create_signing_key(home, key_name))
+
+        member = Member(
+            name=name,
+            region=region,
+            weight=1,
+            admin_key=_create_signing_key(home, "admin"),
+            submit_key=_create_signing_key(home, "submit"),
+            client_key=_create_signing_key(home, "client"),
+            decryption_key=_create_decryption_key(home, "decryption"),
+            validator=create_endpoint("validator", validator_address),
+            storage_nodes=tuple(
+                StorageNode(index, f"{name}-storage-{index}", create_endpoint(f"storage-{index}", address))
+                for index, address in enumerate(storage_addresses)
+            ),
+            aggregator=Aggregator(
+                create_endpoint("aggregator", aggregator_address),
+                _create_decryption_key(home, "aggregator-decryption"),
+            ),
+        )
+        _write_public_file(home, member)
+    return member
+
+
+def create_auditor_home(directory: Path, name: str) -> Auditor:
+    """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty."""
+    check_name(name)
+    with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
+        write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "auditor"))
+        home = Home(staged)
+        auditor = Auditor(
+            name,
+            admin_key=_create_signing_key(home, "admin"),
+            client_key=_create_signing_key(home, "client"),
+            decryption_key=_create_decryption_key(home, "decryption"),
+        )
+        _write_public_file(home, auditor)
+    return auditor
+
+
+def read_public_file(path: Path) -> Member | Auditor:
+    """Return the organization. Raise InvalidInputError unless each of its signing keys has signed it."""
+    public_file = read_json_file(path, PublicFile)
+    organization = public_file.member or public_file.auditor
+    if organization is None or (public_file.member and public_file.auditor):
+        raise InvalidInputError(f"{path}: expected exactly one of the keys member and auditor")
+    if isinstance(organization, Member):
+        node_names = [node.name for node in organization.storage_nodes]
+        expected = [f"{organization.name}-storage-{index}" for index in range(len(node_names))]
+        if node_names != expected:
+            raise InvalidInputError(f"{path}: the storage nodes are named {node_names}, expected {expected}")
+    for key_name, key in list_signing_keys(organization).items():
+        proof = public_file.proofs.get(key_name, b"")
+        if not is_signature_valid(key, Tag.POSSESSION, ZERO_DIGEST, organization, proof):
+            raise InvalidInputError(
+                f"{path}: the {key_name} key has not signed this file; ask its owner for an unmodified copy"
+            )
+    return organization

@@ -1,0 +1,57 @@
+"""What a home has read and tried to submit, from which a client infers the parent of an update."""
+
+from contextlib import suppress
+
+from fedvault.errors import DurabilityError
+from fedvault.formats.state import RollbackEntry
+from fedvault.home.directory import Home
+from fedvault.runtime.files import create_directory, create_empty_file
+
+_LAST_MODEL_NAME = "last-model"
+
+
+class TrainingLog:
+    """Small files in a home, written without a sync. A missing or damaged one reads as unknown."""
+
+    def __init__(self, home: Home) -> None:
+        self._directory = home.directory / "training" / home.genesis.consortium_id.hex()[:16]
+
+    def _write_round(self, name: str, round_number: int) -> None:
+        with suppress(OSError, DurabilityError):
+            create_directory(self._directory)
+            create_empty_file(self._directory / name)
+            # With a fixed width and no truncation, a concurrent reader never finds the file empty.
+            with (self._directory / name).open("r+") as file:
+                file.write(f"{round_number:020}")
+
+    def _read_round(self, name: str) -> int | None:
+        with suppress(OSError, ValueError):
+            return abs(int((self._directory / name).read_text()))
+        return None
+
+    def record_read(self, round_number: int, rollback: RollbackEntry | None) -> None:
+        """Record a read of that round's model. Pass the latest `rollback` if it is the current parent."""
+        self._write_round(_LAST_MODEL_NAME, round_number)
+        if rollback:
+            create_empty_file(self._directory / f"rollback-{rollback.ledger_index}")
+
+    def read_last_model_round(self) -> int | None:
+        return self._read_round(_LAST_MODEL_NAME)
+
+    def read_resume_time(self, rollback: RollbackEntry) -> float | None:
+        """Return the file time at which the home first read the current parent after `rollback`."""
+        with suppress(OSError):
+            return (self._directory / f"rollback-{rollback.ledger_index}").stat().st_mtime
+        return None
+
+    def record_attempt(self, fingerprint: bytes, round_number: int) -> None:
+        if self.read_attempted_round(fingerprint) is None:
+            self._write_round(f"attempt-{fingerprint.hex()}", round_number)
+
+    def read_attempted_round(self, fingerprint: bytes) -> int | None:
+        """Return the round that the update was first submitted to, if it is not saved."""
+        return self._read_round(f"attempt-{fingerprint.hex()}")
+
+    def delete_attempt(self, fingerprint: bytes) -> None:
+        with suppress(OSError):
+            (self._directory / f"attempt-{fingerprint.hex()}").unlink()

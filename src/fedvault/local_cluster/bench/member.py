@@ -1,0 +1,67 @@
+"""One member of a benchmark: a long-lived client that submits generated updates at given times."""
+
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from blake3 import blake3
+
+from fedvault.adapters.payload import PayloadLayout
+from fedvault.client.api import Client
+from fedvault.local_cluster.bench.traffic import Schedule
+from fedvault.local_cluster.synthetic import generate_update
+
+
+@dataclass(frozen=True)
+class MemberTimes:
+    """Unix times of the call, of its certificate, and of holding the verified model, and the stages."""
+
+    submitted_at: float
+    saved_at: float
+    model_at: float
+    stages: list[tuple[float, str]]
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0.0, unix_time - time.time()))
+
+
+class Member:
+    def __init__(self, home: Path, member_index: int, timeout: float) -> None:
+        self._member_index, self._timeout = member_index, timeout
+        self._stages: list[tuple[float, str]] = []
+        self._client = Client(home, lambda stage: self._stages.append((time.time(), stage)))
+        self._model = self._client.get_model(timeout=timeout)
+        self._buffer = PayloadLayout(self._model.spec).create_buffer()
+
+    def hash_model(self) -> str:
+        """Return the BLAKE3 of the model that the member holds."""
+        return blake3(self._model.payload).hexdigest()
+
+    def prepare_update(self, norm_factor: float) -> None:
+        """Generate the next update in place of training."""
+        model = self._model
+        self._update = generate_update(
+            model.spec,
+            model.tensors,
+            self._member_index,
+            model.next_round,
+            norm_factor=norm_factor,
+            output=self._buffer,
+        )
+
+    def run_round(self, start: float, schedule: Schedule) -> MemberTimes:
+        round_number = self._model.next_round
+        del self._model
+        self._stages.clear()
+        sleep_until(start + schedule.submit_seconds)
+        submitted_at = time.time()
+        self._client.submit_update(self._update, round_number, timeout=self._timeout)
+        saved_at = time.time()
+        if schedule.revoke_seconds is not None:
+            stage_count = len(self._stages)
+            sleep_until(start + schedule.revoke_seconds)
+            self._client.revoke_update(round_number, "benchmark", timeout=self._timeout)
+            del self._stages[stage_count:]
+        self._model = self._client.wait_for_model(round_number, self._timeout)
+        return MemberTimes(submitted_at, saved_at, time.time(), self._stages)

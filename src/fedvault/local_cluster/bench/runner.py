@@ -1,0 +1,149 @@
+"""Timing and checking rounds on a running local cluster."""
+
+import math
+import os
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from dataclasses import replace
+from functools import partial
+from itertools import chain
+
+from blake3 import blake3
+
+from fedvault.client.api import Client
+from fedvault.errors import IntegrityError
+from fedvault.local_cluster.bench import figures, usage
+from fedvault.local_cluster.bench.auditor import Auditor
+from fedvault.local_cluster.bench.checks import fetch_checked_model
+from fedvault.local_cluster.bench.member import Member, MemberTimes
+from fedvault.local_cluster.bench.observers import LedgerObserver, LinkObserver, poll_in_background
+from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
+from fedvault.local_cluster.bench.workers import WorkerGroup
+from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
+from fedvault.local_cluster.emulation.network import Network
+
+START_DELAY_SECONDS = 0.1
+AUDIT_READS_PER_PROCESS_SECOND = 2.5
+
+
+def count_auditors(traffic: Traffic) -> int:
+    return math.ceil(traffic.audit_reads_per_second / AUDIT_READS_PER_PROCESS_SECOND)
+
+
+class Benchmark:
+    """The client processes of a running cluster's members and auditors, which end with `stack`.
+
+    Round 1 has no history to audit and serves as the warm-up, so `traffic` applies from round 2.
+    """
+
+    def __init__(
+        self,
+        stack: ExitStack,
+        cluster: ClusterDirectory,
+        network: Network | None,
+        traffic: Traffic,
+        timeout: float,
+    ) -> None:
+        self.cluster, self.network, self._traffic, self._timeout = cluster, network, traffic, timeout
+        self._client = stack.enter_context(Client(cluster.auditor_home))
+        self.genesis = self._client.home.genesis
+        self._names = [member.name for member in self.genesis.config.members]
+        self._members, self._auditors = WorkerGroup(stack), WorkerGroup(stack)
+        for index, name in enumerate(self._names):
+            with self._enter_host(name):
+                self._members.start_worker(partial(Member, cluster.get_member_home(name), index, timeout))
+        for index in range(count_auditors(traffic)):
+            with self._enter_host(AUDITOR_NAME):
+                self._auditors.start_worker(partial(Auditor, cluster.auditor_home, index, timeout))
+        self.model = self._client.get_model(timeout=timeout)
+        self.member_times: list[MemberTimes] = []
+        self._ledger = LedgerObserver(self._client, sorted(self._names, key=self._rank_validator))
+        self._members.receive_results()
+        self._auditors.receive_results()
+        self._check_members()
+
+    @property
+    def next_round(self) -> int:
+        return self.model.next_round
+
+    def _enter_host(self, name: str) -> AbstractContextManager[None]:
+        return self.network.enter_host(name) if self.network else nullcontext()
+
+    def _rank_validator(self, name: str) -> tuple[bool, float]:
+        """Prefer the validators whose links delay the observer least."""
+        rate_mbit = self.network.topology.links[name].down_mbit if self.network else 0.0
+        return name in self.genesis.config.aggregators, -rate_mbit
+
+    def _check_members(self) -> None:
+        if set(self._members.call_all("hash_model")) != {blake3(self.model.payload).hexdigest()}:
+            raise IntegrityError(
+                f"a member holds other bytes than the model of round {self.model.round_number}"
+            )
+
+    def _list_processes(self) -> Iterator[tuple[str, int]]:
+        yield from (("member", pid) for pid in self._members.pids)
+        for process in self.cluster.select_processes():
+            if pid := self.cluster.get_pid(process.name):
+                yield from ((process.role, item) for item in usage.list_process_tree(pid))
+        yield from (("auditor", pid) for pid in self._auditors.pids)
+        yield from (("relay", pid) for pid in (self.network.relay_pids if self.network else ()))
+
+    def read_peak_memory(self) -> dict[str, int]:
+        """Return the peak resident bytes of each role's largest process."""
+        peaks: dict[str, int] = defaultdict(int)
+        for role, pid in self._list_processes():
+            peaks[role] = max(peaks[role], usage.read_peak_memory(pid))
+        return dict(peaks)
+
+    def run_round(
+        self,
+        spread_seconds: float,
+        during_round: Callable[[float], None] | None = None,
+        before_round: Callable[[], None] | None = None,
+    ) -> figures.RoundFigures:
+        """Time one round, then check it. `during_round` is called with the time at which the round starts.
+
+        `before_round` is called after the disk is synced, which can take seconds under other writes.
+        """
+        round_number, processes = self.next_round, list(self._list_processes())
+        traffic = self._traffic if round_number > 1 else PLAIN_TRAFFIC
+        norm_factors = traffic.draw_norm_factors(len(self._names))
+        schedules = traffic.draw_schedules(len(self._names), spread_seconds, round_number)
+        self._members.send_calls("prepare_update", [(factor,) for factor in norm_factors])
+        self._members.receive_results()
+        self._ledger.skip_committed(self._timeout)
+        os.sync()
+        links = LinkObserver(self.network) if self.network else None
+        if before_round:
+            before_round()
+        with (
+            poll_in_background(self._ledger.poll_records),
+            poll_in_background(links.poll_counters) if links else nullcontext(),
+            usage.measure_cpu_seconds(processes) as cpu_seconds,
+        ):
+            start = time.time() + START_DELAY_SECONDS
+            self._members.send_calls("run_round", [(start, schedule) for schedule in schedules])
+            if audit_rate := traffic.audit_reads_per_second:
+                share = replace(traffic, audit_reads_per_second=audit_rate / len(self._auditors.pids))
+                self._auditors.call_all("start_reads", start, share, round_number - 1)
+            if during_round:
+                during_round(start)
+            times = self.member_times = self._members.receive_results()
+        audit_seconds = list(chain(*self._auditors.call_all("stop_reads"))) if audit_rate else []
+        link_use = links.summarize_use(*figures.get_boundaries(times)) if links else {}
+
+        self.model = fetch_checked_model(self._client, self.model, traffic, self._timeout)
+        self._check_members()
+        inputs = self.model.manifest.inputs
+        details = {
+            "clipped_count": sum(item.clip_factor < 1 for item in inputs),
+            "revoked_count": len(self._names) - len(inputs),
+            "audit_request_count": len(audit_seconds),
+            "audit_read_seconds": sorted(round(item, 4) for item in audit_seconds if item is not None),
+            "submission_phases": figures.compute_submission_phases(times),
+            "close_events": figures.compute_close_events(times, self._ledger.commits),
+            "members": figures.summarize_members(self._names, times),
+        }
+        return replace(figures.summarize_times(round_number, times, cpu_seconds), details=details | link_use)

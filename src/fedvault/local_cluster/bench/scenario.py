@@ -1,0 +1,151 @@
+"""A benchmark from start to end: a temporary cluster, a warm-up round and the timed rounds."""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.config import Config
+from fedvault.founding.settings import Settings
+from fedvault.local_cluster import control
+from fedvault.local_cluster.bench.figures import RoundFigures
+from fedvault.local_cluster.bench.floors import compute_floors
+from fedvault.local_cluster.bench.runner import Benchmark, count_auditors
+from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
+from fedvault.local_cluster.creation import count_ports, create_cluster
+from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
+from fedvault.local_cluster.emulation.network import Network, get_host_address, start_network
+from fedvault.local_cluster.emulation.profile import Profile, draw_topology
+from fedvault.local_cluster.ports import get_loopback_address, reserve_ports
+from fedvault.local_cluster.resources import check_resources
+from fedvault.local_cluster.synthetic import load_layout
+from fedvault.local_cluster.temporary import create_guarded_directory
+from fedvault.runtime.host_resources import count_usable_cores
+
+SETTLE_SECONDS = 3.0
+
+
+@dataclass(frozen=True)
+class Conditions:
+    """The load and network of a benchmark: loopback without a `profile`. `scale` divides sizes and rates."""
+
+    traffic: Traffic = PLAIN_TRAFFIC
+    profile: Profile | None = None
+    scale: int = 1
+
+
+PLAIN_CONDITIONS = Conditions()
+
+
+def _check_config(config: Config, traffic: Traffic) -> None:
+    if config.rule != "clipped_mean":
+        raise InvalidInputError(
+            f"aggregation.rule is {config.rule!r}; the benchmark checks only clipped_mean"
+        )
+    if traffic.revocation_count > (limit := len(config.members) - config.rounds.min_updates):
+        raise InvalidInputError(
+            f"--revocations is {traffic.revocation_count}, expected at most {limit}: "
+            f"a model needs rounds.min_updates={config.rounds.min_updates} inputs"
+        )
+
+
+@contextmanager
+def _connect_members(
+    cluster: ClusterDirectory, config: Config, profile: Profile, scale: int
+) -> Iterator[Network]:
+    """Yield a test network, on which every later start of one of the cluster's servers takes place."""
+    regions = {member.name: member.region for member in config.members}
+    with start_network(draw_topology(profile, regions, scale, config.aggregators, [AUDITOR_NAME])) as network:
+        for name in regions:
+            path = cluster.get_namespace_link(name)
+            path.parent.mkdir(exist_ok=True)
+            path.symlink_to(network.get_namespace_path(name))
+        yield network
+
+
+@contextmanager
+def run_benchmark_cluster(
+    settings: Settings,
+    layout: Path | None,
+    directory: Path | None,
+    round_count: int,
+    timeout: float,
+    conditions: Conditions = PLAIN_CONDITIONS,
+    on_warm_up: Callable[[RoundFigures], None] = lambda figures: None,
+) -> Iterator[Benchmark]:
+    """Yield a benchmark on a new cluster with room for `round_count` rounds, after one warm-up round.
+
+    Each member has a host of its own. With a profile, the calling thread leaves the machine's network.
+    """
+    profile, scale, member_count = conditions.profile, conditions.scale, len(settings.members)
+    hosts = list(map(get_host_address if profile else get_loopback_address, range(member_count)))
+    with create_guarded_directory(directory) as path, ExitStack() as stack:
+        cluster, network = ClusterDirectory(path), None
+        base_port = stack.enter_context(reserve_ports(count_ports(settings)))
+        genesis = create_cluster(path, settings, *load_layout(layout, scale), base_port, hosts)
+        _check_config(genesis.config, conditions.traffic)
+        check_resources(genesis, path, round_count + 1, member_count + 2 * count_auditors(conditions.traffic))
+        if profile:
+            network = stack.enter_context(_connect_members(cluster, genesis.config, profile, scale))
+        control.start_processes(cluster, timeout=timeout)
+        benchmark = Benchmark(stack, cluster, network, conditions.traffic, timeout)
+        on_warm_up(benchmark.run_round(0.0))
+        # Long-lived clients open their remaining connections after their first round.
+        time.sleep(SETTLE_SECONDS)
+        yield benchmark
+
+
+def _describe_network(benchmark: Benchmark) -> dict[str, Any] | None:
+    if benchmark.network is None:
+        return None
+    topology, genesis = benchmark.network.topology, benchmark.genesis
+    return {
+        "profile": msgspec.to_builtins(msgspec.structs.asdict(topology.profile)),
+        "links": {host: asdict(link) for host, link in topology.links.items()},
+        "floors": compute_floors(
+            topology, genesis.config, genesis.update_length, len(benchmark.model.payload)
+        ),
+    }
+
+
+def run_scenario(
+    settings: Settings,
+    layout: Path | None,
+    directory: Path | None,
+    conditions: Conditions,
+    spreads: dict[str, float],
+    round_count: int,
+    timeout: float,
+    on_round: Callable[[dict[str, Any]], None],
+) -> dict[str, Any]:
+    """Alternate between the patterns in `spreads`, `round_count` times each. Return the JSON report."""
+    rounds = []
+
+    def record_round(figures: RoundFigures, arrivals: str = "warm-up") -> None:
+        entry = {"arrivals": arrivals, "spread_seconds": spreads.get(arrivals, 0.0), **asdict(figures)}
+        entry.update(entry.pop("details"))
+        rounds.append(entry)
+        on_round(entry)
+
+    with run_benchmark_cluster(
+        settings, layout, directory, round_count * len(spreads), timeout, conditions, record_round
+    ) as benchmark:
+        for arrivals, spread_seconds in [*spreads.items()] * round_count:
+            record_round(benchmark.run_round(spread_seconds), arrivals)
+        return {
+            "members": len(settings.members),
+            "update_bytes": benchmark.genesis.update_length,
+            "model_bytes": len(benchmark.model.payload),
+            "cores": count_usable_cores(),
+            "scale": conditions.scale,
+            "traffic": asdict(conditions.traffic),
+            "network": _describe_network(benchmark),
+            "warm_up": rounds[0],
+            "rounds": rounds[1:],
+            "peak_memory_bytes": benchmark.read_peak_memory(),
+        }

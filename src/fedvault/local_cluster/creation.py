@@ -1,0 +1,119 @@
+"""Founding of a local cluster: one caller takes every organization's steps."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.config import Member
+from fedvault.formats.encoding import Buffer
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.spec import AdapterSpec
+from fedvault.founding import ceremony
+from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.home.directory import Home, write_json_file
+from fedvault.home.identity import create_auditor_home, create_member_home, populate_directory
+from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
+from fedvault.local_cluster.directory import CLUSTER_FILE_NAME, ClusterDirectory, Process
+from fedvault.local_cluster.ports import HOST, MAX_PORT_COUNT
+
+REGION_COUNT = 6
+DEFAULT_STORAGE_NODE_COUNT = 4
+
+
+def create_default_settings(member_count: int) -> Settings:
+    return Settings(tuple(MemberSettings(f"member-{index:02}") for index in range(member_count)))
+
+
+def _count_storage_nodes(member: MemberSettings) -> int:
+    return DEFAULT_STORAGE_NODE_COUNT if member.storage_nodes is None else member.storage_nodes
+
+
+def count_ports(settings: Settings) -> int:
+    """Every member has ports for a validator, an aggregator and its storage nodes."""
+    port_count = sum(2 + _count_storage_nodes(member) for member in settings.members)
+    if len(settings.members) < MIN_VALIDATOR_COUNT:
+        raise InvalidInputError(
+            f"the member count is {len(settings.members)}, expected at least {MIN_VALIDATOR_COUNT}"
+        )
+    if port_count > MAX_PORT_COUNT:
+        raise InvalidInputError(
+            f"the members and storage_nodes need {port_count} ports, expected at most {MAX_PORT_COUNT}"
+        )
+    return port_count
+
+
+def create_local_member(
+    cluster: ClusterDirectory,
+    name: str,
+    region: str,
+    storage_node_count: int,
+    base_port: int,
+    host: str = HOST,
+) -> Member:
+    """Create the home of a member that uses 2 + `storage_node_count` ports from `base_port`."""
+    validator, aggregator, *nodes = [f"{host}:{base_port + index}" for index in range(2 + storage_node_count)]
+    return create_member_home(cluster.get_member_home(name), name, region, validator, aggregator, nodes)
+
+
+def list_processes(member: Member, *, is_aggregator: bool) -> list[Process]:
+    name, region = member.name, member.region
+    processes = [Process(f"{name}-validator", "validator", name, region, member.validator.address)]
+    for node in member.storage_nodes:
+        processes.append(Process(node.name, "storage", name, region, node.endpoint.address))
+    if member.aggregator:
+        address = member.aggregator.endpoint.address
+        processes.append(Process(f"{name}-aggregator", "aggregator", name, region, address, is_aggregator))
+    return processes
+
+
+def create_cluster(
+    directory: Path,
+    settings: Settings,
+    spec: AdapterSpec,
+    model: Buffer,
+    base_port: int,
+    hosts: Sequence[str] = (),
+) -> Genesis:
+    """Write a cluster to `directory`, which must be absent or empty. `model` is model 0's payload.
+
+    `hosts` has each member's host name, if the members do not all run on this machine.
+    """
+    last_base_port = 2**16 - count_ports(settings)
+    if not 0 < base_port <= last_base_port:
+        raise InvalidInputError(f"the base port is {base_port}, expected a value from 1 to {last_base_port}")
+    with populate_directory(directory, CLUSTER_FILE_NAME) as staged:
+        cluster = ClusterDirectory(staged)
+        members, port = [], base_port
+        for index, entry in enumerate(settings.members):
+            region = (
+                f"region-{chr(ord('a') + index % REGION_COUNT)}" if entry.region is None else entry.region
+            )
+            members.append(
+                create_local_member(
+                    cluster,
+                    entry.name,
+                    region,
+                    _count_storage_nodes(entry),
+                    port,
+                    hosts[index] if hosts else HOST,
+                )
+            )
+            port += 2 + _count_storage_nodes(entry)
+        auditor = create_auditor_home(cluster.auditor_home, cluster.auditor_home.name)
+        draft = ceremony.assemble_draft([*members, auditor], settings, spec, model)
+        genesis = ceremony.add_group_keys(draft, Home(cluster.auditor_home))
+        homes = [Home(cluster.get_member_home(member.name)) for member in members]
+        approvals = [ceremony.approve_genesis(genesis, home) for home in homes]
+        genesis_file = ceremony.merge_approvals(genesis, approvals)
+        write_json_file(cluster.genesis_path, genesis_file)
+        ceremony.install_genesis(genesis_file, Home(cluster.auditor_home), None, None)
+        processes = []
+        for member, home in zip(members, homes, strict=True):
+            validator_directory = cluster.get_data_directory(f"{member.name}-validator")
+            ceremony.install_genesis(genesis_file, home, model, validator_directory)
+            processes += list_processes(member, is_aggregator=member.name in genesis.config.aggregators)
+        for process in processes:
+            if process.autostart:
+                cluster.get_data_directory(process.name).mkdir(0o700, exist_ok=True)
+        cluster.write_processes(processes)
+    return genesis

@@ -1,1 +1,0 @@
-"""Running and monitoring a member's server processes."""

@@ -1,0 +1,144 @@
+"""Sharing the generations of the group keys with the readers that joined after their creation."""
+
+import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.config import DEFAULT_TASK, GROUPS, GroupKey, KeyId
+from fedvault.formats.encoding import Tag
+from fedvault.formats.key_records import MAX_SHARE_COUNT, SecretShare, SecretSharesRecord
+from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.signatures import SigningKey
+from fedvault.formats.state import ModelReference
+from fedvault.ledger.readers import list_entitled_readers
+from fedvault.remote.keyring import Keyring, fetch_group_key, iterate_group_keys, read_upgraded_head
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.tasks import wait_at_most
+from fedvault.shards.keys import wrap_group_secret
+
+# A round counts as stalled once it has been closed for this fraction of `deadline_seconds`.
+STALL_DEADLINE_FRACTION = 0.05
+MIN_STALL_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+class KeySharer:
+    """A holder of group secrets that gives them to the entitled readers that lack a valid copy.
+
+    `load_signing_keys` returns the candidates for its client key or aggregator key. `report` is called with
+    the description of each record that commits.
+    """
+
+    def __init__(
+        self,
+        ledger: LedgerClient,
+        keyring: Keyring,
+        load_signing_keys: Callable[[], list[SigningKey]],
+        report: Callable[[str], object] = logger.info,
+    ) -> None:
+        self._ledger, self._keyring, self._load_signing_keys = ledger, keyring, load_signing_keys
+        self._report = report
+        # For each generation in use, the reader keys that are known to have it.
+        self._holders: dict[KeyId, set[bytes]] = {}
+        self._parent: tuple[ModelReference | None, KeyId | None] = None, None
+
+    async def _find_parent_key_id(self, head: Head) -> KeyId | None:
+        parent = head.state.round.parent
+        if parent and parent != self._parent[0]:
+            record = (await self._ledger.find_record(parent.round_number, MODEL_MEMBER)).proof.record
+            assert isinstance(record, ModelRecord) and record.attested.manifest.model
+            self._parent = (
+                parent,
+                KeyId(DEFAULT_TASK, "models", record.attested.manifest.model.key_generation),
+            )
+        return self._parent[1]
+
+    async def _list_recipients(self, head: Head, key_id: KeyId, is_stalled: bool) -> set[bytes]:
+        """An `updates` generation opens earlier rounds, so a new aggregator gets it only in a stall."""
+        is_parent_key = key_id == await self._find_parent_key_id(head)
+        return {
+            reader.key
+            for reader in list_entitled_readers(head.config, head.round_config, key_id, is_parent_key)
+            if is_stalled or key_id.group == "models" or reader.role == "auditor"
+        } - self._holders.get(key_id, set())
+
+    def _create_shares(self, key: GroupKey, reader_keys: set[bytes]) -> list[SecretShare]:
+        if (secret := self._keyring.unwrap_secret(key)) is None:
+            return []
+        valid = {wrap_group_secret(secret, key.key_id, reader_key) for reader_key in reader_keys}
+        if key.key_id in self._holders:
+            self._holders[key.key_id].update(
+                item.reader_key for item in valid.intersection(key.wrapped_secrets)
+            )
+        return [SecretShare(key.key_id, item) for item in valid.difference(key.wrapped_secrets)]
+
+    async def list_current_shares(self, head: Head, is_stalled: bool) -> list[SecretShare]:
+        """Return the missing shares of the generations in force, of the current round and of its parent."""
+        key_ids = {key.key_id for key in (*head.config.group_keys, *head.round_config.group_keys)}
+        if parent_key_id := await self._find_parent_key_id(head):
+            key_ids.add(parent_key_id)
+        self._holders = {key_id: self._holders.get(key_id, set()) for key_id in key_ids}
+        shares = []
+        for key_id in key_ids:
+            if recipients := await self._list_recipients(head, key_id, is_stalled):
+                shares += self._create_shares(await fetch_group_key(self._ledger, head, key_id), recipients)
+        return shares
+
+    async def _list_all_shares(self, head: Head) -> list[SecretShare]:
+        shares = []
+        for group in GROUPS:
+            async for key in iterate_group_keys(self._ledger, head, group):
+                shares += self._create_shares(key, await self._list_recipients(head, key.key_id, False))
+        return shares
+
+    async def _submit_shares(self, list_shares: Callable[[Head], Awaitable[list[SecretShare]]]) -> Head:
+        """Submit records until `list_shares` returns nothing, and return the head for which it did."""
+        ledger = self._ledger
+        while shares := tuple(
+            (await list_shares(head := await read_upgraded_head(ledger)))[:MAX_SHARE_COUNT]
+        ):
+            signing_keys = self._load_signing_keys()
+            signer = next(
+                (key for key in signing_keys if key.public_key in head.config.identities), signing_keys[-1]
+            )
+            signature = signer.sign(Tag.SECRET_SHARES, ledger.genesis.consortium_id, shares)
+            try:
+                await ledger.submit_record(SecretSharesRecord(shares, signer.public_key, signature))
+                self._report(f"shared {len(shares)} wrapped secrets with new readers")
+            except RefusedError:
+                # The refusal came after a read barrier, so a newer head means that another holder was faster.
+                if ledger.head.state == head.state:
+                    raise
+        return head
+
+    async def share_current_keys(self) -> None:
+        """Share what rounds need. A closed round whose key an aggregator lacks must first end or stall."""
+        head = await self._submit_shares(partial(self.list_current_shares, is_stalled=False))
+        closed = head.state.round
+        if closed.phase == "closed" and await self.list_current_shares(head, is_stalled=True):
+            timeout = max(
+                STALL_DEADLINE_FRACTION * head.round_config.rounds.deadline_seconds, MIN_STALL_SECONDS
+            )
+            await wait_at_most(self._ledger.wait_for_head(min_round=closed.number + 1), timeout)
+            await self._submit_shares(
+                lambda head: self.list_current_shares(head, head.state.round.number == closed.number)
+            )
+
+    async def share_all_keys(self) -> None:
+        """Also give the auditors every earlier generation. Aggregators keep their budget for rounds."""
+        await self.share_current_keys()
+        await self._submit_shares(self._list_all_shares)
+
+    async def watch_readers(self) -> None:
+        """Share until cancelled. Earlier generations are read again only when the auditors have changed."""
+        head, examined = await self._ledger.read_barrier(), None
+        while True:
+            inputs = head.config.auditors, head.config.digest, head.state.round.number, head.state.round.phase
+            if examined is None or inputs[0] != examined[0]:
+                await self.share_all_keys()
+            elif inputs != examined:
+                await self.share_current_keys()
+            head, examined = await self._ledger.wait_for_head(head.header.height + 1), inputs

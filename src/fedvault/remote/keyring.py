@@ -1,0 +1,129 @@
+"""The group secrets that a home's decryption keys open, and the content keys that follow from them."""
+
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.config import DEFAULT_TASK, Group, GroupKey, KeyId
+from fedvault.formats.requests import GroupKeyQuery
+from fedvault.formats.statements import Statement, StoredModel
+from fedvault.home.directory import Home
+from fedvault.ledger.readers import list_entitled_readers
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.tasks import set_stage
+from fedvault.shards import keys
+
+
+async def fetch_group_key(ledger: LedgerClient, head: Head, key_id: KeyId) -> GroupKey:
+    """Return a generation that exists at `head`, with the secrets that were shared after its creation."""
+    page: list[GroupKey] = await ledger.run_query(
+        GroupKeyQuery(key_id, key_id.generation), list[GroupKey], head
+    )
+    return page[0]
+
+
+async def iterate_group_keys(ledger: LedgerClient, head: Head, group: Group) -> AsyncIterator[GroupKey]:
+    """Yield every generation of `group` as `fetch_group_key` does, oldest first."""
+    last, generation = head.config.get_group_key(group).key_id, 0
+    while generation <= last.generation:
+        query = GroupKeyQuery(replace(last, generation=generation), last.generation)
+        for key in await ledger.run_query(query, list[GroupKey], head):
+            yield key
+            generation += 1
+
+
+async def read_upgraded_head(ledger: LedgerClient) -> Head:
+    """Return the head after a read barrier, once it has version 2, which has the table of generations."""
+    head = await ledger.read_barrier()
+    while head.config.version == 1:
+        set_stage("waiting for the validators to upgrade the ledger", "unavailable")
+        head = await ledger.wait_for_head(head.header.height + 1)
+    return head
+
+
+@dataclass(frozen=True, slots=True)
+class GroupSecret:
+    """An unwrapped secret that matches `key`, which is kept without its wrapped secrets."""
+
+    key: GroupKey
+    value: bytes = field(repr=False)
+
+    def unwrap_update_key(self, consortium_id: bytes, statement: Statement) -> bytes:
+        """Raise InvalidBlobError if the sender's wrapped key is invalid."""
+        private_key = keys.derive_private_key(self.value, self.key)
+        return keys.unwrap_content_key(
+            statement.wrapped_key, private_key, consortium_id, statement.blob.header
+        )
+
+    def derive_model_keys(self, consortium_id: bytes, header: BlobHeader, fingerprint: bytes) -> list[bytes]:
+        """Return the candidates for a model's content key. Only a version 1 generation gives several."""
+        return [
+            keys.derive_content_key(secret, consortium_id, header, self.key.generation, fingerprint)
+            for secret in keys.list_equivalent_secrets(self.value, self.key)
+        ]
+
+
+class Keyring:
+    """The group secrets of one reader. Each of `key_names` is "decryption" or "aggregator-decryption"."""
+
+    def __init__(self, home: Home, *key_names: str) -> None:
+        self._home, self._key_names = home, key_names
+        self._secrets: dict[KeyId, GroupSecret] = {}
+
+    def _load_secrets(self) -> dict[bytes, bytes]:
+        """A rotation adds to a key file, so the files are read each time."""
+        own_secrets = (secret for name in self._key_names for secret in self._home.load_secrets(name))
+        return {keys.derive_encryption_public_key(secret): secret for secret in own_secrets}
+
+    def unwrap_secret(self, key: GroupKey) -> bytes | None:
+        """Return the secret of `key` if one of its wrapped secrets holds it for this reader."""
+        own = self._load_secrets()
+        for item in key.wrapped_secrets:
+            if item.reader_key in own and (
+                secret := keys.unwrap_group_secret(key, item.ciphertext, own[item.reader_key])
+            ):
+                return secret
+        return None
+
+    def _find_secret(self, key_id: KeyId, *committed: GroupKey) -> GroupSecret | None:
+        for key in committed:
+            if key_id not in self._secrets and key.key_id == key_id and (secret := self.unwrap_secret(key)):
+                self._secrets[key_id] = GroupSecret(replace(key, wrapped_secrets=()), secret)
+        return self._secrets.get(key_id)
+
+    async def wait_for_secret(
+        self, ledger: LedgerClient, group: Group, generation: int, round_number: int
+    ) -> GroupSecret:
+        """Return the secret of the generation that `round_number` uses.
+
+        A new reader waits until another has shared it. Raise RefusedError if this reader may not have it.
+        """
+        key_id, head = KeyId(DEFAULT_TASK, group, generation), ledger.head
+        if secret := self._find_secret(key_id, *head.config.group_keys, *head.round_config.group_keys):
+            return secret
+        head = await read_upgraded_head(ledger)
+        while not (secret := self._find_secret(key_id, await fetch_group_key(ledger, head, key_id))):
+            parent = head.state.round.parent
+            is_parent = parent is not None and parent.round_number == round_number
+            entitled = list_entitled_readers(head.config, head.round_config, key_id, is_parent)
+            if self._load_secrets().keys().isdisjoint(reader.key for reader in entitled):
+                raise RefusedError(
+                    f"{self._home.name!r} may not read {group}: it lacks generation {generation} of their key"
+                )
+            set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
+            head = await ledger.wait_for_head(head.header.height + 1)
+        return secret
+
+    async def wait_for_content_keys(
+        self, ledger: LedgerClient, stored: Statement | StoredModel
+    ) -> list[bytes]:
+        """Return the candidates for the content key of an update or a model, the most likely first."""
+        header, consortium_id = stored.blob.header, ledger.genesis.consortium_id
+        group: Group = "updates" if isinstance(stored, Statement) else "models"
+        secret = await self.wait_for_secret(ledger, group, stored.key_generation, header.round_number)
+        if isinstance(stored, Statement):
+            return [secret.unwrap_update_key(consortium_id, stored)]
+        return secret.derive_model_keys(consortium_id, header, stored.fingerprint)

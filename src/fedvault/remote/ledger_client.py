@@ -1,0 +1,357 @@
+"""A verified view of the ledger for everything that is not a validator."""
+
+import asyncio
+from collections import Counter, OrderedDict
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import aclosing, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
+from fedvault.formats import requests
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.blocks import Anchor, Block, BlockBatch, Header, RecordProof
+from fedvault.formats.config import Config, Endpoint, compute_quorum
+from fedvault.formats.encoding import encode
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.records import Record, get_record_kind, get_record_subject
+from fedvault.formats.round_records import ModelRecord, UpdateRecord
+from fedvault.formats.state import State
+from fedvault.ledger import proofs
+from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
+from fedvault.remote.head_cache import HeadCache
+from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorSet
+from fedvault.runtime.tasks import set_stage
+
+T = TypeVar("T")
+
+HEDGE_SECONDS = 0.75
+QUERY_ATTEMPT_SECONDS = 15.0
+MAX_CACHED_CONFIGS = 16
+
+
+@dataclass(frozen=True, slots=True)
+class Head:
+    """A committed header, the state after it, and the configs that the state names."""
+
+    header: Header
+    state: State
+    config: Config
+    round_config: Config
+
+
+def _is_equivalent(submitted: Record, committed: Record) -> bool:
+    """Return whether `committed` has the effect of `submitted`, although its signatures may differ."""
+    if isinstance(submitted, UpdateRecord) and isinstance(committed, UpdateRecord):
+        fingerprints = {record.signed.statement.fingerprint for record in (submitted, committed)}
+        return len(fingerprints) == 1 and get_record_subject(submitted) == get_record_subject(committed)
+    is_unique = get_record_kind(submitted) in (
+        "revocation",
+        "exclusion",
+        "model",
+        "evidence",
+        "attestation_evidence",
+    )
+    return submitted == committed or (
+        is_unique
+        and type(submitted) is type(committed)
+        and get_record_subject(submitted) == get_record_subject(committed)
+    )
+
+
+async def fetch_verified(
+    verifier: proofs.Verifier, call: Callable[[], Awaitable[Any]], verify: Callable[[Any], object]
+) -> Any:
+    """Return the reply of `call` if it is None or passes `verify`. Repeat it for each page of epochs."""
+    while (reply := await call()) is not None:
+        epoch = verifier.epoch
+        try:
+            verify(reply)
+            break
+        except IntegrityError:
+            if verifier.epoch == epoch:
+                raise
+    return reply
+
+
+class LedgerClient:
+    """Every result is verified from the genesis. Methods retry until they are cancelled.
+
+    `head` is the newest head seen so far. It may be stale: only `read_barrier` proves that it is not.
+    `cache_path` keeps the latest config between runs, because the addresses in the genesis become outdated.
+    """
+
+    def __init__(
+        self, genesis: Genesis, pool: ConnectionPool, organization: str, cache_path: Path | None = None
+    ) -> None:
+        self.genesis = genesis
+        self._cache = HeadCache(cache_path, genesis.consortium_id, pool.signing_key) if cache_path else None
+        self.verifier = proofs.Verifier(genesis)
+        config = genesis.config
+        self.head = Head(
+            proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis), config, config
+        )
+        self.validators = ValidatorSet(pool, organization, config, self._refresh_config)
+        # The least recently used config is first.
+        self._configs = OrderedDict({config.digest: config})
+        self._stored_config_digest = config.digest
+        if self._cache:
+            with suppress(OSError, FedvaultError):
+                self._load_head(self._cache)
+
+    def _load_head(self, cache: HeadCache) -> None:
+        cached = cache.read_head()
+        if is_authentic := cache.is_authentic(cached):
+            for proof in cached.proof.anchor.epochs:
+                self.verifier.adopt_epoch(proof)
+        self._verify_head(cached.proof)
+        _require([config.digest for config in cached.configs] == _list_config_digests(cached.proof.state))
+        self._set_head(cached.proof, cached.configs)
+        if is_authentic:
+            self._stored_config_digest = self.head.config.digest
+
+    def _verify_head(self, proof: requests.HeadProof) -> Header:
+        header = self.verifier.verify_anchor(proof.anchor)
+        proofs.verify_state(header, proof.state)
+        return header
+
+    def _set_head(self, proof: requests.HeadProof, configs: list[Config]) -> None:
+        self.head = Head(proof.anchor.commit.header, proof.state, *map(self._remember_config, configs))
+        self.validators.set_config(self.head.config)
+
+    def _remember_config(self, config: Config) -> Config:
+        self._configs[config.digest] = config
+        self._configs.move_to_end(config.digest)
+        if len(self._configs) > MAX_CACHED_CONFIGS:
+            self._configs.popitem(last=False)
+        return config
+
+    async def _adopt_head(self, proof: requests.HeadProof) -> Head:
+        self._verify_head(proof)
+        proof = requests.HeadProof(
+            Anchor(tuple(self.verifier.epoch_proofs), proof.anchor.commit), proof.state
+        )
+        configs = [await self.get_config(digest) for digest in _list_config_digests(proof.state)]
+        if proof.anchor.commit.header.height > self.head.header.height:
+            if self._cache and proof.state.config_digest != self._stored_config_digest:
+                self._stored_config_digest = proof.state.config_digest
+                self._cache.store_head(proof, configs)
+            self._set_head(proof, configs)
+        return self.head
+
+    async def _refresh_config(self, address: str) -> None:
+        """Adopt the head of whichever server has `address`. Every known validator key may be outdated."""
+        call = partial(
+            self.validators.pool.call, Endpoint(address, ANY_SERVER_KEY), timeout=REPLY_TIMEOUT_SECONDS
+        )
+        # The server is not authenticated, so its refusals mean nothing.
+        with suppress(FedvaultError):
+            proof = await fetch_verified(
+                self.verifier,
+                lambda: call(requests.GetHead(self.verifier.epoch), requests.HeadProof),
+                self._verify_head,
+            )
+            if proof.anchor.commit.header.height <= self.head.header.height:
+                return
+            for digest in set(_list_config_digests(proof.state)) - self._configs.keys():
+                config = await call(requests.GetConfig(digest), Config)
+                _require(config.digest == digest)
+                self._remember_config(config)
+            await self._adopt_head(proof)
+
+    async def _fetch(
+        self,
+        create_request: Callable[[int], Any],
+        response_type: Any,
+        verify: Callable[[Any], None],
+        hedge_seconds: float = HEDGE_SECONDS,
+        refusal_count: int | None = None,
+    ) -> Any:
+        """Return the first reply to `create_request(wait_ms)` that is not None and passes `verify`."""
+
+        async def attempt(endpoint: Endpoint, wait_ms: int) -> Any:
+            return await fetch_verified(
+                self.verifier,
+                lambda: self.validators.call(
+                    endpoint, create_request(wait_ms), response_type | None, wait_ms
+                ),
+                verify,
+            )
+
+        return await self.validators.ask_any(attempt, hedge_seconds, refusal_count)
+
+    async def get_config(self, digest: bytes) -> Config:
+        config = self._configs.get(digest) or await self._fetch(
+            lambda _: requests.GetConfig(digest), Config, lambda config: _require(config.digest == digest)
+        )
+        return self._remember_config(config)
+
+    async def wait_for_head(
+        self, min_height: int = 0, min_round: int = 0, hedge_seconds: float = HEDGE_SECONDS
+    ) -> Head:
+        """Fetch a head with at least `min_height` and `min_round` from any validator."""
+
+        def verify(proof: requests.HeadProof) -> None:
+            _require(self._verify_head(proof).height >= min_height and proof.state.round.number >= min_round)
+
+        while True:
+            proof = await self._fetch(
+                lambda wait_ms: requests.GetHead(self.verifier.epoch, min_height, min_round, wait_ms),
+                requests.HeadProof,
+                verify,
+                hedge_seconds,
+            )
+            # A concurrent request can advance the epoch, which outdates this proof.
+            with suppress(IntegrityError):
+                return await self._adopt_head(proof)
+
+    async def read_barrier(self) -> Head:
+        """Return a head that includes everything committed before this call. Needs a quorum."""
+        while True:
+            config = self.head.config
+            quorum = compute_quorum(len(config.validators))
+            replies: list[requests.HeadProof] = []
+            set_stage(f"waiting for a quorum of {quorum} of {len(config.validators)} validators", "no_quorum")
+            request = requests.ReadBarrier(self.verifier.epoch)
+            async with aclosing(self.validators.ask_all(request, requests.HeadProof)) as stream:
+                async for reply in stream:
+                    replies.append(reply)
+                    if reply.state.config_digest != config.digest:
+                        # The validators of this config may have been replaced, and never form a quorum again.
+                        epoch = self.verifier.epoch
+                        try:
+                            await self._adopt_head(reply)
+                        except IntegrityError:
+                            if self.verifier.epoch > epoch:
+                                # `reply` had one page of epoch proofs, and the others have the same page.
+                                break
+                    if len(replies) == quorum or _get_endpoints(self.head.config) != _get_endpoints(config):
+                        break
+            for reply in sorted(replies, key=lambda reply: -reply.anchor.commit.header.height):
+                with suppress(IntegrityError):
+                    await self._adopt_head(reply)
+                    break
+            is_current = self.head.state.epoch == request.epoch == self.verifier.epoch
+            if (
+                is_current
+                and len(replies) == quorum
+                and self.head.config.validator_keys == config.validator_keys
+            ):
+                set_stage("reading the ledger")
+                return self.head
+
+    async def run_query(self, query: requests.Query, answer_type: Any, head: Head) -> Any:
+        """Return the answer on which f + 1 validators agree, about the records up to `head`."""
+        request = requests.RunQuery(query, head.state.record_count)
+        while True:
+            counts: Counter[bytes] = Counter()
+            with suppress(TimeoutError):
+                async with (
+                    asyncio.timeout(QUERY_ATTEMPT_SECONDS),
+                    aclosing(self.validators.ask_all(request, answer_type)) as answers,
+                ):
+                    async for answer in answers:
+                        counts[encoded := encode(answer)] += 1
+                        if counts[encoded] == self.validators.honest_count:
+                            return answer
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def submit_record(
+        self, record: Record, is_equivalent: Callable[[Record, Record], bool] = _is_equivalent
+    ) -> RecordProof:
+        """Return the proof of `record`, or of a committed record for which `is_equivalent(record, other)`.
+
+        A refusal is raised only if f + 1 validators give it after a read barrier.
+        """
+
+        def verify(proof: RecordProof) -> None:
+            self.verifier.verify_record(proof)
+            _require(is_equivalent(record, proof.record))
+
+        async def submit(min_height: int, refusal_count: int | None) -> RecordProof:
+            set_stage(f"waiting for the ledger to commit the {get_record_kind(record)}; it may still commit")
+            proof: RecordProof = await self._fetch(
+                lambda _: requests.SubmitRecord(record, self.verifier.epoch, min_height),
+                RecordProof,
+                verify,
+                refusal_count=refusal_count,
+            )
+            return proof
+
+        try:
+            return await submit(self.head.header.height, refusal_count=1)
+        except (RefusedError, InvalidInputError):
+            return await submit((await self.read_barrier()).header.height, refusal_count=None)
+
+    async def find_record(self, round_number: int, member: str) -> requests.FoundRecord:
+        """Wait for the member's UpdateRecord, or with MODEL_MEMBER for the round's ModelRecord."""
+        expected = (ModelRecord, None) if member == MODEL_MEMBER else (UpdateRecord, member)
+
+        def verify(found: requests.FoundRecord) -> None:
+            self.verifier.verify_record(found.proof)
+            record = found.proof.record
+            _require((type(record), *get_record_subject(record)) == (expected[0], round_number, expected[1]))
+
+        found: requests.FoundRecord = await self._fetch(
+            lambda wait_ms: requests.FindRecord(round_number, member, self.verifier.epoch, wait_ms),
+            requests.FoundRecord,
+            verify,
+        )
+        return found
+
+    async def get_record(self, ledger_index: int) -> RecordProof:
+        def verify(proof: RecordProof) -> None:
+            self.verifier.verify_record(proof)
+            _require(proof.ledger_index == ledger_index)
+
+        proof: RecordProof = await self._fetch(
+            lambda _: requests.GetRecord(ledger_index, self.verifier.epoch), RecordProof, verify
+        )
+        return proof
+
+    async def get_opening_state(self, round_number: int, header: Header) -> State:
+        """Return the state after `header`, the verified header of the block that opened the round."""
+        state: State = await self._fetch(
+            lambda _: requests.GetOpeningState(round_number),
+            State,
+            lambda state: proofs.verify_state(header, state),
+        )
+        return state
+
+    async def fetch_batch(
+        self, first_height: int, last_height: int | None = None, hedge_seconds: float = HEDGE_SECONDS
+    ) -> BlockBatch:
+        """Wait for the block at `first_height`, and return it with some of its successors."""
+
+        def verify(batch: BlockBatch) -> None:
+            self.verifier.verify_batch(batch, first_height)
+            _require(last_height is None or batch.blocks[-1].header.height <= last_height)
+
+        batch: BlockBatch = await self._fetch(
+            lambda wait_ms: requests.GetBlocks(first_height, self.verifier.epoch, wait_ms, last_height),
+            BlockBatch,
+            verify,
+            hedge_seconds,
+        )
+        return batch
+
+    async def iterate_blocks(self, first_height: int, last_height: int) -> AsyncIterator[Block]:
+        while first_height <= last_height:
+            for block in (await self.fetch_batch(first_height, last_height)).blocks:
+                yield block
+                first_height += 1
+
+
+def _list_config_digests(state: State) -> list[bytes]:
+    return [state.config_digest, state.round.config_digest]
+
+
+def _require(condition: bool) -> None:
+    if not condition:
+        raise IntegrityError("the validator's reply does not answer the request")
+
+
+def _get_endpoints(config: Config) -> list[Endpoint]:
+    return [member.validator for member in config.validators]

@@ -1,0 +1,74 @@
+"""Checks that a storage node is ready, or that it holds a shard. Storage nodes and validators send them."""
+
+import secrets
+from contextlib import suppress
+
+from blake3 import blake3
+
+from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.formats.config import Config, StorageNode
+from fedvault.formats.encoding import Buffer, encode
+from fedvault.formats.requests import GetStatus, Status
+from fedvault.formats.state import BlobEntry
+from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
+from fedvault.network.pool import ConnectionPool
+from fedvault.runtime.tasks import gather_all
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_table
+
+PROBES_PER_LOSS_PERIOD = 20
+MIN_PROBE_INTERVAL_SECONDS = 0.5
+MAX_PROBE_INTERVAL_SECONDS = 60.0
+PROBE_TIMEOUT_SECONDS = 10.0
+
+
+def compute_probe_interval(config: Config) -> float:
+    interval = config.storage.lost_after_seconds / PROBES_PER_LOSS_PERIOD
+    return min(max(interval, MIN_PROBE_INTERVAL_SECONDS), MAX_PROBE_INTERVAL_SECONDS)
+
+
+def compute_challenge_digest(nonce: bytes, node_id: int, chunks: Buffer) -> bytes:
+    """The key includes the answering `node_id`, so a node cannot pass on another node's answer."""
+    return blake3(chunks, key=blake3(encode((nonce, node_id))).digest()).digest()
+
+
+async def send_challenge(
+    pool: ConnectionPool, consortium_id: bytes, node: StorageNode, request: ChallengeShard
+) -> bytes:
+    """Return the digest with which `node` answers; raise FedvaultError if it fails or has a wrong table."""
+    answer = await pool.call(node.endpoint, request, ChallengeAnswer, timeout=PROBE_TIMEOUT_SECONDS)
+    verify_table(consortium_id, request.blob, answer.table)
+    return answer.digest
+
+
+async def probe_node(
+    pool: ConnectionPool, consortium_id: bytes, node: StorageNode, entry: BlobEntry | None = None
+) -> None:
+    """Raise FedvaultError unless `node` confirms a random chunk of its shard of `entry`; without an entry
+    that it holds, unless it is ready. Only a challenger with a copy can tell a false confirmation.
+    """
+    if entry is None or node.node_id not in entry.holders:
+        status = await pool.call(node.endpoint, GetStatus(), Status, timeout=PROBE_TIMEOUT_SECONDS)
+        if status.state != "ready":
+            raise UnavailableError(f"{node.name} is {status.state}")
+        return
+    stripe = secrets.randbelow(Geometry(entry.blob.header).stripe_count)
+    request = ChallengeShard(
+        entry.blob, entry.holders.index(node.node_id), stripe, 1, secrets.token_bytes(32)
+    )
+    await send_challenge(pool, consortium_id, node, request)
+
+
+async def find_confirming_holders(
+    pool: ConnectionPool, consortium_id: bytes, config: Config, entry: BlobEntry, excluded_node_id: int
+) -> list[int]:
+    """Return the other holders of `entry` that pass a challenge: the sources that a repair would have."""
+    node_ids = []
+
+    async def probe_holder(node_id: int) -> None:
+        with suppress(FedvaultError):
+            await probe_node(pool, consortium_id, config.nodes[node_id], entry)
+            node_ids.append(node_id)
+
+    await gather_all(probe_holder(node_id) for node_id in entry.holders if node_id != excluded_node_id)
+    return node_ids

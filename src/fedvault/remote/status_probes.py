@@ -1,0 +1,85 @@
+"""One observation of the consortium's servers, for metrics, health checks, the status page and `doctor`."""
+
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from fedvault.errors import FedvaultError
+from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.requests import GetStatus, Status
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.tasks import gather_all, run_with_timeout
+
+PROBE_TIMEOUT_SECONDS = 3.0
+
+
+@dataclass(frozen=True, slots=True)
+class Server:
+    name: str
+    role: str
+    member: str
+    region: str
+    endpoint: Endpoint
+
+    @property
+    def key_name(self) -> str:
+        return self.name.removeprefix(f"{self.member}-")
+
+
+@dataclass(frozen=True, slots=True)
+class Probe:
+    """`status` is what the server claims, unverified; `error` says why there is none.
+
+    `clock_offset` is the least by which the server's clock can be ahead of ours, given the round trip.
+    """
+
+    server: Server
+    status: Status | None
+    error: FedvaultError | None = None
+    clock_offset: float = 0.0
+
+    @property
+    def state(self) -> str:
+        return self.status.state if self.status else "down"
+
+
+def list_servers(config: Config) -> list[Server]:
+    """Return the servers that should be running."""
+    servers = []
+    for member in config.members:
+        entries = [
+            (node.name, "storage", node.endpoint) for node in member.storage_nodes if node.state != "lost"
+        ]
+        if member.state != "removed":
+            entries.insert(0, (f"{member.name}-validator", "validator", member.validator))
+        if aggregator := config.active_aggregators.get(member.name):
+            entries.append((f"{member.name}-aggregator", "aggregator", aggregator.endpoint))
+        servers += [
+            Server(name, role, member.name, member.region, endpoint) for name, role, endpoint in entries
+        ]
+    return servers
+
+
+async def probe_servers(
+    pool: ConnectionPool, servers: Iterable[Server], timeout: float = PROBE_TIMEOUT_SECONDS
+) -> list[Probe]:
+    async def probe_server(server: Server) -> Probe:
+        start_time = time.time()
+        try:
+            status = await pool.call(server.endpoint, GetStatus(), Status, timeout=timeout)
+        except FedvaultError as error:
+            return Probe(server, None, error)
+        return Probe(server, status, None, status.time - min(max(status.time, start_time), time.time()))
+
+    return await gather_all(map(probe_server, servers))
+
+
+async def fetch_head(ledger: LedgerClient, timeout: float = PROBE_TIMEOUT_SECONDS) -> tuple[Head, bool]:
+    """Return the newest head that is available, and whether a quorum confirmed that it is current."""
+    with suppress(FedvaultError):
+        return await run_with_timeout(ledger.read_barrier(), timeout), True
+    with suppress(FedvaultError):
+        await run_with_timeout(ledger.wait_for_head(), timeout / 3)
+    return ledger.head, False

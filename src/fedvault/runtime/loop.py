@@ -1,0 +1,44 @@
+"""The event loop of every process, and the fail-stop response to a DurabilityError."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Coroutine
+from typing import Any, NoReturn, TypeVar
+
+import uvloop
+
+from fedvault.errors import DurabilityError
+from fedvault.runtime.host_resources import raise_descriptor_limit
+
+T = TypeVar("T")
+
+DURABILITY_EXIT_STATUS = os.EX_IOERR
+
+logger = logging.getLogger(__name__)
+
+
+def stop_process(error: DurabilityError) -> NoReturn:
+    """Exit at once. Cleanup code must not run: it could send a vote or receipt for the failed write."""
+    logger.critical("stopping because a write to disk failed: %s", error, exc_info=error)
+    os._exit(DURABILITY_EXIT_STATUS)
+
+
+def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    if isinstance(error := context.get("exception"), DurabilityError):
+        stop_process(error)
+    loop.default_exception_handler(context)
+
+
+def create_event_loop() -> asyncio.AbstractEventLoop:
+    """Return a new event loop on which an uncaught DurabilityError stops the process."""
+    loop = uvloop.new_event_loop()
+    loop.set_exception_handler(_handle_loop_exception)
+    return loop
+
+
+def run_event_loop(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Run the main `coroutine` of one of fedvault's own processes, on a loop from `create_event_loop`."""
+    raise_descriptor_limit()
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        return runner.run(coroutine)

@@ -1,0 +1,72 @@
+"""The life of one server process: its data directory lock, its service and its shutdown."""
+
+import asyncio
+import importlib
+import logging
+import os
+import re
+import signal
+from collections.abc import Callable, Coroutine
+from contextlib import nullcontext, suppress
+from dataclasses import replace
+from typing import Any, TypeAlias
+
+from fedvault.errors import DurabilityError, InvalidInputError
+from fedvault.home.directory import ServerHome
+from fedvault.runtime.locks import lock_directory
+from fedvault.runtime.loop import run_event_loop, stop_process
+from fedvault.services.lifecycle import ServiceOptions
+
+Service: TypeAlias = Callable[[ServiceOptions], Coroutine[Any, Any, None]]
+
+SERVICE_FUNCTIONS = {
+    "validator": "run_validator",
+    "storage": "run_storage_node",
+    "aggregator": "run_aggregator",
+}
+
+logger = logging.getLogger(__name__)
+
+
+def get_role(key_name: str) -> str:
+    """Return the role of the process whose key is `key_name`."""
+    if not re.fullmatch(r"validator|aggregator|storage-[0-9]+", key_name):
+        raise InvalidInputError(f"the role is {key_name!r}, expected validator, aggregator or storage-N")
+    return key_name.partition("-")[0]
+
+
+def import_service(role: str) -> Service:
+    module = importlib.import_module(f"fedvault.services.{role}.service")
+    service: Service = getattr(module, SERVICE_FUNCTIONS[role])
+    return service
+
+
+async def _run_until_signal(service: Service, options: ServiceOptions) -> None:
+    loop = asyncio.get_running_loop()
+    task = loop.create_task(service(options))
+
+    def handle_signal() -> None:
+        if not task.cancelling():
+            logger.info("stopping")
+            task.cancel()
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, handle_signal)
+    try:
+        with suppress(asyncio.CancelledError):
+            await task
+    except* DurabilityError as errors:
+        stop_process(DurabilityError(repr(errors.exceptions)))
+
+
+def run_service(options: ServiceOptions) -> None:
+    """Run the service until SIGTERM or SIGINT. A DurabilityError ends the process at once."""
+    service = import_service(get_role(options.key_name))
+    options = replace(options, home=ServerHome(options.home.directory))
+    options.home.load_secrets(options.key_name)
+    consortium_id = options.home.genesis.consortium_id
+    # A validator takes the lock itself, because the safety of its votes depends on it.
+    with nullcontext() if options.key_name == "validator" else lock_directory(options.data_directory):
+        logger.info("starting", extra={"pid": os.getpid(), "consortium_id": consortium_id.hex()})
+        run_event_loop(_run_until_signal(service, options))
+    logger.info("stopped")

@@ -1,0 +1,254 @@
+"""A storage node's SQLite database: its position in the ledger and the shards that concern it.
+
+Everything here can be derived again from the ledger and the shard files, so commits are atomic but not
+synchronous, and a corrupt database is discarded. Python uses the system's SQLite, so the statements need only
+version 3.24.
+"""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple, TypeAlias
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.encoding import decode, encode
+from fedvault.formats.state import BlobEntry
+from fedvault.services.storage.shard_files import ShardKey, compute_file_size
+
+FORMAT_VERSION = 1
+NEVER = 1e300
+PAGE_SIZE = 256
+
+# (round number, member), the order of assignments.
+Position: TypeAlias = tuple[int, str]
+FIRST_POSITION: Position = (-1, "")
+
+_KEY_COLUMNS = "round, root, shard_index, generation"
+_KEY = "round = ? AND root = ? AND shard_index = ? AND generation = ?"
+_TOTAL_TRIGGERS = "".join(
+    f"CREATE TRIGGER {table}_{event} AFTER {event} ON {table} BEGIN UPDATE totals"
+    f" SET {table}_count = {table}_count {sign} 1, {table}_bytes = {table}_bytes {sign} {row}.size; END;"
+    for table in ("assigned", "unassigned")
+    for event, sign, row in (("INSERT", "+", "new"), ("DELETE", "-", "old"))
+)
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE properties (name TEXT PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE assigned (
+    round INTEGER, member TEXT, entry BLOB NOT NULL, shard_index INTEGER NOT NULL, size INTEGER NOT NULL,
+    is_damaged INTEGER NOT NULL, redundancy INTEGER, retry_at REAL NOT NULL DEFAULT 0,
+    PRIMARY KEY (round, member)
+) WITHOUT ROWID;
+CREATE INDEX repair_queue ON assigned (redundancy) WHERE redundancy IS NOT NULL;
+CREATE INDEX damaged ON assigned (is_damaged) WHERE is_damaged;
+CREATE INDEX invalid ON assigned (retry_at) WHERE retry_at = {NEVER};
+CREATE TABLE unassigned (
+    round INTEGER, root BLOB, shard_index INTEGER, generation INTEGER, size INTEGER NOT NULL,
+    sender TEXT, entry BLOB, check_at REAL NOT NULL,
+    PRIMARY KEY (round, root, shard_index, generation)
+) WITHOUT ROWID;
+CREATE INDEX collection_queue ON unassigned (check_at);
+CREATE INDEX senders ON unassigned (sender, round) WHERE sender IS NOT NULL;
+CREATE TABLE totals (assigned_count, assigned_bytes, unassigned_count, unassigned_bytes);
+INSERT INTO totals VALUES (0, 0, 0, 0);
+{_TOTAL_TRIGGERS}
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+
+
+@dataclass(frozen=True, slots=True)
+class Assignment:
+    """A shard that the ledger assigns to this node.
+
+    `redundancy` is the number of further losses that the blob survives, and None if it needs no repair.
+    `retry_at` is the Unix time of the next repair attempt, and NEVER for an invalid blob.
+    """
+
+    entry: BlobEntry
+    shard_index: int
+    is_damaged: bool
+    redundancy: int | None
+    retry_at: float = 0.0
+
+    @property
+    def position(self) -> Position:
+        return get_position(self.entry.blob.header)
+
+    @property
+    def key(self) -> ShardKey:
+        return ShardKey.from_blob(self.entry.blob, self.shard_index, self.entry.generations[self.shard_index])
+
+
+class UnassignedShard(NamedTuple):
+    """A file that is not yet, or no longer, assigned to this node. `entry` is its blob's, if seen."""
+
+    key: ShardKey
+    entry: BlobEntry | None
+
+
+class Totals(NamedTuple):
+    assigned_count: int
+    assigned_bytes: int
+    unassigned_count: int
+    unassigned_bytes: int
+
+
+def get_position(header: BlobHeader) -> Position:
+    return header.round_number, header.member
+
+
+def discard_database(path: Path) -> None:
+    for suffix in ("-wal", "-shm", ""):
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
+def _decode_entry(data: bytes) -> BlobEntry:
+    try:
+        return decode(data, BlobEntry)
+    except (InvalidInputError, TypeError) as error:
+        raise sqlite3.DatabaseError(f"a row is corrupt: {error}") from error
+
+
+class AssignmentDatabase:
+    """Methods raise sqlite3.OperationalError on a full disk, and a plain DatabaseError for corruption."""
+
+    def __init__(self, path: Path | str) -> None:
+        self._connection = sqlite3.connect(path, isolation_level=None)
+        self._execute = self._connection.execute
+        try:
+            self._connection.executescript(
+                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
+            )
+            (version,) = self._execute("PRAGMA user_version").fetchone()
+            if version == 0:
+                self._connection.executescript(_SCHEMA)
+            elif version != FORMAT_VERSION:
+                raise InvalidInputError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        self._connection.close()
+
+    @contextmanager
+    def open_transaction(self) -> Iterator[None]:
+        self._execute("BEGIN")
+        with self._connection:
+            yield
+
+    def get_property(self, name: str) -> bytes | None:
+        row = self._execute("SELECT value FROM properties WHERE name = ?", (name,)).fetchone()
+        return row[0] if row else None
+
+    def put_property(self, name: str, value: object) -> None:
+        self._execute("INSERT OR REPLACE INTO properties VALUES (?, ?)", (name, encode(value)))
+
+    def get_totals(self) -> Totals:
+        return Totals(*self._execute("SELECT * FROM totals").fetchone())
+
+    def _select_assignments(self, clause: str, *parameters: Any) -> list[Assignment]:
+        query = f"SELECT entry, shard_index, is_damaged, redundancy, retry_at FROM assigned WHERE {clause}"
+        return [
+            Assignment(_decode_entry(entry), shard_index, bool(is_damaged), redundancy, retry_at)
+            for entry, shard_index, is_damaged, redundancy, retry_at in self._execute(query, parameters)
+        ]
+
+    def find_assignment(self, position: Position) -> Assignment | None:
+        return next(iter(self._select_assignments("round = ? AND member = ?", *position)), None)
+
+    def list_assignments(self, after: Position, limit: int = PAGE_SIZE) -> list[Assignment]:
+        return self._select_assignments(
+            "(round, member) > (?, ?) ORDER BY round, member LIMIT ?", *after, limit
+        )
+
+    def list_round_range(self, first_round: int, end_round: int) -> list[Assignment]:
+        return self._select_assignments("round >= ? AND round < ?", first_round, end_round)
+
+    def list_repair_queue(self, after: Assignment | None, limit: int = PAGE_SIZE) -> list[Assignment]:
+        """Return the next page of the blobs that need repair, those with the least redundancy first."""
+        return self._select_assignments(
+            "redundancy IS NOT NULL AND (redundancy, round, member) > (?, ?, ?)"
+            " ORDER BY redundancy, round, member LIMIT ?",
+            *((after.redundancy, *after.position) if after else (-NEVER, *FIRST_POSITION)),
+            limit,
+        )
+
+    def list_damaged(self, limit: int) -> list[Position]:
+        query = "SELECT round, member FROM assigned INDEXED BY damaged WHERE is_damaged LIMIT ?"
+        return self._execute(query, (limit,)).fetchall()
+
+    def count_damaged(self) -> int:
+        query = "SELECT count(*) FROM assigned INDEXED BY damaged WHERE is_damaged"
+        return int(self._execute(query).fetchone()[0])
+
+    def list_invalid(self, limit: int) -> list[Position]:
+        query = f"SELECT round, member FROM assigned WHERE retry_at = {NEVER} LIMIT ?"
+        return self._execute(query, (limit,)).fetchall()
+
+    def put_assignment(self, assignment: Assignment) -> None:
+        self._execute(
+            "INSERT INTO assigned VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8) ON CONFLICT (round, member)"
+            " DO UPDATE SET entry = ?3, shard_index = ?4, is_damaged = ?6, redundancy = ?7, retry_at = ?8",
+            (
+                *assignment.position,
+                encode(assignment.entry),
+                assignment.shard_index,
+                compute_file_size(assignment.entry.blob.header),
+                assignment.is_damaged,
+                assignment.redundancy,
+                assignment.retry_at,
+            ),
+        )
+
+    def delete_assignment(self, position: Position) -> None:
+        self._execute("DELETE FROM assigned WHERE round = ? AND member = ?", position)
+
+    def _select_unassigned(self, clause: str, *parameters: Any) -> list[UnassignedShard]:
+        query = f"SELECT {_KEY_COLUMNS}, entry FROM unassigned WHERE {clause}"
+        return [
+            UnassignedShard(ShardKey(*key), entry and _decode_entry(entry))
+            for *key, entry in self._execute(query, parameters)
+        ]
+
+    def find_unassigned(self, round_number: int, shard_root: bytes, index: int) -> UnassignedShard | None:
+        """Return the latest generation of that shard."""
+        clause = "round = ? AND root = ? AND shard_index = ? ORDER BY generation DESC LIMIT 1"
+        return next(iter(self._select_unassigned(clause, round_number, shard_root, index)), None)
+
+    def list_collection_queue(self, now: float, open_round: int) -> list[UnassignedShard]:
+        """Return the files of ended rounds that are due for a check."""
+        clause = "check_at <= ? AND +round < ? ORDER BY check_at LIMIT ?"
+        return self._select_unassigned(clause, now, open_round, PAGE_SIZE)
+
+    def list_sender_shards(self, sender: str, first_round: int) -> list[tuple[ShardKey, int]]:
+        """Return the key and size of each file that counts against the limit of `sender`."""
+        query = f"SELECT {_KEY_COLUMNS}, size FROM unassigned WHERE sender = ? AND round >= ?"
+        return [(ShardKey(*key), size) for *key, size in self._execute(query, (sender, first_round))]
+
+    def count_sender_shards(self, key: ShardKey) -> int:
+        """Return the number of files from the sender of the file `key`, or 0 if it has no sender."""
+        query = f"SELECT count(*) FROM unassigned WHERE sender = (SELECT sender FROM unassigned WHERE {_KEY})"
+        return int(self._execute(query, key).fetchone()[0])
+
+    def add_unassigned(self, key: ShardKey, size: int, sender: str | None, check_at: float) -> None:
+        query = "INSERT INTO unassigned VALUES (?, ?, ?, ?, ?, ?, NULL, ?) ON CONFLICT DO NOTHING"
+        self._execute(query, (*key, size, sender, check_at))
+
+    def put_unassigned_entry(self, entry: BlobEntry) -> None:
+        """Record the blob's new entry with its files. After a move, that also makes them due for a check."""
+        self._execute(
+            "UPDATE unassigned SET entry = ?, check_at = CASE WHEN ? THEN 0 ELSE check_at END"
+            " WHERE round = ? AND root = ?",
+            (encode(entry), any(entry.generations), entry.blob.header.round_number, entry.blob.shard_root),
+        )
+
+    def postpone_unassigned(self, key: ShardKey, check_at: float) -> None:
+        self._execute(f"UPDATE unassigned SET check_at = ? WHERE {_KEY}", (check_at, *key))
+
+    def delete_unassigned(self, key: ShardKey) -> None:
+        self._execute(f"DELETE FROM unassigned WHERE {_KEY}", key)

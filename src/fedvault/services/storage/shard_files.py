@@ -1,0 +1,310 @@
+"""Shard files: their format, durable writes, verified reads and the trash. The methods are thread-safe.
+
+A file is `shards/BUCKET/ROUND-ROOT-INDEX-GENERATION.shard`. It holds a 1024-byte header (magic, version,
+metadata length, then the encoded consortium id, blob and shard index), the blob's hash table, and, from the
+next multiple of 4096, the chunks. Zero bytes pad every part.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import re
+import secrets
+import struct
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.formats.blobs import Blob, BlobHeader
+from fedvault.formats.encoding import Buffer, Digest, Unsigned, decode, encode
+from fedvault.formats.sizes import round_up
+from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.files import create_directory, inherit_owner, sync_descriptor, sync_directory
+from fedvault.shards.errors import ShardHashError
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_chunks, verify_table
+
+MAGIC = b"FVSHARD\0"
+FORMAT_VERSION = 1
+HEADER_BYTES = 1024
+BLOCK_BYTES = 4096
+ROUNDS_PER_BUCKET = 256
+
+_PREFIX = struct.Struct("<8sII")
+_FILE_NAME = re.compile(r"([0-9]{1,16})-([0-9a-f]{64})-([0-9]{1,2})-([0-9]{1,16})\.shard")
+# Other errors, such as EMFILE, say nothing about the file.
+_DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+
+
+class ShardKey(NamedTuple):
+    """The generation is part of the name, so deleting an outdated copy cannot delete a later one."""
+
+    round_number: int
+    shard_root: bytes
+    shard_index: int
+    generation: int
+
+    @classmethod
+    def from_blob(cls, blob: Blob, shard_index: int, generation: int) -> "ShardKey":
+        return cls(blob.header.round_number, blob.shard_root, shard_index, generation)
+
+    @classmethod
+    def from_file_name(cls, name: str) -> "ShardKey | None":
+        match = _FILE_NAME.fullmatch(name)
+        return cls(int(match[1]), bytes.fromhex(match[2]), int(match[3]), int(match[4])) if match else None
+
+    @property
+    def file_name(self) -> str:
+        return f"{self.round_number}-{self.shard_root.hex()}-{self.shard_index}-{self.generation}.shard"
+
+
+class DamagedShardError(UnavailableError):
+    """The shard's file is missing, unreadable or different from what its shard root commits to."""
+
+
+def _get_data_offset(geometry: Geometry) -> int:
+    return round_up(HEADER_BYTES + geometry.table_bytes, BLOCK_BYTES)
+
+
+def compute_file_size(header: BlobHeader) -> int:
+    geometry = Geometry(header)
+    return _get_data_offset(geometry) + round_up(geometry.shard_bytes, BLOCK_BYTES)
+
+
+def _encode_head(consortium_id: bytes, blob: Blob, shard_index: int, table: Buffer) -> bytes:
+    metadata = encode((consortium_id, blob, shard_index))
+    header = _PREFIX.pack(MAGIC, FORMAT_VERSION, len(metadata)) + metadata
+    return (header.ljust(HEADER_BYTES, b"\0") + table).ljust(_get_data_offset(Geometry(blob.header)), b"\0")
+
+
+@dataclass(frozen=True, slots=True)
+class ShardImage:
+    """A shard file's bytes in an aligned buffer. `data` is the part that holds the chunks."""
+
+    blob: Blob
+    shard_index: int
+    table: bytes
+    contents: memoryview
+    data: memoryview
+
+
+class ShardFiles:
+    def __init__(self, data_directory: Path, consortium_id: bytes, buffers: BufferPool) -> None:
+        self.directory = data_directory / "shards"
+        self.trash_directory = data_directory / "trash"
+        self._consortium_id = consortium_id
+        self.buffers = buffers
+        self._direct_flag = os.O_DIRECT
+        self._temporary_suffix = f".{secrets.token_hex(8)}.tmp"
+        self._durable_directories: set[Path] = set()
+        for directory in (self.directory, self.trash_directory):
+            self._create_directory(directory)
+
+    def _create_directory(self, directory: Path) -> None:
+        # A directory that exists may not be durable yet: another thread or a killed process created it.
+        if directory not in self._durable_directories or not directory.is_dir():
+            create_directory(directory)
+            sync_directory(directory.parent)
+            self._durable_directories.add(directory)
+
+    def get_path(self, key: ShardKey) -> Path:
+        return self.directory / str(key.round_number // ROUNDS_PER_BUCKET) / key.file_name
+
+    def get_size(self, key: ShardKey) -> int | None:
+        try:
+            return os.stat(self.get_path(key)).st_size
+        except OSError:
+            return None
+
+    def _open(self, path: Path, flags: int) -> int:
+        try:
+            return os.open(path, flags | self._direct_flag, 0o600)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+        self._direct_flag = 0
+        return os.open(path, flags, 0o600)
+
+    def _transfer(self, descriptor: int, operation: Callable[..., int], *arguments: object) -> int:
+        """Some filesystems accept O_DIRECT in `open`, and refuse it, or our alignment, only here."""
+        try:
+            return operation(descriptor, *arguments)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+        self._direct_flag = 0
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, fcntl.fcntl(descriptor, fcntl.F_GETFL) & ~os.O_DIRECT)
+        return operation(descriptor, *arguments)
+
+    def create_image(self, blob: Blob, shard_index: int, table: bytes) -> ShardImage:
+        """Return an image whose `data` the caller fills. Raise ShardHashError for a wrong `table`."""
+        verify_table(self._consortium_id, blob, table)
+        head = _encode_head(self._consortium_id, blob, shard_index, table)
+        contents = self.buffers.allocate(compute_file_size(blob.header))
+        data_end = len(head) + Geometry(blob.header).shard_bytes
+        contents[: len(head)] = head
+        contents[data_end:] = bytes(len(contents) - data_end)
+        return ShardImage(blob, shard_index, table, contents, contents[len(head) : data_end])
+
+    def write(self, image: ShardImage, generation: int) -> None:
+        """Verify `image`, and make its file and directory entry durable. A failure leaves no partial file.
+
+        Raise ShardHashError, UnavailableError (`no_capacity` for a full disk) or DurabilityError.
+        """
+        header = image.blob.header
+        verify_chunks(header, image.table, image.shard_index, Geometry(header).stripes, image.data)
+        path = self.get_path(ShardKey.from_blob(image.blob, image.shard_index, generation))
+        temporary = path.with_name(secrets.token_hex(8) + self._temporary_suffix)
+        try:
+            self._create_directory(path.parent)
+            descriptor = self._open(temporary, os.O_WRONLY | os.O_CREAT)
+            try:
+                inherit_owner(descriptor, temporary)
+                offset = 0
+                while offset < len(image.contents):
+                    offset += self._transfer(descriptor, os.write, image.contents[offset:])
+                sync_descriptor(descriptor, path)
+            finally:
+                os.close(descriptor)
+            os.replace(temporary, path)
+            sync_directory(path.parent)
+        except OSError as error:
+            with contextlib.suppress(OSError):
+                temporary.unlink()
+            code = "no_capacity" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unavailable"
+            raise UnavailableError(f"cannot write {path.name}: {error.strerror}", code) from None
+
+    def _read_ranges(
+        self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int]
+    ) -> tuple[int, list[memoryview]]:
+        """Return the file's size, and its bytes for each (start, end)."""
+        parts = []
+        try:
+            descriptor = self._open(self.get_path(key), os.O_RDONLY)
+            try:
+                for start, end in ranges:
+                    offset = start - start % BLOCK_BYTES
+                    buffer = buffers.allocate(max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES))
+                    read_bytes = 0
+                    while offset + read_bytes < end:
+                        count = self._transfer(
+                            descriptor, os.preadv, [buffer[read_bytes:]], offset + read_bytes
+                        )
+                        if count == 0 or count % BLOCK_BYTES:
+                            raise DamagedShardError(f"{key.file_name} is truncated")
+                        read_bytes += count
+                    parts.append(buffer[start - offset : end - offset])
+                return os.fstat(descriptor).st_size, parts
+            finally:
+                os.close(descriptor)
+        except OSError as error:
+            error_type = DamagedShardError if error.errno in _DAMAGE_ERRNOS else UnavailableError
+            raise error_type(f"cannot read {key.file_name}: {error.strerror}") from None
+
+    def read_metadata(self, key: ShardKey) -> tuple[bytes, Blob]:
+        """Return the consortium id and the blob that `key.shard_root` commits to; raise DamagedShardError."""
+        size, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES))
+        metadata = header[_PREFIX.size :][: _PREFIX.unpack_from(header)[2]]
+        with contextlib.suppress(InvalidInputError, ShardHashError):
+            consortium_id, blob, _ = decode(metadata, tuple[Digest, Blob, Unsigned])
+            is_named = ShardKey.from_blob(blob, key.shard_index, key.generation) == key
+            if is_named and size == compute_file_size(blob.header):
+                table_range = (HEADER_BYTES, HEADER_BYTES + Geometry(blob.header).table_bytes)
+                _, (table,) = self._read_ranges(key, self.buffers, table_range)
+                verify_table(consortium_id, blob, bytes(table))
+                return consortium_id, blob
+        raise DamagedShardError(f"{key.file_name} has a corrupt header")
+
+    def read(self, blob: Blob, key: ShardKey, stripes: range) -> tuple[bytes, memoryview]:
+        """Return the hash table and the chunks of `stripes`, verified against `blob`.
+
+        A read that includes the last stripe also checks the padding. Raise DamagedShardError.
+        """
+        geometry, file_size = Geometry(blob.header), compute_file_size(blob.header)
+        data_offset, data_bytes = _get_data_offset(geometry), len(stripes) * geometry.chunk_bytes
+        start = data_offset + stripes.start * geometry.chunk_bytes
+        end = file_size if stripes.stop == geometry.stripe_count else start + data_bytes
+        size, (head, data) = self._read_ranges(key, self.buffers, (0, data_offset), (start, end))
+        table = bytes(head[HEADER_BYTES : HEADER_BYTES + geometry.table_bytes])
+        if (
+            size != file_size
+            or bytes(head) != _encode_head(self._consortium_id, blob, key.shard_index, table)
+            or bytes(data[data_bytes:]).strip(b"\0")
+        ):
+            raise DamagedShardError(f"{key.file_name} has a wrong size, header or padding")
+        try:
+            verify_table(self._consortium_id, blob, table)
+            verify_chunks(blob.header, table, key.shard_index, stripes, data[:data_bytes])
+        except ShardHashError as error:
+            raise DamagedShardError(f"{key.file_name} is corrupt: {error}") from None
+        return table, data[:data_bytes]
+
+    def read_unverified(self, blob: Blob, key: ShardKey, stripes: range, buffers: BufferPool) -> memoryview:
+        """Return the chunks of `stripes` for a reader that checks them. Raise DamagedShardError."""
+        geometry = Geometry(blob.header)
+        start = _get_data_offset(geometry) + stripes.start * geometry.chunk_bytes
+        _, (data,) = self._read_ranges(key, buffers, (start, start + len(stripes) * geometry.chunk_bytes))
+        return data
+
+    def list_bucket(self, bucket: int) -> dict[ShardKey, int]:
+        """Return the size of each shard file in `bucket`, and delete earlier processes' temporary files."""
+        sizes = {}
+        with contextlib.suppress(FileNotFoundError), os.scandir(self.directory / str(bucket)) as entries:
+            for entry in entries:
+                with contextlib.suppress(OSError):
+                    if key := ShardKey.from_file_name(entry.name):
+                        if key.round_number // ROUNDS_PER_BUCKET == bucket:
+                            sizes[key] = entry.stat().st_size
+                    elif entry.name.endswith(".tmp") and not entry.name.endswith(self._temporary_suffix):
+                        os.unlink(entry.path)
+        return sizes
+
+    def list_keys(self) -> list[ShardKey]:
+        paths = self.directory.glob("*/*.shard")
+        return [key for path in paths if (key := ShardKey.from_file_name(path.name))]
+
+    def restore_trash(self) -> None:
+        """Move each file of the trash back, unless a file has taken its path."""
+        buckets = set()
+        for name in os.listdir(self.trash_directory):
+            if (key := ShardKey.from_file_name(name)) and not (path := self.get_path(key)).exists():
+                self._create_directory(path.parent)
+                os.rename(self.trash_directory / name, path)
+                buckets.add(path.parent)
+        for bucket in buckets:
+            sync_directory(bucket)
+
+    def move_to_trash(self, key: ShardKey) -> int:
+        """Return the bytes moved. The file's modification time becomes the time of its deletion."""
+        path = self.get_path(key)
+        self._create_directory(self.trash_directory)
+        try:
+            size = path.stat().st_size
+            os.utime(path)
+            os.replace(path, self.trash_directory / key.file_name)
+        except FileNotFoundError:
+            return 0
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            # A full disk may have no room for the trash's directory entry.
+            path.unlink()
+            return 0
+        return size
+
+    def purge_trash(self, min_age_seconds: float) -> int:
+        """Delete the files that have been in the trash for `min_age_seconds`; return the remaining bytes."""
+        cutoff, remaining_bytes = time.time() - min_age_seconds, 0
+        with contextlib.suppress(FileNotFoundError), os.scandir(self.trash_directory) as entries:
+            for entry in entries:
+                with contextlib.suppress(FileNotFoundError):
+                    status = entry.stat()
+                    if status.st_mtime <= cutoff:
+                        os.unlink(entry.path)
+                    else:
+                        remaining_bytes += status.st_size
+        return remaining_bytes

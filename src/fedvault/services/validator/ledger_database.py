@@ -1,0 +1,197 @@
+"""The committed ledger in SQLite: an implementation of `LedgerStore`."""
+
+import sqlite3
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from fedvault.errors import DurabilityError, InvalidInputError
+from fedvault.formats.blocks import Block, EpochProof, Header
+from fedvault.formats.encoding import decode, decode_union, encode
+from fedvault.runtime.files import create_empty_file
+
+FORMAT_VERSION = 1
+BLOCK_PAGE_SIZE = 64
+CHECKSUM_SIZE = 4
+
+_ACCESS_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE blocks (height INTEGER PRIMARY KEY, first_index INTEGER NOT NULL, data BLOB NOT NULL);
+CREATE INDEX blocks_by_index ON blocks (first_index);
+CREATE TABLE history (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+CREATE TABLE epochs (epoch INTEGER PRIMARY KEY, proof BLOB NOT NULL);
+CREATE TABLE checkpoint (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+
+
+class CorruptDatabaseError(Exception):
+    """It is not a FedvaultError, so that no handler mistakes it for an invalid record."""
+
+
+def _get_error_code(error: BaseException | None) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
+
+
+def _add_checksum(key: bytes | int, value: bytes) -> bytes:
+    """SQLite has no checksums, and a flipped bit in a row would change which records are valid."""
+    return zlib.crc32(value, zlib.crc32(encode(key))).to_bytes(CHECKSUM_SIZE) + value
+
+
+class LedgerDatabase:
+    """The database at `path`. Every method raises CorruptDatabaseError if it meets a damaged page or row.
+
+    The constructor raises InvalidInputError for a file that is inaccessible, locked or of another version.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        create_empty_file(path)
+        try:
+            self._connection = sqlite3.connect(path, isolation_level=None)
+        except sqlite3.OperationalError as error:
+            raise InvalidInputError(f"cannot open {path}: {error}") from error
+        # A damaged type code must reach the checksum test, and not fail in the text decoder.
+        self._connection.text_factory = bytes
+        try:
+            self._run_query("PRAGMA journal_mode = WAL")
+            self._run_query("PRAGMA synchronous = FULL")
+            ((version,),) = self._run_query("PRAGMA user_version")
+            if version == 0:
+                self._create_schema()
+            elif version != FORMAT_VERSION:
+                raise InvalidInputError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        except BaseException as error:
+            self.close()
+            if _get_error_code(error.__cause__) in _ACCESS_ERROR_CODES:
+                raise InvalidInputError(f"cannot open {path}: {error.__cause__}") from error
+            raise
+
+    def _create_schema(self) -> None:
+        try:
+            self._connection.executescript(_SCHEMA)
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def _translate_error(self, error: sqlite3.DatabaseError) -> Exception:
+        # Our statements are constant, so SQLITE_ERROR ("no such table") also means a damaged file.
+        corruption_codes = (
+            sqlite3.SQLITE_CORRUPT,
+            sqlite3.SQLITE_NOTADB,
+            sqlite3.SQLITE_ERROR,
+            sqlite3.SQLITE_CONSTRAINT,
+        )
+        if _get_error_code(error) in corruption_codes:
+            return CorruptDatabaseError(f"{self.path}: {error}")
+        return DurabilityError(f"cannot access {self.path}: {error}")
+
+    def _run_query(self, query: str, *parameters: object) -> list[Any]:
+        # All rows are fetched, because an abandoned cursor would hold its read transaction open.
+        try:
+            return self._connection.execute(query, parameters).fetchall()
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error
+        except UnicodeDecodeError as error:
+            raise CorruptDatabaseError(f"{self.path}: the schema is not UTF-8") from error
+
+    def _read_rows(self, query: str, *parameters: object) -> list[tuple[Any, bytes]]:
+        """Return the (key, value) rows of `query`, each verified against its checksum."""
+        rows = []
+        for key, data in self._run_query(query, *parameters):
+            if not isinstance(data, bytes) or data != _add_checksum(key, value := data[CHECKSUM_SIZE:]):
+                raise CorruptDatabaseError(f"{self.path}: checksum mismatch in the row with key={key!r}")
+            rows.append((key, value))
+        return rows
+
+    def _check_neighbors(self, key: bytes) -> None:
+        """Verify the rows of `history` on both sides of `key`.
+
+        A binary search that a damaged key has misdirected ends next to that key. So if these rows are intact,
+        a search for `key` ends at the right position, and a row that it does not find does not exist.
+        """
+        self._read_rows("SELECT key, value FROM history WHERE key < ? ORDER BY key DESC LIMIT 1", key)
+        self._read_rows("SELECT key, value FROM history WHERE key >= ? ORDER BY key LIMIT 2", key)
+
+    def read_value(self, key: bytes) -> bytes | None:
+        if rows := self._read_rows("SELECT key, value FROM history WHERE key = ?", key):
+            return rows[0][1]
+        self._check_neighbors(key)
+        return None
+
+    def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        query = "SELECT key, value FROM history WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        rows = self._read_rows(query, start, end, limit)
+        self._check_neighbors(start)
+        if rows:
+            self._check_neighbors(rows[-1][0])
+        return rows
+
+    def read_blocks(self, first_height: int) -> Iterator[bytes]:
+        query, page_size = "SELECT height, data FROM blocks WHERE height >= ? ORDER BY height LIMIT ?", 1
+        next_height = first_height
+        while rows := self._read_rows(query, next_height, page_size):
+            for height, data in rows:
+                if height != next_height:
+                    raise CorruptDatabaseError(f"{self.path}: the block at height={next_height} is missing")
+                yield data
+                next_height += 1
+            page_size = min(2 * page_size, BLOCK_PAGE_SIZE)
+
+    def find_height(self, ledger_index: int) -> int:
+        # The column first_index has no checksum, so the block's own header must confirm it.
+        query = (
+            "SELECT height, data FROM blocks WHERE first_index <= ? ORDER BY first_index DESC, height DESC"
+        )
+        for _, data in self._read_rows(f"{query} LIMIT 1", ledger_index):
+            header: Header = decode_union(data, tuple[Header, msgspec.Raw])[0]
+            if 0 <= ledger_index - header.first_index < header.record_count:
+                return header.height
+        raise CorruptDatabaseError(f"{self.path}: no block holds the committed ledger_index={ledger_index}")
+
+    def read_epoch_proofs(self, first_epoch: int) -> list[EpochProof]:
+        rows = self._read_rows("SELECT epoch, proof FROM epochs WHERE epoch >= ? ORDER BY epoch", first_epoch)
+        return [decode(proof, EpochProof) for _, proof in rows]
+
+    def read_checkpoint(self) -> bytes | None:
+        rows = self._read_rows("SELECT id, data FROM checkpoint")
+        return rows[0][1] if rows else None
+
+    def append(
+        self,
+        blocks: Sequence[Block],
+        writes: Mapping[bytes, bytes],
+        epoch_proofs: Sequence[EpochProof],
+        checkpoint: bytes,
+    ) -> None:
+        connection = self._connection
+        for key in writes:
+            # A row that a damaged key misplaces would hide that key from `_check_neighbors`.
+            self.read_value(key)
+        block_rows = [
+            (block.header.height, block.header.first_index, _add_checksum(block.header.height, encode(block)))
+            for block in blocks
+        ]
+        history_rows = [(key, _add_checksum(key, value)) for key, value in writes.items()]
+        epoch_rows = [
+            (proof.commit.header.epoch, _add_checksum(proof.commit.header.epoch, encode(proof)))
+            for proof in epoch_proofs
+        ]
+        try:
+            connection.execute("BEGIN")
+            connection.executemany("INSERT INTO blocks VALUES (?, ?, ?)", block_rows)
+            connection.executemany("INSERT OR REPLACE INTO history VALUES (?, ?)", history_rows)
+            connection.executemany("INSERT OR REPLACE INTO epochs VALUES (?, ?)", epoch_rows)
+            connection.execute(
+                "INSERT OR REPLACE INTO checkpoint VALUES (0, ?)", (_add_checksum(0, checkpoint),)
+            )
+            connection.execute("COMMIT")
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error
