@@ -16,7 +16,7 @@ from itertools import cycle
 from pathlib import Path
 
 from fedvault.consensus.context import ValidatorSet
-from fedvault.consensus.settings import Settings
+from fedvault.consensus.settings import ReplicaSettings
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import compute_fault_limit
 from fedvault.runtime.loop import run_event_loop
@@ -191,7 +191,9 @@ def main():
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory)))
         code = Code(10, 4) if options.validators >= 24 else Code(2, 1)
         consortium, homes = create_validator_homes(stack, directory, options.validators, code)
-        benchmark = Benchmark(consortium, homes, Settings(votes_through_leader=options.votes_through_leader))
+        benchmark = Benchmark(
+            consortium, homes, ReplicaSettings(votes_through_leader=options.votes_through_leader)
+        )
         run_event_loop(benchmark.run(options.rounds, options.faults))
 
 

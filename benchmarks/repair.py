@@ -26,7 +26,7 @@ from blake3 import blake3
 from fedvault import Client
 from fedvault.client import storage_admin
 from fedvault.formats.repair import RelocationRecord
-from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.founding.settings import ConsortiumSettings, MemberSettings
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import usage
 from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
@@ -275,7 +275,7 @@ def time_repair(operator, names, update_bytes):
 def run_loss(arguments):
     members = (MemberSettings(f"member-{i:02}", storage_nodes=int(i < 18)) for i in range(arguments.members))
     options = (arguments.layout, arguments.directory, 0, TIMEOUT)
-    settings = Settings(tuple(members))
+    settings = ConsortiumSettings(tuple(members))
     with run_benchmark_cluster(settings, *options) as benchmark, open_operator(benchmark) as operator:
         names = list(operator.owners)
         operator.set_states(names[-4:], "draining")

@@ -24,7 +24,7 @@ from blake3 import blake3
 from fedvault import Client
 from fedvault.local_cluster.bench.checks import fetch_checked_model
 from fedvault.local_cluster.bench.figures import summarize_times
-from fedvault.local_cluster.bench.member import Member, MemberTimes
+from fedvault.local_cluster.bench.member import MemberTimes, SimulatedMember
 from fedvault.local_cluster.bench.traffic import TRAFFIC_PRESETS
 from fedvault.local_cluster.directory import ClusterDirectory
 
@@ -54,7 +54,7 @@ def run_rounds(directory, index, results, spreads, pause_seconds, label, preset)
     cluster = ClusterDirectory(directory)
     with Client(cluster.auditor_home) as auditor:
         members, first_round = auditor.home.genesis.config.members, auditor.get_round().round_number
-    member = Member(cluster.get_member_home(members[index].name), index, TIMEOUT)
+    member = SimulatedMember(cluster.get_member_home(members[index].name), index, TIMEOUT)
     traffic = TRAFFIC_PRESETS[preset]
     norm_factor = traffic.draw_norm_factors(len(members))[index]
     member.prepare_update(norm_factor)

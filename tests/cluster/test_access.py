@@ -55,7 +55,7 @@ def test_key_without_a_network_role_gets_nothing(ended, key_name):
     calls = [
         *((member.validator, requests.GetBlocks(1, 0)) for member in config.validators),
         *((node.endpoint, requests.ReadShard(model.blob, 0, 0, 1, True)) for node in config.nodes.values()),
-        *((item.endpoint, messages.ReportBusy()) for item in config.active_aggregators.values()),
+        *((item.endpoint, messages.AggregatorHeartbeat()) for item in config.active_aggregators.values()),
     ]
     for endpoint, request in calls:
         assert get_error_code(key, endpoint, request) == "unauthorized"
@@ -65,8 +65,8 @@ def test_key_without_a_network_role_gets_nothing(ended, key_name):
 
 def test_requests_need_their_role(ended):
     cluster, config = ended.cluster, ended.cluster.genesis.config
-    found, manifest = find_record(ended, SENDER), find_record(ended, "").proof.record.attested.manifest
-    blob, holder = found.proof.record.signed.statement.blob, config.nodes[found.holders[0]].endpoint
+    located, manifest = find_record(ended, SENDER), find_record(ended, "").proof.record.attested.manifest
+    blob, holder = located.proof.record.signed.statement.blob, config.nodes[located.holders[0]].endpoint
     validator, aggregator = config.validators[0].validator, config.active_aggregators[SENDER].endpoint
     read = requests.ReadShard(blob, 0, 0, 0, True)
     keys = {
@@ -86,7 +86,7 @@ def test_requests_need_their_role(ended):
     wait_until(lambda: get_error_code(keys["aggregator"], holder, read) == "unauthorized")
     for endpoint, request, expected_roles in [
         (validator, Envelope(()), {"validator"}),
-        (validator, storage_requests.ReportNode(found.holders[0], None), {"validator", "storage"}),
+        (validator, storage_requests.ReportNode(located.holders[0], None), {"validator", "storage"}),
         (holder, read, {"auditor"}),
         (model_holder, model_read, {"member", "auditor", "storage", "aggregator"}),
         (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32)), {"validator", "storage"}),
@@ -94,7 +94,7 @@ def test_requests_need_their_role(ended):
         (aggregator, messages.RelayShard(model_holder.public_key, model_read), {"aggregator"}),
         (aggregator, messages.ShareAttestation(manifest, signature), {"aggregator"}),
         (aggregator, messages.ReportUnreadable(1, SENDER, None), {"aggregator"}),
-        (aggregator, messages.ReportBusy(), {"aggregator"}),
+        (aggregator, messages.AggregatorHeartbeat(), {"aggregator"}),
     ]:
         roles = {
             role for role, key in keys.items() if get_error_code(key, endpoint, request) != "unauthorized"
@@ -104,8 +104,11 @@ def test_requests_need_their_role(ended):
 
 @pytest.mark.parametrize("key_name", ["storage-0", "validator"])
 def test_challenge_returns_a_keyed_hash_and_no_ciphertext(ended, key_name):
-    cluster, found, nonce = ended.cluster, find_record(ended, SENDER), bytes(range(32))
-    blob, holder = found.proof.record.signed.statement.blob, cluster.genesis.config.nodes[found.holders[0]]
+    cluster, located, nonce = ended.cluster, find_record(ended, SENDER), bytes(range(32))
+    blob, holder = (
+        located.proof.record.signed.statement.blob,
+        cluster.genesis.config.nodes[located.holders[0]],
+    )
     shard = memoryview(bytearray(Geometry(blob.header).shard_bytes))
     read = requests.ReadShard(blob, 0, 0, 1, True)
     table = call_node(cluster, ("auditor-0", "client"), read, bytes, holder.name, into=shard)

@@ -32,8 +32,8 @@ def force_mirrors(cluster, monkeypatch):
 
 def find_blob(cluster, model):
     auditor = cluster.get_client()
-    found = auditor.run(auditor.session.ledger.find_record(model.round_number, MODEL_MEMBER), TIMEOUT)
-    return found.proof.record.attested.manifest.model.blob
+    located = auditor.run(auditor.session.ledger.find_record(model.round_number, MODEL_MEMBER), TIMEOUT)
+    return located.proof.record.attested.manifest.model.blob
 
 
 def sum_gauge(cluster, name):

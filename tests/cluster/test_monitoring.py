@@ -16,7 +16,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from fedvault.doctor.checks import check_clocks
 from fedvault.errors import RefusedError
 from fedvault.formats.requests import Status
-from fedvault.remote.status_probes import Probe, Server
+from fedvault.remote.status_probes import Probe, ServerEntry
 from tests.cluster.harness import ADAPTERS, wait_until
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
@@ -113,7 +113,7 @@ def test_doctor_compares_clocks_with_the_median():
     def get_levels(offsets):
         probes = [
             Probe(
-                Server(f"{index}-validator", "validator", str(index), "", None),
+                ServerEntry(f"{index}-validator", "validator", str(index), "", None),
                 Status("ready", 0, 0, 0),
                 None,
                 offset,

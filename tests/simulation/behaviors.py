@@ -6,9 +6,9 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from fedvault.consensus import messages
-from fedvault.consensus.messages import VOTE_TAGS, Proposal, Vote, VoteKind
+from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, Vote, VoteKind
 from fedvault.errors import FedvaultError, InvalidInputError
-from fedvault.formats.encoding import ZERO_DIGEST, Tag, decode_union, encode
+from fedvault.formats.encoding import ZERO_DIGEST, Tag, decode_typed, encode
 from fedvault.formats.round_records import CloseRecord
 from fedvault.ledger import chain
 from fedvault.ledger.prover import create_batch
@@ -60,14 +60,14 @@ class Equivocating(Behavior):
 
     def observe_events(self, events):
         for event in events:
-            if isinstance(getattr(event, "message", None), Proposal):
+            if isinstance(getattr(event, "message", None), BlockProposal):
                 header = event.message.block.header
                 for kind in VoteKind:
                     recipients = self.select_recipients(self.node.replica.validators.peers)
                     self.transmit_vote(recipients, kind, header.epoch, header.view, header.compute_digest())
 
     def send_message(self, recipients, message):
-        if isinstance(message, Proposal):
+        if isinstance(message, BlockProposal):
             ledger, header, nonce = (
                 self.node.replica.ledger,
                 message.block.header,
@@ -115,7 +115,7 @@ class Forging(Behavior):
     """Proposes well-formed blocks with a forged record, such as an early close with f votes."""
 
     def send_message(self, recipients, message):
-        if isinstance(message, Proposal) and not message.block.header.is_trailer:
+        if isinstance(message, BlockProposal) and not message.block.header.is_trailer:
             parent, header = self.get_parent(message), message.block.header
             record = self.simulation.workload.forge_record(parent)
             transition = self.node.replica.ledger._begin_transition(parent)
@@ -181,7 +181,7 @@ class Hoarding(Behavior):
             if len(batch.blocks) > 1:
                 batch = create_batch(ledger, batch.blocks[0].header.height, 0, max_bytes=1)
                 self.transmit_message(recipients, messages.SyncResponse(batch, (), ()))
-        elif isinstance(message, Proposal):
+        elif isinstance(message, BlockProposal):
             self.transmit_message(recipients, replace(message, certificates=()))
         elif getattr(message, "kind", None) is not VoteKind.FINALIZE:
             self.transmit_message(recipients, message)
@@ -224,7 +224,7 @@ class Padding(Behavior):
                 self.transmit_vote(recipients, VoteKind.NULLIFY, epoch, view, ZERO_DIGEST)
             elif parent := replica._simplex.tree.find_parent():
                 snapshot = replica.ledger.build_block(parent, epoch, view, ())
-                self.transmit_proposal(recipients, Proposal(snapshot.block, ()), snapshot)
+                self.transmit_proposal(recipients, BlockProposal(snapshot.block, ()), snapshot)
         self.transmit_message(recipients, message)
 
 
@@ -234,7 +234,7 @@ class Fuzzing(Behavior):
     def send_message(self, recipients, message):
         with suppress(InvalidInputError):
             mutated = encode(self._mutate_value(msgpack.decode(encode(message))))
-            self.transmit_message(recipients, decode_union(mutated, messages.Message))
+            self.transmit_message(recipients, decode_typed(mutated, messages.Message))
         self.transmit_message(recipients, message)
 
     def _mutate_value(self, value):

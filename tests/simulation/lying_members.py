@@ -5,7 +5,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from fedvault.consensus.events import RecordSubmitted
-from fedvault.consensus.messages import Heartbeat, PendingRecords, Proposal
+from fedvault.consensus.messages import BlockProposal, Heartbeat, PendingRecords
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.config import WrappedSecret
 from fedvault.formats.encoding import Tag
@@ -70,7 +70,7 @@ class LyingMember(Behavior):
                 )
                 node = self.generator.choice(self.simulation.nodes)
                 node.deliver_event(self.simulation.now_ms + 1, RecordSubmitted(sender, record))
-        elif isinstance(message, Proposal):
+        elif isinstance(message, BlockProposal):
             parent, block = self.get_parent(message), message.block
             records = self.select_proposed_records(parent, block.records)
             snapshot = ledger.build_block(parent, block.header.epoch, block.header.view, records)

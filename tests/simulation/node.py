@@ -4,7 +4,7 @@ import copy
 
 from fedvault.consensus import effects
 from fedvault.consensus.log_entries import compact_entries
-from fedvault.consensus.messages import Certificate, Vote
+from fedvault.consensus.messages import Vote, VoteCertificate
 from fedvault.consensus.replica import Replica
 from fedvault.ledger.chain import Ledger
 from tests.simulation.bootstrap import Bootstrap
@@ -15,7 +15,7 @@ MAX_CALLS_PER_INSTANT = 1000
 
 
 def get_message_kind(message):
-    return message.kind.name if isinstance(message, Vote | Certificate) else type(message).__name__
+    return message.kind.name if isinstance(message, Vote | VoteCertificate) else type(message).__name__
 
 
 def copy_store(store):
@@ -35,7 +35,7 @@ class Node:
         self.simulation, self.index, self.member, self.key = simulation, index, member, key
         self.keys = {key.public_key: key}
         self.store, self.log, self.backups = MemoryStore(), (), []
-        self.replica = self.behavior = self.disk_fault = self.pending_crash = self.recovery_absentees = None
+        self.replica = self.behavior = self.disk_fault = self.pending_crash = self.offline_members = None
         self.is_correct, self.keeps_backups = True, False
         self.start_count, self.nonce, self.paused_until_ms = 0, b"", 0
         self.clock_rate = simulation.scenario.clock_rates.get(index, 100)
@@ -73,7 +73,7 @@ class Node:
             self.nonce,
             self._read_clock(),
             simulation.scenario.settings,
-            self.recovery_absentees,
+            self.offline_members,
         )
         simulation.checker.record_start(self)
         if self.behavior:

@@ -97,7 +97,10 @@ PLANTED_BUGS = {
         (context, "compute_quorum", reduce_quorum),
         (proofs, "compute_quorum", reduce_quorum),
     ),
-    "vote_before_fsync": ("vote not durable", (context.Context, "send_after_log", context.Context.send)),
+    "vote_before_fsync": (
+        "vote not durable",
+        (context.ReplicaContext, "send_after_log", context.ReplicaContext.send),
+    ),
     "no_restart_rule": ("conflicting votes", filter_loaded_log(lambda entries: entries or ()), NO_PROBES),
     "votes_without_catching_up": ("promise 9", NO_PROBES),
     "logged_votes_forgotten": ("conflicting votes", drop_logged_entries(VoteEntry)),

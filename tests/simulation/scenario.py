@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass, field
 
-from fedvault.consensus.settings import Settings
+from fedvault.consensus.settings import ReplicaSettings
 from fedvault.formats.config import compute_fault_limit
 
 BEHAVIOR_NAMES = (
@@ -110,7 +110,7 @@ class Scenario:
     behaviors: dict[int, str] = field(default_factory=dict)
     offline_indexes: tuple[int, ...] = ()
     clock_rates: dict[int, int] = field(default_factory=dict)
-    settings: Settings = field(default_factory=Settings)
+    settings: ReplicaSettings = field(default_factory=ReplicaSettings)
     limits: dict[str, int] = field(default_factory=dict)
     deadline_ms: int = 1000
     tick_ms: int = 10
@@ -183,7 +183,7 @@ def generate_scenario(validator_count, seed):
         tuple(sorted(faults, key=lambda fault: fault.time_ms)),
         behaviors,
         clock_rates={index: generator.choice((50, 90, 100, 100, 110, 200)) for index in select_subset()},
-        settings=Settings(
+        settings=ReplicaSettings(
             votes_through_leader=generator.random() < 0.3, min_view_timeout_ms=generator.choice((100, 500))
         ),
         limits={name: value for name, value in SMALL_LIMITS.items() if generator.random() < 0.3},

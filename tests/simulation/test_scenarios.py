@@ -122,9 +122,9 @@ def test_validator_with_a_damaged_disk_rejoins(disk_fault, trigger):
 def test_more_than_f_lost_logs_halt_the_ledger_until_the_operators_recover_it(seed):
     simulation = Simulation(Scenario(4, 20_000), seed)
 
-    def restart_without_logs(recovery_absentees):
+    def restart_without_logs(offline_members):
         for node in simulation.nodes[:2]:
-            node.pending_crash, node.recovery_absentees = Crash(0, (), 100), recovery_absentees
+            node.pending_crash, node.offline_members = Crash(0, (), 100), offline_members
             node.crash()
             node.damage_disk("wipe")
 

@@ -9,9 +9,9 @@ from fedvault.formats.state import RoundState
 from fedvault.services.aggregator import loader
 from fedvault.services.aggregator.accumulator import Accumulator
 from fedvault.services.aggregator.attestations import Attestations
-from fedvault.services.aggregator.duty import Duty
 from fedvault.services.aggregator.publication import Publisher
 from fedvault.services.aggregator.round_runner import RoundRunner
+from fedvault.services.aggregator.standby_policy import StandbyPolicy
 from tests.support.faulty_servers import record_fault, wrap_method
 
 
@@ -44,13 +44,13 @@ def include_revoked_input():
 
 def stay_busy():
     """Report work for ever, and attest nothing."""
-    RoundRunner._conclude = lambda *arguments: asyncio.sleep(0)
+    RoundRunner._publish_outcome = lambda *arguments: asyncio.sleep(0)
 
-    @wrap_method(Duty, "_send_reports")
-    def send_reports(original, duty):
+    @wrap_method(StandbyPolicy, "_send_reports")
+    def send_reports(original, standby_policy):
         record_fault()
-        duty._job_count += 1
-        original(duty)
+        standby_policy._job_count += 1
+        original(standby_policy)
 
 
 def lose_storage_links(closed_address):

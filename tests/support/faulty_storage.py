@@ -11,10 +11,10 @@ from fedvault.network.server import Reply, Server
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import uploads as uploads_module
 from fedvault.services.storage.mirror import Mirror
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.repairer_election import RepairerElection
 from fedvault.services.storage.restoration import Restorer
-from fedvault.services.storage.turns import Turns
 from fedvault.services.storage.uploads import Uploads
 from tests.support.faulty_servers import record_fault, wrap_method
 
@@ -54,7 +54,7 @@ def rebuild_wrong_bytes():
 
 def skip_repairs_and_admit_one_largest_shard():
     """Leave every due move to the test, and reduce a member's quota so that a few blobs fill it."""
-    Turns.is_own_turn = lambda turns, entry: False
+    RepairerElection.is_own_turn = lambda turns, entry: False
     uploads_module.MAX_UNCOMMITTED_SHARDS_PER_MEMBER = 1
 
 
@@ -101,7 +101,7 @@ def sign_invalid_receipts():
         record_fault()
         return Receipt(node.node_id, bytes(64))
 
-    Node.sign_receipt = sign_receipt
+    NodeContext.sign_receipt = sign_receipt
 
 
 def refuse_uploads():

@@ -9,7 +9,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from fedvault.consensus.effects import Send
-from fedvault.consensus.messages import VOTE_TAGS, PendingRecords, Proposal, Vote, VoteKind
+from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, PendingRecords, Vote, VoteKind
 from fedvault.consensus.replica import Replica
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
@@ -79,7 +79,7 @@ def prove_another_record():
             case requests.SubmitRecord() | requests.GetRecord():
                 return proof
             case requests.FindRecord():
-                return requests.FoundRecord(proof, ())
+                return requests.LocatedRecord(proof, ())
         return await answer(request)
 
 
@@ -106,7 +106,7 @@ def name_wrong_holders():
     @_replace_answers
     async def rotate_holders(validator, request, answer):
         reply = await answer(request)
-        if isinstance(reply, requests.FoundRecord):
+        if isinstance(reply, requests.LocatedRecord):
             return replace(reply, holders=(*reply.holders[1:], 10**6))
         return reply
 
@@ -171,7 +171,7 @@ def equivocate(member):
 
     @_replace_sends
     def split_proposal(replica, send):
-        if not isinstance(send.message, Proposal) or not replica.is_ready:
+        if not isinstance(send.message, BlockProposal) or not replica.is_ready:
             return [send]
         record_fault()
         ledger, header = replica.ledger, send.message.block.header

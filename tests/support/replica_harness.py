@@ -2,7 +2,7 @@
 
 from fedvault.consensus import effects, messages
 from fedvault.consensus.events import MessageReceived
-from fedvault.consensus.messages import VOTE_TAGS, Certificate, VoteKind
+from fedvault.consensus.messages import VOTE_TAGS, VoteCertificate, VoteKind
 from fedvault.consensus.replica import Replica
 from fedvault.formats.blocks import QuorumCertificate
 from fedvault.formats.encoding import ZERO_DIGEST
@@ -86,7 +86,9 @@ class ReplicaHarness:
             self.receive(1, self.create_certificate(VoteKind.NULLIFY, self.replica.view))
 
     def get_proposed_records(self):
-        return [record for proposal in self.get_sent(messages.Proposal) for record in proposal.block.records]
+        return [
+            record for proposal in self.get_sent(messages.BlockProposal) for record in proposal.block.records
+        ]
 
     def create_vote(self, signer, kind, view, digest=ZERO_DIGEST):
         signature = self.consortium.sign(self.keys[signer], VOTE_TAGS[kind], (0, view, digest))
@@ -95,7 +97,7 @@ class ReplicaHarness:
     def create_certificate(self, kind, view, digest=ZERO_DIGEST):
         signers = range(1, self.replica.validators.quorum + 1)
         votes = self.consortium.sign_quorum(self.keys, VOTE_TAGS[kind], (0, view, digest), signers)
-        return Certificate(kind, QuorumCertificate(0, view, digest, votes))
+        return VoteCertificate(kind, QuorumCertificate(0, view, digest, votes))
 
     def build_block(self, view, *records, parent=None):
         pending = self.get_sent(messages.PendingRecords)
@@ -108,7 +110,7 @@ class ReplicaHarness:
         """Send a proposal for the replica's view, and return its snapshot."""
         view = self.replica.view
         snapshot = self.build_block(view, *records, parent=parent)
-        self.receive(self.get_leader(view), messages.Proposal(snapshot.block, ()))
+        self.receive(self.get_leader(view), messages.BlockProposal(snapshot.block, ()))
         return snapshot
 
     def certify(self, kind, snapshot):

@@ -136,7 +136,7 @@ class Client:
             raise InvalidInputError("expected exactly one of round_number and parent")
         session, genesis = self.session, self.session.genesis
         session.needs_buffers = False
-        self.run(session.announce_upload(round_number), timeout)
+        self.run(session.pause_repairs(round_number), timeout)
         buffer, parent_fingerprint = session.buffers.allocate(genesis.update_length), b""
         if isinstance(parent, results.Model):
             parent_fingerprint = bytes.fromhex(parent.fingerprint)
@@ -166,7 +166,7 @@ class Client:
         self, round_number: RoundNumber | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Model:
         """Return that round's model; by default the latest, which the current round starts from."""
-        model = self.run(blob_reads.get_model(self.session, round_number), timeout)
+        model = self.run(blob_reads.fetch_model(self.session, round_number), timeout)
         if round_number is None and self.session.needs_buffers:
             self._loop.call_soon_threadsafe(self.session.keep_connections)
         return model
@@ -174,7 +174,7 @@ class Client:
     @check_arguments
     def wait_for_model(self, round_number: RoundNumber, timeout: float | None = None) -> results.Model:
         """Wait until the round ends, and return its model. Raise RefusedError if it ends without one."""
-        return self.run(blob_reads.get_model(self.session, round_number, wait=True), timeout)
+        return self.run(blob_reads.fetch_model(self.session, round_number, wait=True), timeout)
 
     @check_arguments
     def get_update(
@@ -182,7 +182,7 @@ class Client:
     ) -> results.Update:
         """Return a certified update. Auditors may read any, and a member its own."""
         check_text("member", member, MAX_NAME_BYTES)
-        return self.run(blob_reads.get_update(self.session, round_number, member), timeout)
+        return self.run(blob_reads.fetch_update(self.session, round_number, member), timeout)
 
     @check_arguments
     def get_round(

@@ -62,7 +62,7 @@ async def _raise_if_absent(ledger: LedgerClient, round_number: int, member: str,
 
 async def find_certified(
     ledger: LedgerClient, round_number: int, member: str, wait: bool = False
-) -> requests.FoundRecord:
+) -> requests.LocatedRecord:
     """Return the proven record of an update or model, with `wait` as soon as it commits.
 
     A proof needs no quorum. Without one, a read barrier decides that the record does not exist.
@@ -171,17 +171,17 @@ async def _reach_height(ledger: LedgerClient, height: int) -> None:
 
 async def read_model(session: Session, round_number: int, wait: bool = False) -> tuple[Manifest, memoryview]:
     """Return the round's manifest and model. The session's head is then as new as the manifest's proof."""
-    found = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
-    assert isinstance(found.proof.record, ModelRecord)
-    manifest = found.proof.record.attested.manifest
+    located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
+    assert isinstance(located.proof.record, ModelRecord)
+    manifest = located.proof.record.attested.manifest
     if (model := manifest.model) is None:
         raise RefusedError(
             f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
             "not_found",
         )
-    height = found.proof.anchor.commit.header.height
+    height = located.proof.anchor.commit.header.height
     async with start_tasks(_reach_height(session.ledger, height)) as (head_read,):
-        payload = await read_model_payload(session, model, found.holders, wait)
+        payload = await read_model_payload(session, model, located.holders, wait)
         await head_read
     if wait:
         session.keep_connections()
@@ -190,12 +190,12 @@ async def read_model(session: Session, round_number: int, wait: bool = False) ->
     return manifest, payload
 
 
-async def get_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
+async def fetch_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
     """Return that round's model; by default the one that the current round starts from."""
     if round_number is None:
         state = (await session.ledger.read_barrier()).state
         if state.round.parent is None:
-            return await get_model(session, 0, wait=True)
+            return await fetch_model(session, 0, wait=True)
         manifest, payload = await read_model(session, state.round.parent.round_number)
     else:
         if not wait:
@@ -249,16 +249,16 @@ async def _read_update_payload(session: Session, statement: Statement, holders: 
     return await try_content_keys(content_keys, read)
 
 
-async def get_update(session: Session, round_number: int, member: str) -> results.Update:
+async def fetch_update(session: Session, round_number: int, member: str) -> results.Update:
     if member == MODEL_MEMBER:
         raise RefusedError("no member has an empty name", "not_found")
-    found = await find_certified(session.ledger, round_number, member)
-    assert isinstance(found.proof.record, UpdateRecord)
-    statement, name = found.proof.record.signed.statement, session.home.name
+    located = await find_certified(session.ledger, round_number, member)
+    assert isinstance(located.proof.record, UpdateRecord)
+    statement, name = located.proof.record.signed.statement, session.home.name
     # A former reader still has the key, but every holder would refuse it until the timeout.
     is_other_member = name != member and name in session.ledger.head.config.members_by_name
     if is_other_member and (await session.ledger.read_barrier()).config.update_readers != "members":
         raise RefusedError(f"{name!r} may not read updates other than its own")
-    payload = await _read_update_payload(session, statement, found.holders)
-    fingerprint, ledger_index = statement.fingerprint.hex(), found.proof.ledger_index
+    payload = await _read_update_payload(session, statement, located.holders)
+    fingerprint, ledger_index = statement.fingerprint.hex(), located.proof.ledger_index
     return results.Update(round_number, member, fingerprint, ledger_index, payload, session.genesis.spec)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.signatures import SigningKey
-from fedvault.formats.storage_requests import AnnounceUpload
+from fedvault.formats.storage_requests import PauseRepair
 from fedvault.home.directory import Home
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
@@ -94,7 +94,7 @@ class Session:
             # memset releases the GIL. The buffer returns to the pool when the call ends.
             ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
 
-    async def announce_upload(self, round_number: int | None) -> None:
+    async def pause_repairs(self, round_number: int | None) -> None:
         """Notify the update's likely holders and the member's own nodes, so that their repairs yield.
 
         While a repair may be running, a session that keeps connections adds all nodes on the same hosts.
@@ -112,7 +112,7 @@ class Session:
             used_hosts = {hosts[node_id] for node_id in node_ids}
             node_ids.update(node_id for node_id, host in hosts.items() if host in used_hosts)
         for node_id in node_ids:
-            self.pool.notify(config.nodes[node_id].endpoint, AnnounceUpload())
+            self.pool.notify(config.nodes[node_id].endpoint, PauseRepair())
 
     def keep_connections(self) -> None:
         """While the caller trains, connect to the storage nodes and map the first submission's buffers."""

@@ -243,7 +243,7 @@ class _Submission:
         announced_config = self.ledger.head.config
         head = await self.ledger.wait_for_head(self.ledger.head.header.height)
         if head.config is not announced_config:
-            await self.session.announce_upload(self.round_number)
+            await self.session.pause_repairs(self.round_number)
         if not self._is_ready(head):
             if certificate := await self._check_ledger():
                 return certificate
@@ -335,12 +335,12 @@ async def revoke_update(session: Session, round_number: int, reason: str) -> res
     """Revoke the member's certified update, with the admin key if the submit key is disabled."""
     _check_member_home(session)
     member = session.home.name
-    found = await find_certified(session.ledger, round_number, member)
-    assert isinstance(found.proof.record, UpdateRecord)
-    revocation = Revocation(round_number, member, found.proof.record.signed.statement.fingerprint, reason)
-    head = await session.ledger.wait_for_head(found.proof.anchor.commit.header.height)
+    located = await find_certified(session.ledger, round_number, member)
+    assert isinstance(located.proof.record, UpdateRecord)
+    revocation = Revocation(round_number, member, located.proof.record.signed.statement.fingerprint, reason)
+    head = await session.ledger.wait_for_head(located.proof.anchor.commit.header.height)
     # The record of an earlier revocation may be a proposal's last approval, which by itself proves nothing.
-    earlier = await fetch_revocations(session.ledger, head.state, found.proof.ledger_index)
+    earlier = await fetch_revocations(session.ledger, head.state, located.proof.ledger_index)
     if find_revocation_index(earlier, member, revocation.fingerprint) is not None:
         entry = (await get_round_state(session.ledger, head, round_number)).find_update(member)
         if entry and entry.revoked_index is not None:

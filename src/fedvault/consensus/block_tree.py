@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from fedvault.consensus.context import Context
-from fedvault.consensus.messages import Certificate, VoteKind
+from fedvault.consensus.context import ReplicaContext
+from fedvault.consensus.messages import VoteCertificate, VoteKind
 from fedvault.consensus.settings import MAX_CERTIFICATES_PER_MESSAGE
 from fedvault.errors import FedvaultError, IntegrityError
 from fedvault.formats import merkle
@@ -14,7 +14,7 @@ from fedvault.ledger.chain import Snapshot
 
 
 @dataclass(slots=True)
-class Node:
+class BlockNode:
     """A block whose records match its header. It has a `snapshot` once it has been executed."""
 
     block: Block
@@ -29,14 +29,14 @@ class BlockTree:
     A lookup that lacks a block or a certificate notes it in `missing_digests` or `missing_view`.
     """
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: ReplicaContext) -> None:
         self._ledger = context.ledger
         self.epoch = context.validators.epoch
         self.view = 1
         self.committed_view = self.finalized_view = self.notarized_view = 0
-        self.notarizations: dict[int, Certificate] = {}
-        self.nullifications: dict[int, Certificate] = {}
-        self.nodes: dict[bytes, Node] = {}
+        self.notarizations: dict[int, VoteCertificate] = {}
+        self.nullifications: dict[int, VoteCertificate] = {}
+        self.nodes: dict[bytes, BlockNode] = {}
         self.missing_digests: dict[bytes, None] = {}
         self.missing_view = 0
 
@@ -48,7 +48,7 @@ class BlockTree:
             return True
         return view not in (self.nullifications if kind is VoteKind.NULLIFY else self.notarizations)
 
-    def add_certificate(self, certificate: Certificate) -> None:
+    def add_certificate(self, certificate: VoteCertificate) -> None:
         """`certificate` is verified and needed."""
         view = certificate.quorum.view
         self.view = max(self.view, view + 1)
@@ -60,22 +60,22 @@ class BlockTree:
         if certificate.kind is VoteKind.FINALIZE:
             self.finalized_view = view
 
-    def add_block(self, block: Block, snapshot: Snapshot | None = None) -> Node:
+    def add_block(self, block: Block, snapshot: Snapshot | None = None) -> BlockNode:
         """Raise IntegrityError unless the records match the header, so a bad body cannot occupy a digest."""
         digest = block.header.compute_digest()
         if digest not in self.nodes:
             record_digests = [compute_record_digest(record) for record in block.records]
             if merkle.compute_root(record_digests) != block.header.records_root:
                 raise IntegrityError(f"the records do not match the header of view {block.header.view}")
-            self.nodes[digest] = Node(block, digest, record_digests, snapshot)
+            self.nodes[digest] = BlockNode(block, digest, record_digests, snapshot)
         return self.nodes[digest]
 
-    def get_highest_certificates(self) -> list[Certificate]:
+    def get_highest_certificates(self) -> list[VoteCertificate]:
         views = sorted({self.finalized_view, self.notarized_view})
         certificates = [self.notarizations.get(view) for view in views]
         return [item for item in (*certificates, self.nullifications.get(self.view - 1)) if item]
 
-    def get_certificates(self, first_view: int, last_view: int) -> tuple[Certificate, ...]:
+    def get_certificates(self, first_view: int, last_view: int) -> tuple[VoteCertificate, ...]:
         """Return the highest certificates, then those from `last_view` down to `first_view` that fit."""
         certificates = self.get_highest_certificates()
         highest = list(certificates)
@@ -164,5 +164,5 @@ class BlockTree:
                 node.snapshot = None
 
 
-def _keep_views(items: Iterable[tuple[int, Certificate]], first_view: int) -> dict[int, Certificate]:
+def _keep_views(items: Iterable[tuple[int, VoteCertificate]], first_view: int) -> dict[int, VoteCertificate]:
     return {view: certificate for view, certificate in items if view >= first_view}

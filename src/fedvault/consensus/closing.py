@@ -1,6 +1,6 @@
 """A validator's close votes for the open round, and the close record that a quorum of them forms."""
 
-from fedvault.consensus.context import Context
+from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import CloseVote
 from fedvault.consensus.pool import RecordPool
 from fedvault.formats.encoding import Tag
@@ -20,7 +20,7 @@ class RoundCloser:
     If a burst of pending updates completes the round, it signs even earlier, and they can share one block.
     """
 
-    def __init__(self, context: Context, pool: RecordPool) -> None:
+    def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
         self._context, self._pool = context, pool
         self._round_number = self._epoch = -1
         self._opened_ms = context.now_ms

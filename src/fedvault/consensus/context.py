@@ -5,7 +5,7 @@ import math
 from fedvault.consensus.effects import Effect, Send, SetTimer
 from fedvault.consensus.failure_detector import FailureDetector, Slowdown, ViewTimeout
 from fedvault.consensus.messages import Message
-from fedvault.consensus.settings import Settings
+from fedvault.consensus.settings import ReplicaSettings
 from fedvault.formats.config import compute_fault_limit, compute_quorum
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.chain import Ledger
@@ -29,8 +29,10 @@ class ValidatorSet:
         return self.keys[view * self._stride % len(self.keys)]
 
 
-class Context:
-    def __init__(self, ledger: Ledger, signing_key: SigningKey, settings: Settings, now_ms: int) -> None:
+class ReplicaContext:
+    def __init__(
+        self, ledger: Ledger, signing_key: SigningKey, settings: ReplicaSettings, now_ms: int
+    ) -> None:
         self.ledger, self.signing_key, self.settings, self.now_ms = ledger, signing_key, settings, now_ms
         self.own_key = signing_key.public_key
         self.consortium_id = ledger.genesis.consortium_id

@@ -1,6 +1,6 @@
 """Which validators are considered down, and how long a view may take."""
 
-from fedvault.consensus.settings import Settings
+from fedvault.consensus.settings import ReplicaSettings
 
 
 class Slowdown:
@@ -10,7 +10,7 @@ class Slowdown:
     down. It changes by one step per heartbeat, so a single pause or slow fsync has little effect.
     """
 
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: ReplicaSettings) -> None:
         self._settings = settings
         self.factor = 1
         self._max_delay_ms = 0
@@ -32,7 +32,7 @@ class FailureDetector:
     message. One that reports that it does not vote is down until it reports otherwise or sends a vote.
     """
 
-    def __init__(self, settings: Settings, slowdown: Slowdown) -> None:
+    def __init__(self, settings: ReplicaSettings, slowdown: Slowdown) -> None:
         self._settings, self._slowdown = settings, slowdown
         self._last_message_ms: dict[bytes, int] = {}
         self._suspected: set[bytes] = set()
@@ -95,7 +95,7 @@ class ViewTimeout:
     A leader that never proposes is no such evidence, so f paused leaders in a row cost f minimum timeouts.
     """
 
-    def __init__(self, settings: Settings, slowdown: Slowdown) -> None:
+    def __init__(self, settings: ReplicaSettings, slowdown: Slowdown) -> None:
         self._settings, self._slowdown = settings, slowdown
         self._duration_ms = settings.min_view_timeout_ms
         self._expired_view: int | None = None

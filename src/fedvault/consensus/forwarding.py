@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from fedvault.consensus.context import Context
+from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import PendingRecords
 from fedvault.consensus.pool import PendingRecord, RecordPool
 from fedvault.consensus.simplex import Simplex
@@ -11,7 +11,7 @@ from fedvault.formats.records import Record
 
 
 class RecordForwarder:
-    def __init__(self, context: Context, pool: RecordPool) -> None:
+    def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
         self._context, self._pool = context, pool
         self._gossip_count = 0
 

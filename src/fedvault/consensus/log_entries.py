@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import TypeAlias
 
-from fedvault.consensus.messages import Certificate, Vote
+from fedvault.consensus.messages import Vote, VoteCertificate
 from fedvault.formats.blocks import Block
 from fedvault.formats.encoding import Struct, Unsigned
 
@@ -20,7 +20,7 @@ class BlockEntry(Struct, frozen=True, tag=2):
 
 
 class CertificateEntry(Struct, frozen=True, tag=3):
-    certificate: Certificate
+    certificate: VoteCertificate
 
 
 class FloorEntry(Struct, frozen=True, tag=4):

@@ -34,17 +34,19 @@ class Vote(Struct, frozen=True, tag=1):
     signature: Signature
 
 
-class Certificate(Struct, frozen=True, tag=2):
+class VoteCertificate(Struct, frozen=True, tag=2):
     """A notarization, nullification or finalization."""
 
     kind: VoteKind
     quorum: QuorumCertificate
 
 
-Certificates: TypeAlias = Annotated[tuple[Certificate, ...], Meta(max_length=MAX_CERTIFICATES_PER_MESSAGE)]
+Certificates: TypeAlias = Annotated[
+    tuple[VoteCertificate, ...], Meta(max_length=MAX_CERTIFICATES_PER_MESSAGE)
+]
 
 
-class Proposal(Struct, frozen=True, tag=3):
+class BlockProposal(Struct, frozen=True, tag=3):
     """From the leader of the block's view, with the certificates of the parent and the views in between."""
 
     block: Block
@@ -113,8 +115,8 @@ class RestartReply(Struct, frozen=True, tag=10):
 
 Message: TypeAlias = (
     Vote
-    | Certificate
-    | Proposal
+    | VoteCertificate
+    | BlockProposal
     | Heartbeat
     | SyncRequest
     | SyncResponse

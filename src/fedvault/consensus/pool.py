@@ -4,9 +4,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from fedvault.consensus.context import Context
+from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
-from fedvault.consensus.quotas import Quota, Sender
+from fedvault.consensus.quotas import PoolQuota, Sender
 from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BACKGROUND_BYTES_PER_BLOCK,
@@ -70,7 +70,7 @@ class PendingRecord:
 
     record: Record
     digest: bytes
-    quota: Quota
+    quota: PoolQuota
     rank: int
     byte_count: int
     received_ms: int
@@ -99,12 +99,12 @@ class RecordPool:
     and do not start the view timer.
     """
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         self.entries: dict[bytes, PendingRecord] = {}
         self._postponed_entries: dict[bytes, PendingRecord] = {}
         self._activity = RoundActivity(context.now_ms)
-        self._quotas: dict[Sender, Quota] = {}
+        self._quotas: dict[Sender, PoolQuota] = {}
         self._front_rank = 0
         # By (round, submit key): the first certification request seen.
         self._statements: dict[tuple[int, bytes | None], SignedStatement] = {}
@@ -126,13 +126,13 @@ class RecordPool:
         """Return the round's records in the order of arrival, then the others by rank."""
         return sorted(self.entries.values(), key=lambda entry: entry.rank)
 
-    def _get_quota(self, key: bytes, record: Record, is_forwarded: bool) -> Quota:
+    def _get_quota(self, key: bytes, record: Record, is_forwarded: bool) -> PoolQuota:
         head = self._context.ledger.head
         identity = head.config.identities.get(key)
         is_background = not _is_round_record(record, head.state.round.number)
         sender = Sender(identity.organization if identity else None, is_forwarded, is_background)
         if sender not in self._quotas:
-            self._quotas[sender] = Quota(sender, self._context.now_ms)
+            self._quotas[sender] = PoolQuota(sender, self._context.now_ms)
         return self._quotas[sender]
 
     def _is_postponing(self) -> bool:

@@ -35,7 +35,7 @@ def _get_slot(record: Record) -> object:
     return type(record), get_record_subject(record)
 
 
-class Quota:
+class PoolQuota:
     """A sender's count of pending records, and a token bucket that each failed check of a record drains."""
 
     def __init__(self, sender: Sender, now_ms: int) -> None:

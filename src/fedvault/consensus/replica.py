@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from fedvault.consensus.closing import RoundCloser
-from fedvault.consensus.context import Context, ValidatorSet
+from fedvault.consensus.context import ReplicaContext, ValidatorSet
 from fedvault.consensus.effects import BarrierReached, BlocksCommitted, Effect
 from fedvault.consensus.events import (
     BarrierRequested,
@@ -18,21 +18,21 @@ from fedvault.consensus.events import (
 from fedvault.consensus.forwarding import RecordForwarder
 from fedvault.consensus.log_entries import LogEntry, Position
 from fedvault.consensus.messages import (
-    Certificate,
+    BlockProposal,
     CloseVote,
     Heartbeat,
     Message,
     PendingRecords,
-    Proposal,
     RestartProbe,
     RestartReply,
     SyncRequest,
     SyncResponse,
     Vote,
+    VoteCertificate,
 )
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.restart import RestartProtocol
-from fedvault.consensus.settings import MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, Settings
+from fedvault.consensus.settings import MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, ReplicaSettings
 from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.sync import Synchronizer, create_sync_response
 from fedvault.consensus.voter import Voter
@@ -52,7 +52,7 @@ class Replica:
     `log_entries` is the content of the vote log: empty for a new one, None if it is missing or corrupt.
     `nonce` is 32 random bytes that no earlier start has used. `now_ms` is monotonic, with any origin.
 
-    `recovery_absentees` orders the operators' recovery after more than f lost logs: without a log, the
+    `offline_members` orders the operators' recovery after more than f lost logs: without a log, the
     replica creates one as soon as every validator except those members has told it what it knows.
     """
 
@@ -63,18 +63,18 @@ class Replica:
         log_entries: Sequence[LogEntry] | None,
         nonce: bytes,
         now_ms: int,
-        settings: Settings | None = None,
-        recovery_absentees: frozenset[str] | None = None,
+        settings: ReplicaSettings | None = None,
+        offline_members: frozenset[str] | None = None,
     ) -> None:
         self.ledger = ledger
-        context = self._context = Context(ledger, signing_key, settings or Settings(), now_ms)
+        context = self._context = ReplicaContext(ledger, signing_key, settings or ReplicaSettings(), now_ms)
         self._voter = Voter(context, log_entries)
         self._simplex = Simplex(context, self._voter)
         self._pool = RecordPool(context)
         self._forwarder = RecordForwarder(context, self._pool)
         self._closer = RoundCloser(context, self._pool)
         self._synchronizer = Synchronizer(context)
-        self._restart = RestartProtocol(context, self._voter, self._pool, nonce, recovery_absentees)
+        self._restart = RestartProtocol(context, self._voter, self._pool, nonce, offline_members)
         self._last_votes: dict[bytes, Vote] = {}
         self._next_epoch_messages: dict[bytes, deque[Message]] = {}
         # The highest barrier id that waits for each position.
@@ -267,12 +267,12 @@ class Replica:
                     self._last_votes[sender] = message
                 if self._is_current_epoch(sender, message, message.epoch):
                     simplex.receive_vote(signer, message)
-            case Proposal(block):
+            case BlockProposal(block):
                 is_current = self._is_current_epoch(sender, message, block.header.epoch)
                 if is_current and simplex.receive_proposal(sender, message):
                     for record in block.records:
                         self._pool.detect_conflict(record)
-            case Certificate():
+            case VoteCertificate():
                 if self._is_current_epoch(sender, message, message.quorum.epoch):
                     simplex.receive_certificates([message])
             case CloseVote():

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from fedvault.consensus.context import Context
+from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import RestartProbe, RestartReply, Vote
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.simplex import Simplex
@@ -17,18 +17,18 @@ RESERVED_RESTARTS = 32
 
 
 class RestartProtocol:
-    """`recovery_absentees` is None except in the operators' recovery; see Replica."""
+    """`offline_members` is None except in the operators' recovery; see Replica."""
 
     def __init__(
         self,
-        context: Context,
+        context: ReplicaContext,
         voter: Voter,
         pool: RecordPool,
         nonce: bytes,
-        recovery_absentees: frozenset[str] | None,
+        offline_members: frozenset[str] | None,
     ) -> None:
         self._context, self._voter, self._pool, self._nonce = context, voter, pool, nonce
-        self._recovery_absentees = recovery_absentees
+        self._offline_members = offline_members
         self._is_nonce_committed = False
         self._checked_height: int | None = None
         self.begin_epoch()
@@ -41,7 +41,7 @@ class RestartProtocol:
 
     @property
     def _is_forced(self) -> bool:
-        return self._recovery_absentees is not None and not self._voter.has_log
+        return self._offline_members is not None and not self._voter.has_log
 
     @property
     def _is_probing(self) -> bool:
@@ -74,7 +74,7 @@ class RestartProtocol:
         if self._is_forced and not all(
             member.validator.public_key in self._repliers
             or member.validator.public_key == context.own_key
-            or member.name in (self._recovery_absentees or ())
+            or member.name in (self._offline_members or ())
             for member in context.ledger.head.config.validators
         ):
             return False

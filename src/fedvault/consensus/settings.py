@@ -35,7 +35,7 @@ FORWARDER_QUOTA_FACTOR = 2
 
 
 @dataclass(frozen=True, slots=True)
-class Settings:
+class ReplicaSettings:
     # Votes go to the view's leader, which broadcasts the certificate. That saves about a third of a block's
     # CPU time at 40 validators, but a commit takes 5 message delays instead of 3, so it is off. Turn it on
     # where CPU is scarcer than latency. See journal/11-vote-dissemination.md.

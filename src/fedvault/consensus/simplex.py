@@ -3,10 +3,10 @@
 from collections.abc import Callable, Iterable
 from typing import TypeAlias
 
-from fedvault.consensus.block_tree import BlockTree, Node
-from fedvault.consensus.context import Context
+from fedvault.consensus.block_tree import BlockNode, BlockTree
+from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.log_entries import BlockEntry, CertificateEntry, VoteEntry
-from fedvault.consensus.messages import VOTE_TAGS, Certificate, Proposal, Vote, VoteKind
+from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, Vote, VoteCertificate, VoteKind
 from fedvault.consensus.settings import VIEW_WINDOW
 from fedvault.consensus.tally import VoteTally
 from fedvault.consensus.voter import Voter
@@ -23,11 +23,11 @@ CandidateSource: TypeAlias = Callable[[set[bytes]], list[Record]]
 class Simplex:
     """The `receive_*` methods only store what is valid; the `apply_*` methods then act on the whole batch."""
 
-    def __init__(self, context: Context, voter: Voter) -> None:
+    def __init__(self, context: ReplicaContext, voter: Voter) -> None:
         self._context, self._voter, self._validators = context, voter, context.validators
         self.tree = BlockTree(context)
         self._tally = VoteTally(context)
-        self.proposals: dict[int, Node] = {}
+        self.proposals: dict[int, BlockNode] = {}
         self._uncounted_votes: list[Vote] = []
         self._relayed_votes: list[tuple[int, Vote]] = []
         self._view = 0
@@ -49,7 +49,7 @@ class Simplex:
         """Adopt the ledger's head, which may come from a batch, with the finalization that proves it."""
         tree, finalization = self.tree, self._context.ledger.head_commit.finalization
         if finalization and finalization.epoch == tree.epoch and finalization.view > tree.finalized_view:
-            self._add_certificate(Certificate(VoteKind.FINALIZE, finalization))
+            self._add_certificate(VoteCertificate(VoteKind.FINALIZE, finalization))
         tree.prune_committed()
         self.proposals = {view: node for view, node in self.proposals.items() if view > tree.committed_view}
         self._voter.raise_floor((tree.epoch, tree.committed_view))
@@ -65,7 +65,7 @@ class Simplex:
             if self._is_relayed(vote) and self._validators.get_leader(vote.view) == context.own_key:
                 context.send(self._validators.peers, certificate)
 
-    def receive_certificates(self, certificates: Iterable[Certificate]) -> None:
+    def receive_certificates(self, certificates: Iterable[VoteCertificate]) -> None:
         """Raise IntegrityError at the first needed certificate that is invalid."""
         for certificate in certificates:
             kind, quorum = certificate.kind, certificate.quorum
@@ -75,7 +75,7 @@ class Simplex:
                 )
                 self._add_certificate(certificate)
 
-    def receive_proposal(self, sender: bytes, proposal: Proposal) -> bool:
+    def receive_proposal(self, sender: bytes, proposal: BlockProposal) -> bool:
         """Return whether `proposal` was stored: at most one for each view."""
         view = proposal.block.header.view
         if sender != self._validators.get_leader(view) or view in self.proposals:
@@ -93,7 +93,7 @@ class Simplex:
             for vote in votes:
                 self.receive_vote(self._validators.own_index, vote)
 
-    def _add_certificate(self, certificate: Certificate) -> None:
+    def _add_certificate(self, certificate: VoteCertificate) -> None:
         context, view = self._context, certificate.quorum.view
         if certificate.kind is not VoteKind.NULLIFY and view > self.tree.notarized_view:
             self._last_notarization_ms = context.now_ms
@@ -119,7 +119,7 @@ class Simplex:
         if node and self._rejected_view != tree.view and self._voter.can_vote(tree.view, VoteKind.NOTARIZE):
             self._vote_on_proposal(node)
 
-    def _vote_on_proposal(self, node: Node) -> None:
+    def _vote_on_proposal(self, node: BlockNode) -> None:
         parent = self.tree.find_parent(node.block.header.parent)
         if parent is None:
             return
@@ -130,7 +130,7 @@ class Simplex:
             return
         self._cast_notarize_vote(node)
 
-    def _cast_notarize_vote(self, node: Node) -> None:
+    def _cast_notarize_vote(self, node: BlockNode) -> None:
         self._voter.add_entry(BlockEntry(node.block))
         self._cast_vote(self.tree.view, VoteKind.NOTARIZE, node.digest)
         self._timer_start_ms = self._context.now_ms
@@ -157,7 +157,7 @@ class Simplex:
             return
         # A proposal is not a vote, and a second one after a crash is harmless, so it need not await the log.
         certificates = tree.get_certificates(max(tree.notarized_view, tree.committed_view) + 1, tree.view - 1)
-        context.send(self._validators.peers, Proposal(snapshot.block, certificates))
+        context.send(self._validators.peers, BlockProposal(snapshot.block, certificates))
         node = self.proposals[tree.view] = tree.add_block(snapshot.block, snapshot)
         self._cast_notarize_vote(node)
 

@@ -1,13 +1,13 @@
 """Fetches the committed blocks, certificates and notarized blocks that a replica lacks, and serves them."""
 
 from fedvault.consensus.block_tree import BlockTree
-from fedvault.consensus.context import Context
+from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import Heartbeat, SyncRequest, SyncResponse
 from fedvault.consensus.settings import MAX_BLOCKS_PER_MESSAGE, MAX_SYNC_BATCH_BYTES
 from fedvault.ledger.prover import create_batch
 
 
-def create_sync_response(context: Context, tree: BlockTree, request: SyncRequest) -> SyncResponse:
+def create_sync_response(context: ReplicaContext, tree: BlockTree, request: SyncRequest) -> SyncResponse:
     ledger, batch = context.ledger, None
     if request.height < ledger.head.header.height and not ledger.is_catching_up:
         batch = create_batch(ledger, request.height + 1, request.proof_epoch, MAX_SYNC_BATCH_BYTES)
@@ -33,7 +33,7 @@ class Synchronizer:
     What is missing is usually in flight, so the first request waits a moment.
     """
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         # The heartbeats that claim more than this replica had, each with the time at which to act on it.
         self._claims: dict[bytes, tuple[int, Heartbeat]] = {}

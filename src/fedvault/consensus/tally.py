@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass, field
 
-from fedvault.consensus.context import Context
-from fedvault.consensus.messages import VOTE_TAGS, Certificate, Vote, VoteKind
+from fedvault.consensus.context import ReplicaContext
+from fedvault.consensus.messages import VOTE_TAGS, Vote, VoteCertificate, VoteKind
 from fedvault.formats.blocks import QuorumCertificate
 from fedvault.formats.encoding import ZERO_DIGEST
 from fedvault.formats.signatures import is_signature_valid
@@ -21,11 +21,11 @@ class _Ballot:
 class VoteTally:
     """Keeps each validator's first valid vote of each kind in each view."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         self._ballots: dict[tuple[int, VoteKind], _Ballot] = {}
 
-    def add_vote(self, signer: int, vote: Vote) -> Certificate | None:
+    def add_vote(self, signer: int, vote: Vote) -> VoteCertificate | None:
         """Return the certificate that `vote` completes, if any. An invalid or repeated vote is ignored."""
         context, validators = self._context, self._context.validators
         ballot = self._ballots.get((vote.view, vote.kind)) or _Ballot()
@@ -43,7 +43,9 @@ class VoteTally:
         if len(signatures) < validators.quorum:
             return None
         del self._ballots[vote.view, vote.kind]
-        return Certificate(vote.kind, QuorumCertificate(*value, ValidatorSignatures.from_mapping(signatures)))
+        return VoteCertificate(
+            vote.kind, QuorumCertificate(*value, ValidatorSignatures.from_mapping(signatures))
+        )
 
     def count_nullify_votes(self, view: int) -> int:
         ballot = self._ballots.get((view, VoteKind.NULLIFY))

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from fedvault.consensus.context import Context
+from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.effects import AppendLog, CreateLog, DiscardLog, Effect
 from fedvault.consensus.log_entries import (
     FloorEntry,
@@ -26,7 +26,7 @@ _EXCLUDED_KINDS = {
 class Voter:
     """`log_entries` is None without a log. The restart rules set `is_enabled`."""
 
-    def __init__(self, context: Context, log_entries: Sequence[LogEntry] | None) -> None:
+    def __init__(self, context: ReplicaContext, log_entries: Sequence[LogEntry] | None) -> None:
         self._context = context
         self.has_log = log_entries is not None
         self.is_enabled = False

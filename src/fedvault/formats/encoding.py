@@ -89,7 +89,7 @@ def _get_decoder(value_type: Any) -> "msgspec.msgpack.Decoder[Any]":
     return msgspec.msgpack.Decoder(value_type)
 
 
-def decode_union(data: Buffer, value_type: Any) -> Any:
+def decode_typed(data: Buffer, value_type: Any) -> Any:
     """Decode `data` as any type expression that msgspec supports; raise InvalidInputError if malformed."""
     try:
         return _get_decoder(value_type).decode(data)
@@ -103,7 +103,7 @@ def decode(data: Buffer, value_type: type[T]) -> T:
     Hashes and signatures always cover `encode(value)`, never the received bytes, so a non-canonical
     encoding cannot give one value two digests.
     """
-    value: T = decode_union(data, value_type)
+    value: T = decode_typed(data, value_type)
     return value
 
 

@@ -90,7 +90,7 @@ class ReserveRound(Struct, frozen=True, tag="reserve_round"):
 
 
 class FindRecord(Struct, frozen=True, tag="find_record"):
-    """Reply: FoundRecord of the update or, for MODEL_MEMBER, of the record that ended the round; or None."""
+    """Reply: LocatedRecord of the update or, for MODEL_MEMBER, of the record that ended the round; or None."""
 
     round_number: Unsigned
     member: Name
@@ -98,7 +98,7 @@ class FindRecord(Struct, frozen=True, tag="find_record"):
     wait_ms: WaitTime = 0
 
 
-class FoundRecord(Struct, frozen=True):
+class LocatedRecord(Struct, frozen=True):
     """`holders` are the blob's current holders. They are a hint: the shard root verifies what they send."""
 
     proof: RecordProof

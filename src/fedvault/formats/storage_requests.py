@@ -72,7 +72,7 @@ class ChallengeAnswer(Struct, frozen=True):
     digest: Digest
 
 
-class AnnounceUpload(Struct, frozen=True, tag="announce_upload"):
+class PauseRepair(Struct, frozen=True, tag="pause_repair"):
     """A member's notification to a storage node that its update is being encoded, so that repair yields."""
 
 
@@ -127,7 +127,7 @@ class ScrubReport(Struct, frozen=True):
 
 StorageRequest: TypeAlias = (
     GetStatus
-    | AnnounceUpload
+    | PauseRepair
     | StoreShard
     | ReadShard
     | ReadMirror

@@ -18,7 +18,7 @@ from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.spec import AdapterSpec
 from fedvault.founding.planning import choose_aggregators, choose_storage
-from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.founding.settings import ConsortiumSettings, MemberSettings
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
 from fedvault.home.identity import PUBLIC_FILE_NAME, list_decryption_keys, read_public_file
 from fedvault.ledger.config_rules import check_config, check_unique
@@ -74,7 +74,7 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
 
 
 def assemble_draft(
-    organizations: Sequence[Member | Auditor], settings: Settings, spec: AdapterSpec, model: Buffer
+    organizations: Sequence[Member | Auditor], settings: ConsortiumSettings, spec: AdapterSpec, model: Buffer
 ) -> Genesis:
     """Return a genesis without group keys. It uses no secret. `model` is model 0's payload."""
     check_unique("name", ((f"public file {item.name!r}", item.name) for item in organizations))

@@ -54,7 +54,7 @@ class MemberSettings(Document, frozen=True):
     storage_nodes: Annotated[int, Meta(ge=0, le=MAX_STORAGE_NODE_COUNT)] | None = None
 
 
-class Settings(Document, frozen=True):
+class ConsortiumSettings(Document, frozen=True):
     members: tuple[MemberSettings, ...]
     name: Text = "fedvault"
     update_readers: _UpdateReaders = "auditors"
@@ -93,11 +93,11 @@ def _check_table(table: dict[str, Any], table_type: type[Document], prefix: str)
                     _check_table(item, _TABLE_TYPES[key], f"{key}[{index}].")
 
 
-def convert_settings(table: dict[str, Any]) -> Settings:
+def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     """Raise InvalidInputError, naming the key and the expected value, for a mistake in `table`."""
-    _check_table(table, Settings, "")
+    _check_table(table, ConsortiumSettings, "")
     try:
-        settings = msgspec.convert(table, Settings)
+        settings = msgspec.convert(table, ConsortiumSettings)
     except msgspec.ValidationError as error:
         problem, _, location = str(error).replace(" | null", "").partition(" - at `$.")
         raise InvalidInputError(f"{location[:-1]}: {problem}" if location else problem) from error
@@ -113,7 +113,7 @@ def convert_settings(table: dict[str, Any]) -> Settings:
     return settings
 
 
-def read_settings(path: Path) -> Settings:
+def read_settings(path: Path) -> ConsortiumSettings:
     """Raise InvalidInputError, naming `path`, if it is unreadable or has a mistake."""
     try:
         if path.stat().st_size > MAX_SETTINGS_BYTES:

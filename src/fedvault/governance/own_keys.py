@@ -16,7 +16,7 @@ from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Aggregator, Config, Endpoint, Member
-from fedvault.formats.encoding import Tag, decode_union, encode
+from fedvault.formats.encoding import Tag, decode_typed, encode
 from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import check_address, check_name
@@ -122,7 +122,7 @@ async def _read_own_entry(session: Session) -> Organization:
 
 
 async def _submit_edits(session: Session, entry: Organization, edits: Sequence[formats.Edit]) -> int:
-    value = (entry.name, entry.sequence, decode_union(encode(edits), formats.Edits))
+    value = (entry.name, entry.sequence, decode_typed(encode(edits), formats.Edits))
     key = session.home.load_signing_key("admin", entry.admin_key)
     record = formats.EditRecord(*value, key.sign(Tag.EDIT, session.genesis.consortium_id, value))
     return (await session.ledger.submit_record(record)).ledger_index

@@ -9,7 +9,7 @@ from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.spec import AdapterSpec
 from fedvault.founding import ceremony
-from fedvault.founding.settings import MemberSettings, Settings
+from fedvault.founding.settings import ConsortiumSettings, MemberSettings
 from fedvault.home.directory import Home, write_json_file
 from fedvault.home.identity import create_auditor_home, create_member_home, populate_directory
 from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
@@ -20,15 +20,15 @@ REGION_COUNT = 6
 DEFAULT_STORAGE_NODE_COUNT = 4
 
 
-def create_default_settings(member_count: int) -> Settings:
-    return Settings(tuple(MemberSettings(f"member-{index:02}") for index in range(member_count)))
+def create_default_settings(member_count: int) -> ConsortiumSettings:
+    return ConsortiumSettings(tuple(MemberSettings(f"member-{index:02}") for index in range(member_count)))
 
 
 def _count_storage_nodes(member: MemberSettings) -> int:
     return DEFAULT_STORAGE_NODE_COUNT if member.storage_nodes is None else member.storage_nodes
 
 
-def count_ports(settings: Settings) -> int:
+def count_ports(settings: ConsortiumSettings) -> int:
     """Every member has ports for a validator, an aggregator and its storage nodes."""
     port_count = sum(2 + _count_storage_nodes(member) for member in settings.members)
     if len(settings.members) < MIN_VALIDATOR_COUNT:
@@ -68,7 +68,7 @@ def list_processes(member: Member, *, is_aggregator: bool) -> list[Process]:
 
 def create_cluster(
     directory: Path,
-    settings: Settings,
+    settings: ConsortiumSettings,
     spec: AdapterSpec,
     model: Buffer,
     base_port: int,

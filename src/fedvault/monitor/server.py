@@ -40,7 +40,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
-class Response:
+class HttpResponse:
     body: bytes
     content_type: str = "text/plain; charset=utf-8"
     status: HTTPStatus = HTTPStatus.OK
@@ -52,7 +52,7 @@ class _Routes:
     def __init__(self, observer: Observer) -> None:
         self._observer, self._overviews = observer, OverviewSource(observer)
 
-    async def _check_servers(self, key_name: str | None, accepted_states: Collection[str]) -> Response:
+    async def _check_servers(self, key_name: str | None, accepted_states: Collection[str]) -> HttpResponse:
         probes = await self._observer.probe_own_servers()
         states = {
             item.server.key_name: item.state for item in probes if key_name in (None, item.server.key_name)
@@ -61,21 +61,21 @@ class _Routes:
             raise RefusedError(f"this member has no server {key_name}", "not_found")
         is_accepted = all(state in accepted_states for state in states.values())
         status = HTTPStatus.OK if is_accepted else HTTPStatus.SERVICE_UNAVAILABLE
-        return Response(json.dumps(states).encode(), "application/json", status)
+        return HttpResponse(json.dumps(states).encode(), "application/json", status)
 
-    async def respond(self, path: str) -> Response:
+    async def respond(self, path: str) -> HttpResponse:
         if match := re.fullmatch(r"/(?:rounds/([0-9]{1,15}))?", path):
             overview = await self._overviews.get_overview()
             details = await self._overviews.get_details(overview, int(match[1]) if match[1] else None)
-            return Response(render_page(overview, details).encode(), "text/html; charset=utf-8")
+            return HttpResponse(render_page(overview, details).encode(), "text/html; charset=utf-8")
         if match := re.fullmatch(r"/(healthz|readyz)(?:/([a-z0-9-]+))?", path):
             return await self._check_servers(
                 match[2], ("ready",) if match[1] == "readyz" else ("ready", "recovering")
             )
         if path == "/metrics":
-            return Response(await collect_metrics(self._observer), CONTENT_TYPE_PLAIN_0_0_4)
+            return HttpResponse(await collect_metrics(self._observer), CONTENT_TYPE_PLAIN_0_0_4)
         if path == "/style.css":
-            return Response(files("fedvault.monitor").joinpath("style.css").read_bytes(), "text/css")
+            return HttpResponse(files("fedvault.monitor").joinpath("style.css").read_bytes(), "text/css")
         raise RefusedError("no such page", "not_found")
 
 
@@ -92,15 +92,15 @@ class _Handler(BaseHTTPRequestHandler):
         except ValueError:
             return False
 
-    def _create_response(self) -> Response:
+    def _create_response(self) -> HttpResponse:
         if not self._is_host_allowed():
-            return Response(b"unknown host name: pass it to --allow-host\n", status=HTTPStatus.FORBIDDEN)
+            return HttpResponse(b"unknown host name: pass it to --allow-host\n", status=HTTPStatus.FORBIDDEN)
         try:
             operation = self.server.routes.respond(self.path.partition("?")[0])
             return self.server.client.run(operation, REQUEST_TIMEOUT_SECONDS)
         except FedvaultError as error:
             status = HTTPStatus.NOT_FOUND if error.code == "not_found" else HTTPStatus.SERVICE_UNAVAILABLE
-            return Response(f"{error}\n".encode(), status=status)
+            return HttpResponse(f"{error}\n".encode(), status=status)
 
     def do_GET(self) -> None:
         response = self._create_response()

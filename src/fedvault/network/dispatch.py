@@ -7,7 +7,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.encoding import Buffer, decode_union
+from fedvault.formats.encoding import Buffer, decode_typed
 from fedvault.network import frames
 from fedvault.network.connection import Connection, report_exception, run_callback
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
@@ -158,7 +158,7 @@ class ServerConnection(Connection):
             return
         try:
             self._check_capacity()
-            request = decode_union(payload, self._server.request_type)
+            request = decode_typed(payload, self._server.request_type)
         except FedvaultError as error:
             self._fail_call(call_id, error)
             return

@@ -20,7 +20,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from fedvault.errors import FedvaultError, InvalidInputError, create_error
-from fedvault.formats.encoding import Buffer, decode_union, encode
+from fedvault.formats.encoding import Buffer, decode_typed, encode
 from fedvault.network.limits import MAX_ERROR_CHARACTERS, MAX_MESSAGE_BYTES
 
 REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR, ACCEPT_BODY, DATA = range(1, 8)
@@ -46,7 +46,7 @@ def encode_error(error: FedvaultError) -> bytes:
 
 
 def decode_error(payload: bytes) -> FedvaultError:
-    code, message = decode_union(payload, tuple[str, str])
+    code, message = decode_typed(payload, tuple[str, str])
     return create_error(code, message[:MAX_ERROR_CHARACTERS])
 
 

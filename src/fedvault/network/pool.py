@@ -8,7 +8,7 @@ from itertools import islice
 from typing import Any, Protocol, TypeVar, overload
 
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
-from fedvault.formats.encoding import Buffer, decode_union
+from fedvault.formats.encoding import Buffer, decode_typed
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
 from fedvault.network.client_connection import (
@@ -23,12 +23,12 @@ from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_li
 from fedvault.network.resolver import Resolver
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 
-__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "Endpoint", "UnexpectedServerKeyError"]
+__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "EndpointLike", "UnexpectedServerKeyError"]
 
 T = TypeVar("T")
 
 
-class Endpoint(Protocol):
+class EndpointLike(Protocol):
     @property
     def address(self) -> str: ...
 
@@ -64,7 +64,7 @@ class ConnectionPool:
     def signing_key(self) -> SigningKey:
         return self._key
 
-    def _get_peer(self, endpoint: Endpoint) -> Peer:
+    def _get_peer(self, endpoint: EndpointLike) -> Peer:
         identity = (endpoint.address, endpoint.public_key)
         peer = self._peers.get(identity)
         if peer is None:
@@ -112,7 +112,7 @@ class ConnectionPool:
     @overload
     async def call(
         self,
-        endpoint: Endpoint,
+        endpoint: EndpointLike,
         request: object,
         response_type: type[T],
         *,
@@ -125,7 +125,7 @@ class ConnectionPool:
     @overload
     async def call(
         self,
-        endpoint: Endpoint,
+        endpoint: EndpointLike,
         request: object,
         response_type: Any,
         *,
@@ -137,7 +137,7 @@ class ConnectionPool:
 
     async def call(
         self,
-        endpoint: Endpoint,
+        endpoint: EndpointLike,
         request: object,
         response_type: Any,
         *,
@@ -163,13 +163,13 @@ class ConnectionPool:
                 if len(body):
                     raise
         try:
-            return decode_union(reply, response_type)
+            return decode_typed(reply, response_type)
         except InvalidInputError as error:
             raise UnavailableError(f"{endpoint.address}: {error}") from error
 
     async def _send_call(
         self,
-        endpoint: Endpoint,
+        endpoint: EndpointLike,
         payload: bytes,
         body: Buffer,
         into: memoryview | None,
@@ -200,7 +200,7 @@ class ConnectionPool:
             if timer is not None:
                 timer.cancel()
 
-    def notify(self, endpoint: Endpoint, message: object) -> None:
+    def notify(self, endpoint: EndpointLike, message: object) -> None:
         """Queue a one-way `message`, or its encoding if it is `bytes`. Notifications keep their order.
 
         The message is dropped if the peer is down or its queue is full.
@@ -212,7 +212,7 @@ class ConnectionPool:
         if connection is not None and connection.queued_bytes <= self._limits.max_queued_notification_bytes:
             connection.send_frame(frames.NOTIFICATION, 0, payload)
 
-    def is_down(self, endpoint: Endpoint) -> bool:
+    def is_down(self, endpoint: EndpointLike) -> bool:
         """Return whether the last connection to `endpoint` failed or was lost.
 
         If so, and the backoff has passed, reconnect in the background: a caller that avoids the peer
@@ -223,22 +223,22 @@ class ConnectionPool:
             self._reconnect_after_backoff(peer)
         return peer.is_down
 
-    async def _wait_for_handshake(self, endpoint: Endpoint) -> ClientConnection:
+    async def _wait_for_handshake(self, endpoint: EndpointLike) -> ClientConnection:
         connection = self._get_connection(self._get_peer(endpoint))
         await connection.handshake_ended.wait()
         if connection.is_closed:
             raise connection.create_close_error()
         return connection
 
-    async def connect(self, endpoint: Endpoint) -> None:
+    async def connect(self, endpoint: EndpointLike) -> None:
         """Complete the handshake with `endpoint` ahead of a call; raise UnavailableError if it fails."""
         await self._wait_for_handshake(endpoint)
 
-    async def measure_round_trip(self, endpoint: Endpoint) -> float:
+    async def measure_round_trip(self, endpoint: EndpointLike) -> float:
         """Like `connect`, and return the kernel's measurement of the round trip, in seconds."""
         return (await self._wait_for_handshake(endpoint)).read_round_trip()
 
-    async def connect_all(self, endpoints: Iterable[Endpoint]) -> None:
+    async def connect_all(self, endpoints: Iterable[EndpointLike]) -> None:
         """Connect to one endpoint after another, skipping those that fail or take over a second."""
         for endpoint in islice(endpoints, self._limits.max_endpoints):
             with suppress(FedvaultError, TimeoutError):

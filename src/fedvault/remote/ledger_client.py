@@ -22,7 +22,7 @@ from fedvault.formats.state import State
 from fedvault.ledger import proofs
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.remote.head_cache import HeadCache
-from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorSet
+from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorPool
 from fedvault.runtime.tasks import set_stage
 
 T = TypeVar("T")
@@ -93,7 +93,7 @@ class LedgerClient:
         self.head = Head(
             proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis), config, config
         )
-        self.validators = ValidatorSet(pool, organization, config, self._refresh_config)
+        self.validators = ValidatorPool(pool, organization, config, self._refresh_config)
         # The least recently used config is first.
         self._configs = OrderedDict({config.digest: config})
         self._stored_config_digest = config.digest
@@ -285,21 +285,21 @@ class LedgerClient:
         except (RefusedError, InvalidInputError):
             return await submit((await self.read_barrier()).header.height, refusal_count=None)
 
-    async def find_record(self, round_number: int, member: str) -> requests.FoundRecord:
+    async def find_record(self, round_number: int, member: str) -> requests.LocatedRecord:
         """Wait for the member's UpdateRecord, or with MODEL_MEMBER for the round's ModelRecord."""
         expected = (ModelRecord, None) if member == MODEL_MEMBER else (UpdateRecord, member)
 
-        def verify(found: requests.FoundRecord) -> None:
-            self.verifier.verify_record(found.proof)
-            record = found.proof.record
+        def verify(located: requests.LocatedRecord) -> None:
+            self.verifier.verify_record(located.proof)
+            record = located.proof.record
             _require((type(record), *get_record_subject(record)) == (expected[0], round_number, expected[1]))
 
-        found: requests.FoundRecord = await self._fetch(
+        located: requests.LocatedRecord = await self._fetch(
             lambda wait_ms: requests.FindRecord(round_number, member, self.verifier.epoch, wait_ms),
-            requests.FoundRecord,
+            requests.LocatedRecord,
             verify,
         )
-        return found
+        return located
 
     async def get_record(self, ledger_index: int) -> RecordProof:
         def verify(proof: RecordProof) -> None:

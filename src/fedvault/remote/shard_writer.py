@@ -154,11 +154,11 @@ class Upload:
                         errors.append(error)
                         # Also after a refusal: a retry with the same nodes would end before any receipt.
                         self.health.record_failure(config.nodes[node_id].endpoint)
-                losers = [task for task, (index, _) in pending.items() if index in receipts]
-                for task in losers:
+                redundant_tasks = [task for task, (index, _) in pending.items() if index in receipts]
+                for task in redundant_tasks:
                     if (node_id := pending.pop(task)[1]) in late_nodes:
                         self.health.record_failure(config.nodes[node_id].endpoint)
-                await cancel_tasks(losers)
+                await cancel_tasks(redundant_tasks)
                 refusals = [error for error in errors if isinstance(error, RefusedError | InvalidInputError)]
                 if len(refusals) > header.code.parity_shards:
                     raise refusals[-1]

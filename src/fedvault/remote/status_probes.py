@@ -16,7 +16,7 @@ PROBE_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass(frozen=True, slots=True)
-class Server:
+class ServerEntry:
     name: str
     role: str
     member: str
@@ -35,7 +35,7 @@ class Probe:
     `clock_offset` is the least by which the server's clock can be ahead of ours, given the round trip.
     """
 
-    server: Server
+    server: ServerEntry
     status: Status | None
     error: FedvaultError | None = None
     clock_offset: float = 0.0
@@ -45,7 +45,7 @@ class Probe:
         return self.status.state if self.status else "down"
 
 
-def list_servers(config: Config) -> list[Server]:
+def list_servers(config: Config) -> list[ServerEntry]:
     """Return the servers that should be running."""
     servers = []
     for member in config.members:
@@ -57,15 +57,15 @@ def list_servers(config: Config) -> list[Server]:
         if aggregator := config.active_aggregators.get(member.name):
             entries.append((f"{member.name}-aggregator", "aggregator", aggregator.endpoint))
         servers += [
-            Server(name, role, member.name, member.region, endpoint) for name, role, endpoint in entries
+            ServerEntry(name, role, member.name, member.region, endpoint) for name, role, endpoint in entries
         ]
     return servers
 
 
 async def probe_servers(
-    pool: ConnectionPool, servers: Iterable[Server], timeout: float = PROBE_TIMEOUT_SECONDS
+    pool: ConnectionPool, servers: Iterable[ServerEntry], timeout: float = PROBE_TIMEOUT_SECONDS
 ) -> list[Probe]:
-    async def probe_server(server: Server) -> Probe:
+    async def probe_server(server: ServerEntry) -> Probe:
         start_time = time.time()
         try:
             status = await pool.call(server.endpoint, GetStatus(), Status, timeout=timeout)

@@ -35,7 +35,7 @@ class Refusals:
                 raise error
 
 
-class ValidatorSet:
+class ValidatorPool:
     """`organization`'s own validator is asked first, until another one answers sooner.
 
     `refresh_config(address)` is awaited when the server at a validator's address has another key.

@@ -71,7 +71,7 @@ class BufferPool:
         gc.collect()
         self._collection_threshold = max(self._collection_threshold, (self.used_bytes + capacity) * 3 // 2)
 
-    def prepare_spare(self, size: int) -> None:
+    def preallocate_buffer(self, size: int) -> None:
         """Make sure that the next `allocate(size)` finds an idle buffer whose pages are already mapped."""
         buffer = self.allocate(size)
         buffer[:: mmap.PAGESIZE] = bytes(len(buffer[:: mmap.PAGESIZE]))

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
 from fedvault.consensus.events import RecordSubmitted
-from fedvault.consensus.messages import CloseVote, PendingRecords, Proposal, VoteKind
+from fedvault.consensus.messages import BlockProposal, CloseVote, PendingRecords, VoteKind
 from fedvault.consensus.settings import (
     BACKGROUND_BYTES_PER_BLOCK,
     BACKGROUND_BYTES_PER_ROUND_BLOCK,
@@ -106,7 +106,7 @@ def test_update_overtakes_a_backlog_in_a_small_block():
     update = harness.create_update(1)
     submit_records(harness, *create_restart_records(harness, 200), update)
     harness.receive(1, harness.create_certificate(VoteKind.NULLIFY, 3))
-    first, *others = harness.get_sent(Proposal)[0].block.records
+    first, *others = harness.get_sent(BlockProposal)[0].block.records
     assert first == update
     assert 0 < sum(len(encode(record)) for record in others) <= BACKGROUND_BYTES_PER_ROUND_BLOCK
 
@@ -151,7 +151,7 @@ def test_close_record_is_in_the_block_after_the_last_update():
         signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True))
         harness.receive(signer, CloseVote(0, 1, True, signature))
     harness.certify(VoteKind.NOTARIZE, snapshot)
-    (proposal,) = harness.get_sent(Proposal)
+    (proposal,) = harness.get_sent(BlockProposal)
     assert proposal.block.header.parent == snapshot.digest
     assert [type(record) for record in proposal.block.records] == [CloseRecord]
 

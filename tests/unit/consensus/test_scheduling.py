@@ -4,7 +4,7 @@ import pytest
 
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
 from fedvault.consensus.events import RecordSubmitted
-from fedvault.consensus.messages import CloseVote, PendingRecords, Proposal, VoteKind
+from fedvault.consensus.messages import BlockProposal, CloseVote, PendingRecords, VoteKind
 from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BURST_IDLE_MS_PER_VALIDATOR,
@@ -13,7 +13,7 @@ from fedvault.consensus.settings import (
     MIN_BURST_UPDATES,
     POSTPONEMENT_CYCLE_MS,
     ROUND_IDLE_MS,
-    Settings,
+    ReplicaSettings,
 )
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import CloseRecord
@@ -22,7 +22,7 @@ from tests.support.repair import create_move, create_relocation_record, create_s
 from tests.support.replica_harness import ReplicaHarness
 
 BURST_IDLE_MS = 10 * BURST_IDLE_MS_PER_VALIDATOR
-VIEW_TIMEOUT_MS = Settings().min_view_timeout_ms
+VIEW_TIMEOUT_MS = ReplicaSettings().min_view_timeout_ms
 
 
 def create_harness(member_count=10):
@@ -135,7 +135,7 @@ def test_relocation_is_proposed_once_the_round_is_idle():
     harness.become_leader()
     harness.handle_events(RecordSubmitted(b"repairer", relocation))
     harness.advance_time(ROUND_IDLE_MS - 1)
-    assert not harness.get_sent(Proposal) and not harness.get_sent(PendingRecords)
+    assert not harness.get_sent(BlockProposal) and not harness.get_sent(PendingRecords)
     assert harness.replica.get_gauges()["pending_records"] == 1
     harness.advance_time(1)
     assert harness.get_proposed_records() == [relocation]

@@ -8,13 +8,13 @@ from itertools import cycle
 import pytest
 from msgspec.structs import replace
 
-from fedvault.consensus.settings import Settings
+from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.governance import AddMember, SetState
 from fedvault.formats.round_records import EvidenceRecord
 from fedvault.runtime.loop import run_event_loop
-from fedvault.services.validator.data_directory import DATABASE_NAME, order_recovery
+from fedvault.services.validator.data_directory import DATABASE_NAME, write_recovery_request
 from fedvault.services.validator.service import run_validator
 from tests.support.consortium import create_member, get_key
 from tests.support.governance import create_approved_proposal, create_key_rotation
@@ -85,7 +85,7 @@ def test_rounds_continue_without_one_validator_and_after_a_full_restart(tmp_path
         head = await cluster.call(1, requests.ReadBarrier(0), requests.HeadProof)
         assert head.anchor.commit.header.height >= 9
 
-    run_scenario(tmp_path, scenario, Settings(votes_through_leader=votes_through_leader))
+    run_scenario(tmp_path, scenario, ReplicaSettings(votes_through_leader=votes_through_leader))
 
 
 def test_conflict_is_refused_only_with_committed_evidence(tmp_path):
@@ -142,7 +142,7 @@ def test_two_lost_logs_of_four_halt_the_ledger_until_the_operators_order_recover
         with pytest.raises(UnavailableError, match="recovering"):
             await cluster.call(2, requests.GetHead(0), requests.HeadProof)
         await cluster.stop(2)
-        order_recovery(cluster.options[2].data_directory)
+        write_recovery_request(cluster.options[2].data_directory)
         cluster.start(2)
         await cluster.wait_until_ready(2, 3)
         assert not (cluster.options[2].data_directory / "recovery.json").exists()

@@ -9,15 +9,15 @@ from fedvault.consensus.events import BarrierRequested, PeerDisconnected
 from fedvault.consensus.failure_detector import Slowdown, ViewTimeout
 from fedvault.consensus.log_entries import BlockEntry, FloorEntry, VoteEntry
 from fedvault.consensus.messages import (
-    Certificate,
+    BlockProposal,
     Heartbeat,
-    Proposal,
     SyncRequest,
     SyncResponse,
     Vote,
+    VoteCertificate,
     VoteKind,
 )
-from fedvault.consensus.settings import Settings
+from fedvault.consensus.settings import ReplicaSettings
 from fedvault.ledger.prover import create_batch
 from tests.support.replica_harness import ReplicaHarness
 
@@ -55,27 +55,29 @@ def test_second_proposal_gets_no_vote_even_after_a_restart(harness):
 def test_proposal_needs_the_leader_and_a_nullification_of_every_skipped_view(harness):
     harness.receive(1, harness.create_certificate(NULLIFY, 4))
     block = harness.build_block(5, harness.create_update(1)).block
-    harness.receive(harness.get_leader(5), Proposal(block, (harness.create_certificate(NULLIFY, 3),)))
+    harness.receive(harness.get_leader(5), BlockProposal(block, (harness.create_certificate(NULLIFY, 3),)))
     assert not harness.get_vote_kinds(5)
     harness.advance_time(100)
     assert harness.get_sent(SyncRequest)[-1].missing_view == 2
     harness.receive(1, harness.create_certificate(NULLIFY, 2))
     assert harness.get_vote_kinds(5) == {NOTARIZE}
     harness.receive(1, harness.create_certificate(NULLIFY, 5))
-    harness.receive(harness.get_leader(7), Proposal(harness.build_block(6).block, ()))
+    harness.receive(harness.get_leader(7), BlockProposal(harness.build_block(6).block, ()))
     assert not harness.get_vote_kinds(6)
 
 
 def test_invalid_block_is_nullified_at_once(harness):
     block = harness.build_block(2, harness.create_update(1)).block
     block = replace(block, header=replace(block.header, state_digest=bytes(32)))
-    harness.receive(harness.get_leader(2), Proposal(block, ()))
+    harness.receive(harness.get_leader(2), BlockProposal(block, ()))
     assert harness.get_vote_kinds(2) == {NULLIFY}
 
 
 def test_wrong_body_does_not_block_the_right_one(harness):
     block = harness.build_block(2, harness.create_update(1)).block
-    harness.receive(harness.get_leader(2), Proposal(replace(block, records=()), ()), Proposal(block, ()))
+    harness.receive(
+        harness.get_leader(2), BlockProposal(replace(block, records=()), ()), BlockProposal(block, ())
+    )
     assert harness.get_vote_kinds(2) == {NOTARIZE}
 
 
@@ -139,7 +141,7 @@ def test_validators_that_miss_a_vote_are_considered_down():
 
 
 def test_relayed_vote_goes_to_all_if_the_leader_sends_no_certificate():
-    harness = ReplicaHarness(settings=Settings(votes_through_leader=True))
+    harness = ReplicaHarness(settings=ReplicaSettings(votes_through_leader=True))
     harness.propose(harness.create_update(1))
     harness.advance_time(125)
     leader = harness.keys[harness.get_leader(2)]
@@ -158,7 +160,7 @@ def test_timing_stretches_while_timers_fire_late_and_then_recovers(harness):
 
 
 def test_timeout_grows_for_late_proposals_but_not_for_silent_leaders():
-    timeout = ViewTimeout(Settings(), Slowdown(Settings()))
+    timeout = ViewTimeout(ReplicaSettings(), Slowdown(ReplicaSettings()))
     for view in range(13):
         timeout.record_expiry(view, has_proposal=False, fault_count=13)
     assert timeout.duration_ms == 500
@@ -182,8 +184,8 @@ def test_block_from_both_catch_up_and_consensus_commits_once(harness, is_batch_f
         lambda: harness.receive(1, SyncResponse(create_batch(harness.ledger, 2, 0), (), ())),
         lambda: harness.receive(
             harness.get_leader(2),
-            Proposal(snapshot.block, ()),
-            Certificate(FINALIZE, harness.ledger.head_commit.finalization),
+            BlockProposal(snapshot.block, ()),
+            VoteCertificate(FINALIZE, harness.ledger.head_commit.finalization),
         ),
     ]
     for step in steps if is_batch_first else reversed(steps):
@@ -198,7 +200,7 @@ def test_barrier_waits_for_the_highest_notarization_and_forwards_it(harness):
     snapshot = harness.propose(harness.create_update(1))
     harness.certify(NOTARIZE, snapshot)
     harness.handle_events(BarrierRequested(2))
-    assert harness.get_sent(Certificate)[-1].quorum.digest == snapshot.digest
+    assert harness.get_sent(VoteCertificate)[-1].quorum.digest == snapshot.digest
     assert effects.BarrierReached(2) not in harness.effects
     harness.certify(FINALIZE, snapshot)
     assert effects.BarrierReached(2) in harness.effects
@@ -229,7 +231,7 @@ def test_without_a_log_votes_begin_above_the_view_that_commits_the_new_nonce(har
     harness.log = None
     harness.start()
     harness.answer_probe()
-    harness.receive(harness.get_leader(2), Proposal(earlier_block.block, ()))
+    harness.receive(harness.get_leader(2), BlockProposal(earlier_block.block, ()))
     harness.certify(FINALIZE, earlier_block)
     harness.ledger.commit(earlier_block, harness.own_ledger.head_commit)
     assert not harness.replica.is_voting

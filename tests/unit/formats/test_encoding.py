@@ -16,7 +16,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import BlobHeader, Code, Receipt
 from fedvault.formats.blocks import Header
 from fedvault.formats.config import Document
-from fedvault.formats.encoding import Struct, Tag, compute_digest, decode, decode_union, encode
+from fedvault.formats.encoding import Struct, Tag, compute_digest, decode, decode_typed, encode
 from fedvault.formats.records import Record, compute_record_digest
 from fedvault.formats.round_records import RestartRecord
 from fedvault.formats.statements import ManifestInput
@@ -78,7 +78,7 @@ def test_non_canonical_bytes_have_the_digest_of_the_canonical_value():
 )
 def test_malformed_input_is_rejected(data, value_type):
     with pytest.raises(InvalidInputError):
-        decode_union(data, value_type)
+        decode_typed(data, value_type)
 
 
 def generate_value(info, generator):

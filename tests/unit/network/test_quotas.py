@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import pytest
 
 from fedvault.formats.config import Identity
-from fedvault.formats.encoding import decode_union, encode
+from fedvault.formats.encoding import decode_typed, encode
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import BlobName
 from fedvault.network.limits import DECODED_SIZE_FACTOR, Limits
@@ -175,7 +175,7 @@ def test_decoded_size_factor_covers_arrays_of_small_items(item, item_type):
     payload = encode([item] * 20_000)
     tracemalloc.start()
     try:
-        decoded = decode_union(payload, tuple[item_type, ...])
+        decoded = decode_typed(payload, tuple[item_type, ...])
         byte_count, _ = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()

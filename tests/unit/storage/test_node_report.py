@@ -8,7 +8,7 @@ from fedvault.formats.storage_requests import GetNodeReport
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import server
 from fedvault.services.storage.assignments import AssignmentDatabase
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis
@@ -23,7 +23,7 @@ def test_report_needs_the_height_but_not_the_whole_inventory(tmp_path, monkeypat
         files = ShardFiles(tmp_path, genesis.consortium_id, BufferPool(0))
         name = genesis.config.nodes[0].name
         replica = LedgerReplica(genesis, name, AssignmentDatabase(":memory:"), files.get_size)
-        node = Node("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
+        node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
         return await server.StorageServer(node)._create_report(GetNodeReport(min_height))
 
     assert asyncio.run(request_report(0)).damaged_count == 0

@@ -4,11 +4,11 @@ from types import SimpleNamespace
 import pytest
 
 from fedvault.formats.signatures import SigningKey
-from fedvault.formats.storage_requests import AnnounceUpload
+from fedvault.formats.storage_requests import PauseRepair
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import pacer
 from fedvault.services.storage.assignments import AssignmentDatabase
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.server import StorageServer
 from fedvault.services.storage.shard_files import ShardFiles
@@ -31,7 +31,7 @@ def test_next_phase_ends_the_previous_one_but_not_local_traffic(clock):
     instance.record_round_phase(0.0)
     clock.now += 2
     assert instance.is_busy
-    clock.now += pacer.QUIET_SECONDS
+    clock.now += pacer.IDLE_TIMEOUT_SECONDS
     assert not instance.is_busy
 
 
@@ -43,12 +43,12 @@ def test_only_a_members_first_announcement_in_a_round_pauses_repair(clock, tmp_p
         files = ShardFiles(tmp_path, genesis.consortium_id, BufferPool(0))
         name = genesis.config.nodes[0].name
         replica = LedgerReplica(genesis, name, AssignmentDatabase(":memory:"), files.get_size)
-        node = Node("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
+        node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
         server, busy = StorageServer(node), []
         server._is_ready.set()
         for sender in senders:
             clock.now += 10
-            await server._handle_call(SimpleNamespace(request=AnnounceUpload(), peer_key=keys[sender]))
+            await server._handle_call(SimpleNamespace(request=PauseRepair(), peer_key=keys[sender]))
             busy.append(node.pacer.is_busy)
         return busy
 
@@ -67,5 +67,5 @@ def test_continuous_round_traffic_leaves_repair_a_share(clock):
     clock.now += 35
     instance.record_round_traffic()
     assert instance.is_busy
-    clock.now += pacer.QUIET_SECONDS
+    clock.now += pacer.IDLE_TIMEOUT_SECONDS
     assert not instance.is_busy

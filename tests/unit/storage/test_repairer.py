@@ -14,7 +14,7 @@ from fedvault.ledger.repair import _replace_node_state
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import repairer as repairer_module
 from fedvault.services.storage.assignments import PAGE_SIZE, Assignment, AssignmentDatabase
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis
@@ -30,7 +30,7 @@ def setup(tmp_path, monkeypatch):
     files = ShardFiles(tmp_path, GENESIS.consortium_id, BufferPool(0))
     database = AssignmentDatabase(":memory:")
     replica = LedgerReplica(GENESIS, GENESIS.config.nodes[0].name, database, files.get_size)
-    node = Node("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
+    node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
     repairer = repairer_module.Repairer(node)
     state = SimpleNamespace(repairer=repairer, node=node, is_own_turn=True, offset=0.0)
 
@@ -178,6 +178,6 @@ def test_scan_reaches_the_last_blob_while_the_config_keeps_changing(setup):
     async def change_config(byte_count):
         setup.repairer._config_changed.set()
 
-    setup.node.pacer.wait_for_turn = change_config
+    setup.node.pacer.wait_for_budget = change_config
     asyncio.run(setup.repairer.update_queue())
     assert database.find_assignment((round_number, "member-00")).redundancy == 1

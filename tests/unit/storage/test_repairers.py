@@ -15,7 +15,7 @@ from fedvault.ledger.rules import apply_record
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
-from fedvault.services.storage.turns import order_repairers
+from fedvault.services.storage.repairer_election import order_repairers
 from tests.support.consortium import Consortium, create_genesis
 from tests.support.governance import commit_changes
 

@@ -111,8 +111,8 @@ def _write_record(cluster: LiveCluster, proof: RecordProof, output_file: Path) -
 def export_certificate(cluster: LiveCluster, round_number: int, member: str | None, output_file: Path) -> int:
     """Write the certificate of a member's update or, without `member`, of the round's model."""
     subject = MODEL_MEMBER if member is None else member
-    found = cluster.run(blob_reads.find_certified(cluster.ledger, round_number, subject))
-    return _write_record(cluster, found.proof, output_file)
+    located = cluster.run(blob_reads.find_certified(cluster.ledger, round_number, subject))
+    return _write_record(cluster, located.proof, output_file)
 
 
 def export_record(cluster: LiveCluster, ledger_index: int, output_file: Path) -> int:

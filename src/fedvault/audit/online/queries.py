@@ -27,14 +27,14 @@ MAX_CONCURRENT_QUERIES = 16
 async def _fetch_manifest(ledger: LedgerClient, head: Head, round_number: int) -> Manifest | None:
     """Return the manifest of an ended round, or None if governance ended it."""
 
-    async def find_record(endpoint: Endpoint, wait_ms: int) -> requests.FoundRecord | None:
+    async def find_record(endpoint: Endpoint, wait_ms: int) -> requests.LocatedRecord | None:
         request = requests.FindRecord(round_number, MODEL_MEMBER, ledger.verifier.epoch)
-        found: requests.FoundRecord | None = await ledger.validators.call(
-            endpoint, request, requests.FoundRecord | None
+        located: requests.LocatedRecord | None = await ledger.validators.call(
+            endpoint, request, requests.LocatedRecord | None
         )
-        if found:
-            ledger.verifier.verify_record(found.proof)
-        return found
+        if located:
+            ledger.verifier.verify_record(located.proof)
+        return located
 
     set_stage(f"reading the end of round {round_number}")
     record = (await ledger.validators.ask_any(find_record, HEDGE_SECONDS)).proof.record

@@ -38,12 +38,12 @@ async def _read_payload(session: Session, key: PayloadKey) -> tuple[PayloadKey, 
     """Return the certified bytes without parsing them, as a wrong model need not match the spec."""
     round_number, member = key
     if member != MODEL_MEMBER:
-        return key, (await blob_reads.get_update(session, round_number, member)).payload
-    found = await blob_reads.find_certified(session.ledger, round_number, MODEL_MEMBER)
-    record = found.proof.record
+        return key, (await blob_reads.fetch_update(session, round_number, member)).payload
+    located = await blob_reads.find_certified(session.ledger, round_number, MODEL_MEMBER)
+    record = located.proof.record
     if not isinstance(record, ModelRecord) or (model := record.attested.manifest.model) is None:
         raise IntegrityError(f"round {round_number} is named as a parent, but has no model")
-    return key, await blob_reads.read_model_payload(session, model, found.holders)
+    return key, await blob_reads.read_model_payload(session, model, located.holders)
 
 
 def _initialize_reader(stop_receiver: Connection) -> None:

@@ -34,9 +34,9 @@ def recover_validator(data_directory: Path, absent: tuple[str, ...]) -> None:
     is lost.
     """
     from fedvault.ledger.config_rules import check_name
-    from fedvault.services.validator.data_directory import order_recovery
+    from fedvault.services.validator.data_directory import write_recovery_request
 
     for name in absent:
         check_name(name, "--absent")
-    order_recovery(data_directory, absent)
+    write_recovery_request(data_directory, absent)
     print_result({"absent": sorted(absent)}, "The validator will recover at its next start")

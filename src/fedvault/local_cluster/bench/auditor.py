@@ -12,7 +12,7 @@ from fedvault.local_cluster.bench.traffic import Traffic
 MAX_CONCURRENT_READS = 8
 
 
-class Auditor:
+class SimulatedAuditor:
     """A Poisson source of reads. A slow read delays no later request, and queueing counts as its latency."""
 
     def __init__(self, home: Path, auditor_index: int, timeout: float) -> None:

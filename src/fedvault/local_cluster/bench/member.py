@@ -26,7 +26,7 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(0.0, unix_time - time.time()))
 
 
-class Member:
+class SimulatedMember:
     def __init__(self, home: Path, member_index: int, timeout: float) -> None:
         self._member_index, self._timeout = member_index, timeout
         self._stages: list[tuple[float, str]] = []

@@ -15,9 +15,9 @@ from blake3 import blake3
 from fedvault.client.api import Client
 from fedvault.errors import IntegrityError
 from fedvault.local_cluster.bench import figures, usage
-from fedvault.local_cluster.bench.auditor import Auditor
+from fedvault.local_cluster.bench.auditor import SimulatedAuditor
 from fedvault.local_cluster.bench.checks import fetch_checked_model
-from fedvault.local_cluster.bench.member import Member, MemberTimes
+from fedvault.local_cluster.bench.member import MemberTimes, SimulatedMember
 from fedvault.local_cluster.bench.observers import LedgerObserver, LinkObserver, poll_in_background
 from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
 from fedvault.local_cluster.bench.workers import WorkerGroup
@@ -53,10 +53,12 @@ class Benchmark:
         self._members, self._auditors = WorkerGroup(stack), WorkerGroup(stack)
         for index, name in enumerate(self._names):
             with self._enter_host(name):
-                self._members.start_worker(partial(Member, cluster.get_member_home(name), index, timeout))
+                self._members.start_worker(
+                    partial(SimulatedMember, cluster.get_member_home(name), index, timeout)
+                )
         for index in range(count_auditors(traffic)):
             with self._enter_host(AUDITOR_NAME):
-                self._auditors.start_worker(partial(Auditor, cluster.auditor_home, index, timeout))
+                self._auditors.start_worker(partial(SimulatedAuditor, cluster.auditor_home, index, timeout))
         self.model = self._client.get_model(timeout=timeout)
         self.member_times: list[MemberTimes] = []
         self._ledger = LedgerObserver(self._client, sorted(self._names, key=self._rank_validator))

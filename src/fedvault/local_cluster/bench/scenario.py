@@ -11,7 +11,7 @@ import msgspec
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
-from fedvault.founding.settings import Settings
+from fedvault.founding.settings import ConsortiumSettings
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.figures import RoundFigures
 from fedvault.local_cluster.bench.floors import compute_floors
@@ -70,7 +70,7 @@ def _connect_members(
 
 @contextmanager
 def run_benchmark_cluster(
-    settings: Settings,
+    settings: ConsortiumSettings,
     layout: Path | None,
     directory: Path | None,
     round_count: int,
@@ -114,7 +114,7 @@ def _describe_network(benchmark: Benchmark) -> dict[str, Any] | None:
 
 
 def run_scenario(
-    settings: Settings,
+    settings: ConsortiumSettings,
     layout: Path | None,
     directory: Path | None,
     conditions: Conditions,

@@ -12,9 +12,9 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator import commands
-from fedvault.services.aggregator.duty import Duty
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.read_limiter import ReadLimiter
+from fedvault.services.aggregator.standby_policy import StandbyPolicy
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
@@ -36,13 +36,13 @@ class Accumulator:
     def __init__(
         self,
         workers: WorkerPool,
-        duty: Duty,
+        standby_policy: StandbyPolicy,
         round_config: Config,
         parent_offset: int,
         preparation: Awaitable[None],
         on_unreadable: Callable[[str], None],
     ) -> None:
-        self._workers, self._duty, self._config = workers, duty, round_config
+        self._workers, self._standby_policy, self._config = workers, standby_policy, round_config
         self._parent_offset, self._preparation, self._on_unreadable = (
             parent_offset,
             preparation,
@@ -64,8 +64,8 @@ class Accumulator:
         async with AsyncExitStack() as stack, AsyncExitStack() as read_stack:
             # One update at a time waits for its turn, so that a standby can yield again between two.
             async with self._admission:
-                await self._duty.wait_for_turn()
-                stack.enter_context(self._duty.report_busy())
+                await self._standby_policy.wait_for_activation()
+                stack.enter_context(self._standby_policy.report_busy())
                 await asyncio.shield(self._preparation)
                 await read_stack.enter_async_context(self._read_limiter.reserve_permit())
                 offset = await stack.enter_async_context(workers.reserve_slot())

@@ -11,7 +11,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import AttestationEvidenceRecord, ModelRecord
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature
 from fedvault.runtime.tasks import gather_all, wait_at_most
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.messages import ShareAttestation
 
 RESEND_SECONDS = 1.0
@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 class Attestations:
     """Keeps each aggregator's latest attestation, which bounds what a peer can make it store."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: AggregatorContext) -> None:
         self._context = context
         self._latest: dict[str, ShareAttestation] = {}
         self._changed = asyncio.Event()

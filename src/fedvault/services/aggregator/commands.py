@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.config import Endpoint
-from fedvault.formats.encoding import Struct, decode_union, encode
+from fedvault.formats.encoding import Struct, decode_typed, encode
 from fedvault.formats.requests import StoreShard
 from fedvault.formats.spec import AdapterSpec
 
@@ -99,7 +99,7 @@ Command: TypeAlias = (
 )
 
 
-class Response(Struct, frozen=True):
+class WorkerResponse(Struct, frozen=True):
     """`result` is encoded, or the message of the error with `error_code`."""
 
     call_id: int
@@ -115,7 +115,7 @@ def write_message(writer: asyncio.StreamWriter, value: object) -> None:
 async def read_message(reader: asyncio.StreamReader, value_type: Any) -> Any:
     """Raises asyncio.IncompleteReadError or ConnectionError once the other process has ended."""
     length = int.from_bytes(await reader.readexactly(LENGTH_BYTES))
-    return decode_union(await reader.readexactly(length), value_type)
+    return decode_typed(await reader.readexactly(length), value_type)
 
 
 INVALID_BLOB_CODE = "invalid_blob"

@@ -13,7 +13,7 @@ from fedvault.remote.ledger_client import LedgerClient
 
 
 @dataclass(frozen=True, slots=True)
-class Context:
+class AggregatorContext:
     home: Home
     key: SigningKey
     pool: ConnectionPool

@@ -10,7 +10,7 @@ from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import ExclusionRecord
 from fedvault.formats.statements import MemberSignature
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.messages import ReportUnreadable
 from fedvault.services.aggregator.worker_pool import WorkerPool
@@ -32,7 +32,7 @@ class Exclusions:
 
     def __init__(
         self,
-        context: Context,
+        context: AggregatorContext,
         workers: WorkerPool,
         round_number: int,
         get_loader: Callable[[str], Awaitable[BlobLoader]],

@@ -12,7 +12,7 @@ from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.statements import Statement
 from fedvault.services.aggregator.accumulator import Accumulator
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.worker_pool import WorkerPool
 
@@ -35,7 +35,7 @@ class Inputs:
 
     def __init__(
         self,
-        context: Context,
+        context: AggregatorContext,
         workers: WorkerPool,
         accumulator: Accumulator,
         round_number: int,
@@ -47,8 +47,8 @@ class Inputs:
         self._assessments: dict[str, asyncio.Task[tuple[BlobLoader, Assessment]]] = {}
 
     async def create_loader(self, member: str) -> BlobLoader:
-        found = await self._context.ledger.find_record(self._round_number, member)
-        return BlobLoader.from_record(self._context, self._workers, found)
+        located = await self._context.ledger.find_record(self._round_number, member)
+        return BlobLoader.from_record(self._context, self._workers, located)
 
     def has_started(self, member: str) -> bool:
         return member in self._prefetches or member in self._assessments
@@ -67,18 +67,18 @@ class Inputs:
         return None
 
     async def _assess(self, member: str) -> tuple[BlobLoader, Assessment]:
-        found = await self._context.ledger.find_record(self._round_number, member)
-        assert isinstance(found.proof.record, UpdateRecord)
-        statement, prefetch = found.proof.record.signed.statement, self._prefetches.get(member)
+        located = await self._context.ledger.find_record(self._round_number, member)
+        assert isinstance(located.proof.record, UpdateRecord)
+        statement, prefetch = located.proof.record.signed.statement, self._prefetches.get(member)
         if prefetch and prefetch.statement == statement:
             # The sender chose the announced holders, and could have named nodes that never answer.
             wrong_count = sum(
-                left != right for left, right in zip_longest(prefetch.loader.holders, found.holders)
+                left != right for left, right in zip_longest(prefetch.loader.holders, located.holders)
             )
             if wrong_count > statement.blob.header.code.parity_shards:
                 prefetch.task.cancel()
             prefetch.timer.cancel()
-            prefetch.loader.holders = found.holders
+            prefetch.loader.holders = located.holders
             await asyncio.wait([prefetch.task])
             if not prefetch.task.cancelled() and (assessment := prefetch.task.result()):
                 return prefetch.loader, assessment
@@ -86,7 +86,7 @@ class Inputs:
         else:
             if prefetch:
                 prefetch.task.cancel()
-            loader = BlobLoader(self._context, self._workers, statement, found.holders)
+            loader = BlobLoader(self._context, self._workers, statement, located.holders)
         return loader, await self._accumulator.assess_update(loader, is_certified=True)
 
     def set_members(self, members: list[str]) -> None:

@@ -9,7 +9,7 @@ from fedvault.errors import FedvaultError
 from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import gather_all
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.key_rotation import rotate_due_keys
 
 RETRY_SECONDS = 1.0
@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 
 
 async def _repeat_when_due(
-    context: Context,
+    context: AggregatorContext,
     wait_for_change: Callable[[], Awaitable[None]],
     is_due: Callable[[Head], Awaitable[object]],
     action: Callable[[], Awaitable[None]],
@@ -38,7 +38,9 @@ async def _repeat_when_due(
             await asyncio.sleep(RETRY_SECONDS)
 
 
-async def maintain_group_keys(context: Context, wait_for_change: Callable[[], Awaitable[None]]) -> None:
+async def maintain_group_keys(
+    context: AggregatorContext, wait_for_change: Callable[[], Awaitable[None]]
+) -> None:
     """Run until cancelled. `wait_for_change` returns once the ledger's head may be newer."""
     sharer = KeySharer(context.ledger, context.keyring, lambda: [context.key])
 

@@ -16,7 +16,7 @@ from fedvault.ledger.group_keys import build_confirmation, check_next_generation
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import start_tasks, wait_at_most
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import KEY_BYTES, build_group_key
 
@@ -25,7 +25,7 @@ CONFIRMATION_TIMEOUT_SECONDS = 10.0
 logger = logging.getLogger(__name__)
 
 
-async def confirm_group_key(context: Context, proposer: str, request: ConfirmGroupKey) -> bytes:
+async def confirm_group_key(context: AggregatorContext, proposer: str, request: ConfirmGroupKey) -> bytes:
     """Sign a generation that is due, if every reader's wrapped secret is the one that the secret gives."""
     ledger, key = context.ledger, request.key
     if ledger.head.header.height < request.height:
@@ -43,7 +43,9 @@ async def confirm_group_key(context: Context, proposer: str, request: ConfirmGro
     return context.sign(Tag.KEY_GENERATION, build_confirmation(config, key))
 
 
-async def _collect_confirmations(context: Context, head: Head, key: GroupKey) -> KeyGenerationRecord:
+async def _collect_confirmations(
+    context: AggregatorContext, head: Head, key: GroupKey
+) -> KeyGenerationRecord:
     request, value = ConfirmGroupKey(key, head.header.height), build_confirmation(head.config, key)
 
     async def request_signature(name: str, endpoint: Endpoint) -> MemberSignature:
@@ -71,7 +73,7 @@ async def _collect_confirmations(context: Context, head: Head, key: GroupKey) ->
     )
 
 
-async def rotate_due_keys(context: Context) -> None:
+async def rotate_due_keys(context: AggregatorContext) -> None:
     """Commit a new generation of each group key that needs one."""
     for group in GROUPS:
         head = await context.ledger.read_barrier()

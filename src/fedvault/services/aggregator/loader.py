@@ -10,12 +10,12 @@ from typing import TypeVar
 from fedvault.client.blob_reads import locate_blob, try_content_keys
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Endpoint
-from fedvault.formats.requests import FoundRecord
+from fedvault.formats.requests import LocatedRecord
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.remote.shard_reader import get_endpoints
 from fedvault.services.aggregator.commands import EncryptedBlob
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 
@@ -30,18 +30,24 @@ class BlobLoader:
     """Every read raises InvalidBlobError if the sender's encoding is invalid."""
 
     def __init__(
-        self, context: Context, workers: WorkerPool, stored: Statement | StoredModel, holders: Sequence[int]
+        self,
+        context: AggregatorContext,
+        workers: WorkerPool,
+        stored: Statement | StoredModel,
+        holders: Sequence[int],
     ) -> None:
         self._context, self._workers, self._stored = context, workers, stored
         self.blob, self.fingerprint, self.holders = stored.blob, stored.fingerprint, holders
 
     @classmethod
-    def from_record(cls, context: Context, workers: WorkerPool, found: FoundRecord) -> "BlobLoader":
-        record = found.proof.record
+    def from_record(
+        cls, context: AggregatorContext, workers: WorkerPool, located: LocatedRecord
+    ) -> "BlobLoader":
+        record = located.proof.record
         if isinstance(record, UpdateRecord):
-            return cls(context, workers, record.signed.statement, found.holders)
+            return cls(context, workers, record.signed.statement, located.holders)
         assert isinstance(record, ModelRecord) and record.attested.manifest.model
-        return cls(context, workers, record.attested.manifest.model, found.holders)
+        return cls(context, workers, record.attested.manifest.model, located.holders)
 
     async def _wait_for_content_keys(self) -> list[bytes]:
         return await self._context.keyring.wait_for_content_keys(self._context.ledger, self._stored)

@@ -30,7 +30,7 @@ class RelayShard(Struct, frozen=True, tag="relay_shard"):
     request: ReadShard
 
 
-class ReportBusy(Struct, frozen=True, tag="report_busy"):
+class AggregatorHeartbeat(Struct, frozen=True, tag="aggregator_heartbeat"):
     """The sender is working on the current round, and repeats this until a last report without `is_busy`."""
 
     is_busy: bool = True
@@ -54,7 +54,7 @@ class ConfirmGroupKey(Struct, frozen=True, tag="confirm_group_key"):
 AggregatorRequest: TypeAlias = (
     GetStatus
     | AnnounceUpdate
-    | ReportBusy
+    | AggregatorHeartbeat
     | ShareAttestation
     | ReportUnreadable
     | RelayShard

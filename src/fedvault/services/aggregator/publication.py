@@ -27,9 +27,9 @@ from fedvault.remote.shard_writer import HEDGE_SLACK_SECONDS, Upload
 from fedvault.runtime.tasks import cancel_tasks, start_tasks
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
-from fedvault.services.aggregator.context import Context
-from fedvault.services.aggregator.duty import Duty
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.messages import StoreModelShard
+from fedvault.services.aggregator.standby_policy import StandbyPolicy
 from fedvault.services.aggregator.worker_pool import WorkerPool
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
@@ -51,7 +51,7 @@ class Candidate:
 
 
 async def encode_model(
-    context: Context, workers: WorkerPool, outcome: Outcome, offset: int, fingerprint: bytes
+    context: AggregatorContext, workers: WorkerPool, outcome: Outcome, offset: int, fingerprint: bytes
 ) -> Candidate:
     """Every aggregator derives the same key, and so gets the same shards."""
     consortium_id, config = workers.genesis.consortium_id, outcome.round_config
@@ -72,8 +72,19 @@ async def encode_model(
 class Publisher:
     """For one round. Every aggregator that attests a model has its shards, so they share the upload."""
 
-    def __init__(self, context: Context, workers: WorkerPool, attestations: Attestations, duty: Duty) -> None:
-        self._context, self._workers, self._attestations, self._duty = context, workers, attestations, duty
+    def __init__(
+        self,
+        context: AggregatorContext,
+        workers: WorkerPool,
+        attestations: Attestations,
+        standby_policy: StandbyPolicy,
+    ) -> None:
+        self._context, self._workers, self._attestations, self._standby_policy = (
+            context,
+            workers,
+            attestations,
+            standby_policy,
+        )
         self._candidate: Candidate | None = None
         self._requested_uploads: dict[int, asyncio.Task[Receipt]] = {}
 
@@ -120,7 +131,7 @@ class Publisher:
         own_count = model.blob.header.code.shard_count - len(delegates)
         start_time, is_own_part_stored = time.monotonic(), asyncio.Event()
 
-        async def wait_until_late() -> None:
+        async def wait_for_hedge_deadline() -> None:
             await is_own_part_stored.wait()
             await asyncio.sleep(time.monotonic() - start_time + HEDGE_SLACK_SECONDS)
 
@@ -129,7 +140,10 @@ class Publisher:
             if peer := delegates.pop(index, None):
                 request = StoreModelShard(attested, index, endpoint.public_key)
                 call = context.pool.call(peer, request, Receipt)
-                async with start_tasks(call) as (delegation,), start_tasks(wait_until_late()) as (timer,):
+                async with (
+                    start_tasks(call) as (delegation,),
+                    start_tasks(wait_for_hedge_deadline()) as (timer,),
+                ):
                     await asyncio.wait([delegation, timer], return_when=asyncio.FIRST_COMPLETED)
                     if delegation.done() and not delegation.exception():
                         return delegation.result()
@@ -156,7 +170,9 @@ class Publisher:
         timeout = rank * (TAKEOVER_SECONDS + self._workers.model_layout.length / MIN_UPLOAD_BYTES_PER_SECOND)
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout):
-                await self._duty.wait_for_silence(earlier_signers, rank * TAKEOVER_SECONDS)
+                await self._standby_policy.wait_for_heartbeat_timeout(
+                    earlier_signers, rank * TAKEOVER_SECONDS
+                )
 
     async def _upload_in_turn(self, candidate: Candidate) -> None:
         context, attested = self._context, await self._attestations.wait_for_threshold(candidate.manifest)
@@ -167,7 +183,7 @@ class Publisher:
         earlier_signers = list(itertools.takewhile(own_name.__ne__, uploaders))
         peers = [] if earlier_signers else [aggregators[name].endpoint for name in uploaders[1:]]
         # The report also keeps the standbys' reads off the links. It ends with the first failure.
-        with self._duty.report_busy():
+        with self._standby_policy.report_busy():
             await self._wait_for_takeover(earlier_signers)
             is_certified = await self._try_certifying(candidate, attested, peers)
         while not is_certified:

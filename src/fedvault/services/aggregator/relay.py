@@ -7,7 +7,7 @@ from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.network.server import Reply
 from fedvault.remote.hedging import compute_transfer_timeout
 from fedvault.remote.shard_reader import WINDOW_BYTES
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.messages import RelayShard
 from fedvault.shards.geometry import Geometry
 
@@ -15,7 +15,7 @@ MAX_RELAYS_PER_PEER = 16
 
 
 class Relay:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: AggregatorContext) -> None:
         self._context = context
         self._slots: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_RELAYS_PER_PEER)

@@ -16,12 +16,12 @@ from fedvault.runtime.tasks import cancel_tasks
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.accumulator import Accumulator
 from fedvault.services.aggregator.attestations import Attestations
-from fedvault.services.aggregator.context import Context
-from fedvault.services.aggregator.duty import Duty
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.exclusions import Exclusions
 from fedvault.services.aggregator.inputs import Inputs
 from fedvault.services.aggregator.loader import BlobLoader
 from fedvault.services.aggregator.publication import Candidate, Publisher, encode_model
+from fedvault.services.aggregator.standby_policy import StandbyPolicy
 from fedvault.services.aggregator.worker_pool import WorkerPool
 
 logger = logging.getLogger(__name__)
@@ -35,7 +35,7 @@ class RoundRunner:
 
     def __init__(
         self,
-        context: Context,
+        context: AggregatorContext,
         workers: WorkerPool,
         attestations: Attestations,
         models: dict[int, bytes],
@@ -49,12 +49,12 @@ class RoundRunner:
         is_second = parent is not None and models.get(offsets[1]) == parent.fingerprint
         self._parent_offset, self._model_offset = offsets[::-1] if is_second else offsets
         self._closed = asyncio.Event()
-        self.duty = Duty(context, self._closed)
-        self.publisher = Publisher(context, workers, attestations, self.duty)
+        self.standby_policy = StandbyPolicy(context, self._closed)
+        self.publisher = Publisher(context, workers, attestations, self.standby_policy)
         self._preparation = tasks.create_task(self._prepare(parent))
         self._accumulator = Accumulator(
             workers,
-            self.duty,
+            self.standby_policy,
             self._config,
             self._parent_offset,
             self._preparation,
@@ -64,16 +64,16 @@ class RoundRunner:
         self.exclusions: Exclusions = Exclusions(
             context, workers, self._round_number, self._inputs.create_loader, tasks
         )
-        self._conclusion: asyncio.Task[None] | None = None
-        self._conclusion_inputs: tuple[list[str], tuple[str, ...]] | None = None
+        self._publication: asyncio.Task[None] | None = None
+        self._publication_inputs: tuple[list[str], tuple[str, ...]] | None = None
 
     async def _prepare(self, parent: ModelReference | None) -> None:
         await self._workers.broadcast(commands.ResetSums())
         if parent and self._models.get(self._parent_offset) != parent.fingerprint:
             self._models.pop(self._parent_offset, None)
-            await self.duty.wait_for_turn()
-            found = await self._context.ledger.find_record(parent.round_number, MODEL_MEMBER)
-            loader = BlobLoader.from_record(self._context, self._workers, found)
+            await self.standby_policy.wait_for_activation()
+            located = await self._context.ledger.find_record(parent.round_number, MODEL_MEMBER)
+            loader = BlobLoader.from_record(self._context, self._workers, located)
             await loader.retry(partial(loader.read, self._parent_offset), on_failure=lambda: None)
             self._models[self._parent_offset] = parent.fingerprint
 
@@ -81,11 +81,11 @@ class RoundRunner:
         head, statement = self._context.ledger.head, announcement.statement
         if (
             head.state.round.number == self._round_number
-            and not self._conclusion_inputs
+            and not self._publication_inputs
             and not self._inputs.has_started(statement.member)
         ):
             check_statement(self._workers.genesis, head.state.round, self._config, statement)
-            self.duty.expect_reports()
+            self.standby_policy.expect_reports()
             self._inputs.start_prefetch(announcement)
 
     def handle_head(self, head: Head) -> None:
@@ -99,16 +99,16 @@ class RoundRunner:
         # A complete round almost always closes unchanged, so its model is computed while the close commits.
         is_final = self._closed.is_set() or is_round_complete(round_state, self._config, head.config)
         inputs = (input_set, round_state.unreadable_members) if is_final else None
-        if inputs != self._conclusion_inputs:
-            previous, self._conclusion_inputs = self._conclusion, inputs
+        if inputs != self._publication_inputs:
+            previous, self._publication_inputs = self._publication, inputs
             if previous:
                 # In this very step: the close has just woken it, and it would attest the outdated outcome.
                 previous.cancel()
-            self._conclusion = self._tasks.create_task(
-                self._conclude(round_state if is_final else None, members, previous)
+            self._publication = self._tasks.create_task(
+                self._publish_outcome(round_state if is_final else None, members, previous)
             )
 
-    async def _conclude(
+    async def _publish_outcome(
         self, round_state: RoundState | None, members: list[str], previous: "asyncio.Task[None] | None"
     ) -> None:
         await cancel_tasks([previous] if previous else [])

@@ -17,14 +17,14 @@ from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import open_task_group, start_tasks, wait_at_most
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
-from fedvault.services.aggregator.context import Context
+from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.key_maintenance import maintain_group_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
 from fedvault.services.aggregator.messages import (
+    AggregatorHeartbeat,
     AggregatorRequest,
     ConfirmGroupKey,
     RelayShard,
-    ReportBusy,
     ReportUnreadable,
     ShareAttestation,
     StoreModelShard,
@@ -54,8 +54,8 @@ async def _wait_for_head(ledger: LedgerClient, min_height: int | None) -> Head:
             await asyncio.sleep(5 * RETRY_SECONDS)
 
 
-class Aggregator:
-    def __init__(self, context: Context) -> None:
+class AggregatorService:
+    def __init__(self, context: AggregatorContext) -> None:
         self._context = context
         self._attestations, self._relay = Attestations(context), Relay(context)
         self._runner: RoundRunner | None = None
@@ -86,8 +86,8 @@ class Aggregator:
                 self._attestations.add(identity.organization, request)
             case ReportUnreadable() if self._runner:
                 self._runner.exclusions.handle_report(identity.organization, request)
-            case ReportBusy() if self._runner:
-                self._runner.duty.handle_report(identity.organization, request.is_busy)
+            case AggregatorHeartbeat() if self._runner:
+                self._runner.standby_policy.handle_report(identity.organization, request.is_busy)
             case StoreModelShard():
                 if self._runner is None:
                     raise UnavailableError("the aggregator is between rounds")
@@ -161,8 +161,8 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
     """Return when the ledger names another key or address."""
     home, config = options.home, ledger.head.config
     key, address = _select_identity(options, config)
-    context = Context(home, key, pool, ledger, Keyring(home, "aggregator-decryption"), NodeHealth())
-    aggregator = Aggregator(context)
+    context = AggregatorContext(home, key, pool, ledger, Keyring(home, "aggregator-decryption"), NodeHealth())
+    aggregator = AggregatorService(context)
     server = Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity)
 
     async def wait_for_other_identity() -> None:

@@ -64,7 +64,7 @@ class Worker:
         return layout.get_elements(self._memory[offset:])[self._setup.first_element : self._setup.end_element]
 
     def _respond(self, call_id: int, result: object) -> None:
-        commands.write_message(self._writer, commands.Response(call_id, encode(result)))
+        commands.write_message(self._writer, commands.WorkerResponse(call_id, encode(result)))
 
     def handle_command(self, call_id: int, command: commands.Command) -> None:
         """Commands on the sums take effect in the order of their arrival."""
@@ -150,7 +150,7 @@ class Worker:
             self._respond(call_id, None if task.cancelled() else task.result())
         except FedvaultError as error:
             code = commands.INVALID_BLOB_CODE if isinstance(error, InvalidBlobError) else error.code
-            commands.write_message(self._writer, commands.Response(call_id, str(error).encode(), code))
+            commands.write_message(self._writer, commands.WorkerResponse(call_id, str(error).encode(), code))
 
     async def _read(self, source: commands.EncryptedBlob, stripes: range, payload: memoryview) -> None:
         reader = self._reader

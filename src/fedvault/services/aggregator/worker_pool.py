@@ -17,7 +17,7 @@ from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation.kernels import SEGMENT_ELEMENTS
 from fedvault.errors import create_error
 from fedvault.formats.blobs import MAX_SHARD_COUNT
-from fedvault.formats.encoding import decode_union
+from fedvault.formats.encoding import decode_typed
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.sizes import divide_rounding_up, round_up
@@ -48,7 +48,7 @@ def split_range(item_count: int, part_count: int) -> list[tuple[int, int]]:
 class WorkerProcess:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
-        self._calls: dict[int, asyncio.Future[commands.Response | None]] = {}
+        self._calls: dict[int, asyncio.Future[commands.WorkerResponse | None]] = {}
         self._call_ids = itertools.count()
         self.read_stripe_count = 0
         self.receiver = start_background_task(self._receive_responses())
@@ -56,7 +56,7 @@ class WorkerProcess:
     async def _receive_responses(self) -> None:
         try:
             while True:
-                response = await commands.read_message(self._reader, commands.Response)
+                response = await commands.read_message(self._reader, commands.WorkerResponse)
                 self._calls.pop(response.call_id).set_result(response)
         except (asyncio.IncompleteReadError, ConnectionError):
             pass
@@ -64,7 +64,7 @@ class WorkerProcess:
             for future in self._calls.values():
                 future.set_result(None)
 
-    def send(self, command: commands.Command) -> tuple[int, "asyncio.Future[commands.Response | None]"]:
+    def send(self, command: commands.Command) -> tuple[int, "asyncio.Future[commands.WorkerResponse | None]"]:
         if self.receiver.done():
             raise WorkerLostError
         call_id = next(self._call_ids)
@@ -85,14 +85,14 @@ class WorkerProcess:
         return _decode_response(future.result(), result_type)
 
 
-def _decode_response(response: commands.Response | None, result_type: Any) -> Any:
+def _decode_response(response: commands.WorkerResponse | None, result_type: Any) -> Any:
     if response is None:
         raise WorkerLostError
     if response.error_code == commands.INVALID_BLOB_CODE:
         raise InvalidBlobError(response.result.decode())
     if response.error_code:
         raise create_error(response.error_code, response.result.decode())
-    return decode_union(response.result, result_type)
+    return decode_typed(response.result, result_type)
 
 
 class WorkerPool:

@@ -10,7 +10,7 @@ from fedvault.ledger.repair import find_movable_shards
 from fedvault.ledger.repairers import select_repairers
 from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.cache import is_in_use
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.shards.errors import describe_blob
 
 # A refusal may come from a replica that is a moment behind the peer's.
@@ -18,7 +18,7 @@ STATE_WAIT_SECONDS = 2.0
 
 
 def _find_due_repair(
-    node: Node, repairer_name: str, blob: Blob, report: DamageReport | None
+    node: NodeContext, repairer_name: str, blob: Blob, report: DamageReport | None
 ) -> Assignment | None:
     """Return this node's assignment of `blob` if the node `repairer_name` may rebuild the shard of `report`
     or, without a report, the shards that have to move.
@@ -44,7 +44,7 @@ def _find_due_repair(
     return assignment if repairer_id in select_repairers(config, entry, shard_indexes) else None
 
 
-def _may_read(node: Node, peer: Identity, blob: Blob, report: DamageReport | None) -> bool:
+def _may_read(node: NodeContext, peer: Identity, blob: Blob, report: DamageReport | None) -> bool:
     config, header = node.replica.config, blob.header
     is_current = is_in_use(blob, node.replica.state.round)
     match peer.role:
@@ -61,7 +61,7 @@ def _may_read(node: Node, peer: Identity, blob: Blob, report: DamageReport | Non
     return False
 
 
-async def authorize_read(node: Node, peer: Identity, blob: Blob, report: DamageReport | None) -> None:
+async def authorize_read(node: NodeContext, peer: Identity, blob: Blob, report: DamageReport | None) -> None:
     """Raise RefusedError unless `peer` may read `blob`.
 
     The header is the reader's claim here. A shard is served only if its shard root commits to it.
@@ -71,7 +71,7 @@ async def authorize_read(node: Node, peer: Identity, blob: Blob, report: DamageR
         raise RefusedError(f"{peer.name} may not read {describe_blob(blob.header)}")
 
 
-async def authorize_rebuild(node: Node, peer: Identity, request: RebuildShard) -> Assignment:
+async def authorize_rebuild(node: NodeContext, peer: Identity, request: RebuildShard) -> Assignment:
     """Return this node's assignment if it may rebuild that shard, and `peer` holds it; raise RefusedError."""
 
     def find_assignment() -> Assignment | None:

@@ -12,7 +12,7 @@ from contextlib import suppress
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.owner_marker import DirectoryOwner, ForeignDirectoryError, write_marker
 from fedvault.services.storage.assignments import FIRST_POSITION
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
 
 SAMPLE_SIZE = 32
@@ -20,7 +20,7 @@ SAMPLE_SIZE = 32
 MAX_DUPLICATE_COUNT = 7
 
 
-async def _identify_file_owner(node: Node, ledger: LedgerClient, key: ShardKey) -> str | None:
+async def _identify_file_owner(node: NodeContext, ledger: LedgerClient, key: ShardKey) -> str | None:
     """Return the name of the node or the foreign consortium that the file `key` belongs to, if any."""
     with suppress(DamagedShardError):
         consortium_id, _ = await asyncio.to_thread(node.files.read_metadata, key)
@@ -33,7 +33,7 @@ async def _identify_file_owner(node: Node, ledger: LedgerClient, key: ShardKey) 
     return holder.name if holder else None
 
 
-async def _check_files(node: Node, keys: list[ShardKey]) -> None:
+async def _check_files(node: NodeContext, keys: list[ShardKey]) -> None:
     replica, counts = node.replica, Counter[str]()
     async with node.connect_to_all_validators() as ledger:
         await ledger.read_barrier()
@@ -48,7 +48,7 @@ async def _check_files(node: Node, keys: list[ShardKey]) -> None:
             raise ForeignDirectoryError(node.files.directory.parent, description)
 
 
-async def adopt_directory(node: Node, owner: DirectoryOwner) -> None:
+async def adopt_directory(node: NodeContext, owner: DirectoryOwner) -> None:
     """Write the marker, or raise ForeignDirectoryError. The replica must have caught up."""
     if keys := await asyncio.to_thread(node.files.list_keys):
         await _check_files(node, random.sample(keys, min(len(keys), SAMPLE_SIZE)))

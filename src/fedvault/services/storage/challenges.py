@@ -16,7 +16,7 @@ from fedvault.remote.node_probes import (
     send_challenge,
 )
 from fedvault.services.storage.assignments import FIRST_POSITION, get_position
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
 from fedvault.shards.geometry import Geometry
 
@@ -25,7 +25,7 @@ REPORTED_VALIDATOR_COUNT = 2
 logger = logging.getLogger(__name__)
 
 
-async def verify_copy(node: Node, entry: BlobEntry, key: ShardKey) -> bool:
+async def verify_copy(node: NodeContext, entry: BlobEntry, key: ShardKey) -> bool:
     """Return whether the holder that `entry` names proves that it has every byte of the file `key`.
 
     If that file is damaged, it is no copy to compare with or to keep, and the holder's confirmation suffices.
@@ -48,7 +48,7 @@ async def verify_copy(node: Node, entry: BlobEntry, key: ShardKey) -> bool:
 class Challenger:
     """`suspects` maps each node that failed its latest probe to the blob of that probe, if it had one."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node = node
         self.suspects: dict[int, BlobEntry | None] = {}
 
@@ -83,7 +83,7 @@ class Challenger:
         node = self._node
         interval = compute_probe_interval(node.replica.config)
         await asyncio.sleep(interval * secrets.SystemRandom().uniform(0.5, 1.5))
-        await node.pacer.wait_for_turn(2**20, interval)
+        await node.pacer.wait_for_budget(2**20, interval)
         config = node.replica.config
         candidates = [
             node_id

@@ -15,7 +15,7 @@ from fedvault.ledger.repair import compute_next_generation
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.node_probes import find_confirming_holders
 from fedvault.services.storage.challenges import verify_copy
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
 
 COLLECTION_INTERVAL_SECONDS = 2.0
@@ -59,7 +59,7 @@ def decide_collection(
 
 
 class Collector:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node, self._database = node, node.database
         self._logged_holders: set[int] = set()
 
@@ -71,7 +71,7 @@ class Collector:
         A file that was assigned to this node, or that it found on its disk, has no sender.
         """
         node = self._node
-        await node.pacer.wait_for_turn(compute_file_size(entry.blob.header))
+        await node.pacer.wait_for_budget(compute_file_size(entry.blob.header))
         if await verify_copy(node, entry, key):
             return True
         is_uncommitted = key.generation > entry.generations[key.shard_index]
@@ -144,7 +144,7 @@ class Collector:
         shards = [shard for shard in queue if shard.key not in node.incoming]
         unknown = []
         for key, entry in shards:
-            await node.pacer.wait_for_turn(0)
+            await node.pacer.wait_for_budget(0)
             if node.files.get_size(key) is None:
                 if key not in node.incoming:
                     self._database.delete_unassigned(key)
@@ -155,7 +155,7 @@ class Collector:
             else:
                 unknown.append(key)
         if unknown:
-            await node.pacer.wait_for_turn(2**20)
+            await node.pacer.wait_for_budget(2**20)
             async with node.connect_to_all_validators() as ledger:
                 for key in unknown:
                     await self._check_with_ledger(ledger, key)

@@ -14,7 +14,7 @@ from fedvault.remote.hedging import compute_transfer_timeout
 from fedvault.remote.mirrors import assign_pieces
 from fedvault.remote.shard_reader import get_endpoints
 from fedvault.runtime.tasks import run_with_timeout
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.shards.geometry import Geometry
 
 LEDGER_WAIT_SECONDS = 2.0
@@ -28,7 +28,7 @@ class Mirror:
     A piece that cannot be fetched is not retried: its readers turn to the holders.
     """
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._lock = asyncio.Lock()
         self._round_number = -1
@@ -60,14 +60,14 @@ class Mirror:
 
     async def _start_downloads(self, round_number: int) -> None:
         node, config = self._node, self._node.replica.config
-        found = await run_with_timeout(
+        located = await run_with_timeout(
             node.ledger.find_record(round_number, MODEL_MEMBER), LEDGER_WAIT_SECONDS
         )
-        record = found.proof.record
+        record = located.proof.record
         assert isinstance(record, ModelRecord) and record.attested.manifest.model
         blob = record.attested.manifest.model.blob
         holders, chunk_bytes = (
-            dict(enumerate(get_endpoints(config, found.holders))),
+            dict(enumerate(get_endpoints(config, located.holders))),
             Geometry(blob.header).chunk_bytes,
         )
         self._round_number, self._pieces = round_number, {}

@@ -14,7 +14,7 @@ from fedvault.ledger.repairers import select_repairers
 from fedvault.remote.ledger_client import HEDGE_SECONDS
 from fedvault.runtime.tasks import run_with_timeout, set_stage
 from fedvault.services.storage.assignments import get_position
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 
 ADMISSION_TIMEOUT_SECONDS = 15.0
 MAX_QUERIES_PER_ORGANIZATION = 4
@@ -50,7 +50,7 @@ class MoveAdmission:
     One validator of another member than the sender suffices: a false entry costs only the sender's quota.
     """
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._query_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_QUERIES_PER_ORGANIZATION)

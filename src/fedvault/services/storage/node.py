@@ -22,7 +22,7 @@ from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.cache import ShardCache
 from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.pacer import Pacer
-from fedvault.services.storage.quota import Quota
+from fedvault.services.storage.quota import DiskQuota
 from fedvault.services.storage.read_window import WindowBuffers
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
@@ -32,7 +32,7 @@ QUERY_TIMEOUT_SECONDS = 30.0
 logger = logging.getLogger(__name__)
 
 
-class Node:
+class NodeContext:
     """`start_task` runs a coroutine until the node stops; an exception from it stops the node."""
 
     def __init__(
@@ -51,7 +51,7 @@ class Node:
         self.pool = ConnectionPool(key, load_keys=load_keys)
         self.ledger = self._create_ledger_client(self.pool)
         self.follower = LedgerFollower(self.ledger, replica)
-        self.cache, self.pacer, self.quota = ShardCache(), Pacer(), Quota(replica, files)
+        self.cache, self.pacer, self.quota = ShardCache(), Pacer(), DiskQuota(replica, files)
         self.window_buffers = WindowBuffers(replica.config.storage.code.data_shards)
         self.repair_needed = asyncio.Event()
         # Shards that are being received or written, which the collector must not touch.

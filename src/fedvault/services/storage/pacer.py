@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-QUIET_SECONDS = 0.5
+IDLE_TIMEOUT_SECONDS = 0.5
 POLL_SECONDS = 0.1
 # Round traffic that never pauses must not starve repair, so it then gets the last part of each cycle.
 MAX_PAUSE_SECONDS = 30.0
@@ -14,7 +14,7 @@ MIN_COST_BYTES = 25_000
 
 
 class Pacer:
-    """A node is busy until QUIET_SECONDS after the last sign of round traffic."""
+    """A node is busy until IDLE_TIMEOUT_SECONDS after the last sign of round traffic."""
 
     def __init__(self) -> None:
         self._busy_since = self._traffic_until = self._phase_until = 0.0
@@ -27,7 +27,7 @@ class Pacer:
         now = time.monotonic()
         if now > self._busy_until:
             self._busy_since = now
-        return now + duration + QUIET_SECONDS
+        return now + duration + IDLE_TIMEOUT_SECONDS
 
     def record_round_traffic(self, duration: float = 0.0) -> None:
         """Record traffic on this node that is expected to last `duration` seconds."""
@@ -42,7 +42,7 @@ class Pacer:
         now = time.monotonic()
         return now < self._busy_until and (now - self._busy_since) % CYCLE_SECONDS < MAX_PAUSE_SECONDS
 
-    async def wait_for_turn(self, byte_count: int, max_seconds: float = MAX_PAUSE_SECONDS) -> None:
+    async def wait_for_budget(self, byte_count: int, max_seconds: float = MAX_PAUSE_SECONDS) -> None:
         """Return when background work on `byte_count` bytes may start."""
         delay = min(max_seconds, max(byte_count, MIN_COST_BYTES) / BUSY_BYTES_PER_SECOND)
         deadline = time.monotonic() + delay

@@ -18,7 +18,7 @@ DATABASE_RESERVE_BYTES = 16 * 2**20
 UNKNOWN_FREE_BYTES = 2**50
 
 
-class Quota:
+class DiskQuota:
     """A shard counts as used from the moment that it is admitted."""
 
     def __init__(self, replica: LedgerReplica, files: ShardFiles) -> None:

@@ -13,7 +13,7 @@ from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.storage.access import authorize_read
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import MAX_CACHE_BYTES, CachedShard, is_in_use
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
@@ -33,7 +33,7 @@ def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
 
 
 class Reads:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node = node
         # A slot is held until the reply is sent, which bounds the memory that an organization can occupy.
         self._disk_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
@@ -109,7 +109,7 @@ class Reads:
         elif not is_round_traffic and peer.role == "storage":
             # The reply releases a window of this size from every source.
             window_bytes = (end - start) * geometry.data_shards
-            await node.pacer.wait_for_turn(window_bytes, MAX_REPAIR_READ_DELAY_SECONDS)
+            await node.pacer.wait_for_budget(window_bytes, MAX_REPAIR_READ_DELAY_SECONDS)
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
         is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES

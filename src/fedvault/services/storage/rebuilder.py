@@ -14,7 +14,7 @@ from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
 from fedvault.remote.hedging import NodeHealth, compute_transfer_timeout
 from fedvault.remote.shard_reader import BlobSource, ShardReader
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.read_window import ReadWindow
 from fedvault.services.storage.shard_files import ShardImage
 from fedvault.shards.codec import rebuild_stripes
@@ -27,7 +27,7 @@ class _SourceReader(ShardReader):
     """The reads of one repair. `report` authorizes them if no shard has to move."""
 
     def __init__(
-        self, node: Node, window: ReadWindow, health: NodeHealth, report: DamageReport | None
+        self, node: NodeContext, window: ReadWindow, health: NodeHealth, report: DamageReport | None
     ) -> None:
         super().__init__(node.pool, node.consortium_id, node.window_buffers)
         self._node, self._window, self.health, self._report = node, window, health, report
@@ -52,14 +52,14 @@ class _SourceReader(ShardReader):
 class Rebuilder:
     """A node's reads for repairs, which share one read window and one record of failed sources."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node, self._window, self.health = node, ReadWindow(), NodeHealth()
 
     async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
         node, geometry = self._node, Geometry(blob.header)
         timeout = compute_transfer_timeout(geometry.shard_bytes)
-        await node.pacer.wait_for_turn(geometry.shard_bytes)
+        await node.pacer.wait_for_budget(geometry.shard_bytes)
         table = await node.pool.call(holder, ReadShard(blob, shard_index, 0, 0, True), bytes, timeout=timeout)
         image = node.files.create_image(blob, shard_index, table)
         request = ReadShard(blob, shard_index, 0, geometry.stripe_count, True)
@@ -97,10 +97,10 @@ class Rebuilder:
         # The first window is one stripe, and verified: it yields the table. Every rebuilt chunk is compared
         # with the table, so later sources are hashed only to find the one at fault (journal/28).
         stripes, is_source_wrong = range(1), False
-        await node.pacer.wait_for_turn(geometry.chunk_bytes * geometry.data_shards)
+        await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
         await rebuild_window(stripes, verify_sources=True)
         while remaining := geometry.stripes[stripes.stop :]:
-            await node.pacer.wait_for_turn(geometry.chunk_bytes * geometry.data_shards)
+            await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
             stripe_count = 1 if node.pacer.is_busy else self._window.get_chunk_count(geometry.chunk_bytes)
             stripes = remaining[:stripe_count]
             if not is_source_wrong:

@@ -17,7 +17,7 @@ from fedvault.ledger.placement import rank_nodes
 from fedvault.remote.hedging import NodeHealth, compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.storage.assignments import Position, get_position
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ShardImage
 
 MAX_PENDING_RELOCATIONS = 256
@@ -33,7 +33,7 @@ logger = logging.getLogger(__name__)
 class Relocator:
     """`pending` has the relocations whose shards are durable on their new holders, until they commit."""
 
-    def __init__(self, node: Node, health: NodeHealth) -> None:
+    def __init__(self, node: NodeContext, health: NodeHealth) -> None:
         self._node, self._health = node, health
         self.pending: dict[Position, Relocation] = {}
         self.has_more_work = False
@@ -89,7 +89,7 @@ class Relocator:
         """Store `images` on new holders, queue the relocation, and return the number of shards placed."""
         moves: list[Move] = []
         failed_nodes: list[int] = []
-        await self._node.pacer.wait_for_turn(sum(len(image.data) for image in images.values()))
+        await self._node.pacer.wait_for_budget(sum(len(image.data) for image in images.values()))
         for _ in range(MAX_PLACEMENT_ATTEMPTS):
             plan = self.plan_moves(entry, failed_nodes, moves)
             targets = [(index, node_id) for index, node_id in plan.items() if index in images]
@@ -162,7 +162,7 @@ class Relocator:
             await asyncio.sleep(-time.time() % FINAL_COMMIT_INTERVAL_SECONDS)
             if not self.has_more_work or time.monotonic() + FINAL_COMMIT_INTERVAL_SECONDS / 2 > deadline:
                 break
-        await node.pacer.wait_for_turn(COMMIT_COST_BYTES)
+        await node.pacer.wait_for_budget(COMMIT_COST_BYTES)
         if batch := self._select_batch():
             remaining = await self._submit_relocations(*batch)
             # One void relocation voids its record, and a faulty repairer can outdate one in every attempt.

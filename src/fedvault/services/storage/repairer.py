@@ -12,13 +12,13 @@ from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.state import BlobEntry
 from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, Assignment, Position
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.read_window import MAX_CONCURRENT_READERS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
+from fedvault.services.storage.repairer_election import MAX_TURN_SECONDS, RepairerElection
 from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.shard_files import compute_file_size
-from fedvault.services.storage.turns import MAX_TURN_SECONDS, Turns
 from fedvault.shards.errors import InvalidBlobError
 
 # One more than may read, so that the upload of one blob overlaps with the reads of the next.
@@ -43,12 +43,12 @@ logger = logging.getLogger(__name__)
 
 
 class Repairer:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node, self._database = node, node.database
         self.rebuilder = Rebuilder(node)
         self.relocator = Relocator(node, self.rebuilder.health)
         self.restorer = Restorer(node, self.rebuilder)
-        self._turns = Turns(node)
+        self._election = RepairerElection(node)
         self._running: set[Position] = set()
         self._job_ended = asyncio.Event()
         self._planned_digest = b""
@@ -78,7 +78,7 @@ class Repairer:
             if now > first_time + REPEATED_CHANGE_SECONDS:
                 first_time = self._first_change_times[owner] = now
             if now < first_time + CHANGE_BURST_SECONDS:
-                self._turns.restart()
+                self._election.restart()
                 if state != "active":
                     self._declaration_time = now
 
@@ -105,7 +105,7 @@ class Repairer:
         node = self._node
         self._config_changed.clear()
         if not self._planned_digest:
-            self._turns.restart()
+            self._election.restart()
         self._planned_digest, position = node.replica.state.config_digest, FIRST_POSITION
         self._failing_since = None
         has_inactive_node = any(item.state != "active" for item in node.replica.config.nodes.values())
@@ -118,7 +118,7 @@ class Repairer:
                 position = page[-1].position
                 node.repair_needed.set()
                 await asyncio.sleep(0)
-                await node.pacer.wait_for_turn(0)
+                await node.pacer.wait_for_budget(0)
             self._pass_outdated.set()
         node.repair_needed.set()
         await self._config_changed.wait()
@@ -161,7 +161,7 @@ class Repairer:
     async def _repair_blob(self, assignment: Assignment) -> None:
         node, entry, start_time = self._node, assignment.entry, time.monotonic()
         await self._wait_for_declarations(entry)
-        is_own_turn = self._turns.is_own_turn(entry)
+        is_own_turn = self._election.is_own_turn(entry)
         movable = list(self.relocator.plan_moves(entry)) if is_own_turn else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
         if not movable and not in_place:
@@ -211,7 +211,9 @@ class Repairer:
             or assignment.retry_at > time.time()
         ):
             return False
-        is_responsible = self._is_repairable_in_place(assignment) or self._turns.is_own_turn(assignment.entry)
+        is_responsible = self._is_repairable_in_place(assignment) or self._election.is_own_turn(
+            assignment.entry
+        )
         # Unreadable blobs are first in the queue, so attempts at them would starve the others.
         return is_responsible and self._node.has_enough_sources(assignment.entry)
 
@@ -245,7 +247,7 @@ class Repairer:
                     return
             last = page[-1]
             await asyncio.sleep(0)
-            await node.pacer.wait_for_turn(0)
+            await node.pacer.wait_for_budget(0)
         if last is None:
             self._failing_since = None
         await wait_at_most(self._pass_outdated.wait(), scan_seconds / MAX_SCAN_CPU_FRACTION)

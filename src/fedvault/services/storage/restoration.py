@@ -16,7 +16,7 @@ from fedvault.network.server import Reply
 from fedvault.remote.hedging import compute_transfer_timeout
 from fedvault.services.storage.access import authorize_rebuild
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.pacer import BUSY_BYTES_PER_SECOND, MAX_PAUSE_SECONDS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.shard_files import ShardImage
@@ -28,7 +28,7 @@ from fedvault.shards.hashes import verify_chunks
 class Restorer:
     """Both sides of RebuildShard: it obtains this node's damaged shards, and rebuilds those of others."""
 
-    def __init__(self, node: Node, rebuilder: Rebuilder) -> None:
+    def __init__(self, node: NodeContext, rebuilder: Rebuilder) -> None:
         self._node, self._rebuilder = node, rebuilder
         # The member with the least total is asked next, so a slow one gets only an equal share of the time.
         self._waited_seconds: defaultdict[str, float] = defaultdict(float)

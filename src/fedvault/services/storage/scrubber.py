@@ -12,7 +12,7 @@ from fedvault.formats.encoding import decode
 from fedvault.formats.storage_requests import RunScrub, ScrubReport
 from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.assignments import FIRST_POSITION, Assignment, Position
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, DamagedShardError, compute_file_size
 from fedvault.shards.geometry import Geometry
 
@@ -30,7 +30,7 @@ RECONNECT_SECONDS = 3.0
 
 
 class Scrubber:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node, self._database = node, node.database
         self.is_inventory_complete = asyncio.Event()
         self._report: ScrubReport | None = None
@@ -54,7 +54,7 @@ class Scrubber:
     async def _check_inventory(self) -> None:
         for bucket in reversed(range(self._node.replica.state.round.number // ROUNDS_PER_BUCKET + 1)):
             await self._check_bucket(bucket)
-            await self._node.pacer.wait_for_turn(0)
+            await self._node.pacer.wait_for_budget(0)
         self.is_inventory_complete.set()
 
     async def run_inventory(self) -> None:
@@ -73,7 +73,7 @@ class Scrubber:
         try:
             for first_stripe in geometry.stripes[::step]:
                 stripes = geometry.stripes[first_stripe : first_stripe + step]
-                await node.pacer.wait_for_turn(len(stripes) * geometry.chunk_bytes)
+                await node.pacer.wait_for_budget(len(stripes) * geometry.chunk_bytes)
                 await node.read_shard(blob, assignment.key, stripes)
         except DamagedShardError:
             return False

@@ -18,7 +18,7 @@ from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.follower import LAZY_INTERVAL_SECONDS
 from fedvault.services.storage.mirror import Mirror
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer import Repairer
 from fedvault.services.storage.scrubber import Scrubber
@@ -48,7 +48,7 @@ async def repeat_step(step: Callable[[], Awaitable[None]]) -> None:
 
 
 class StorageServer:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._is_ready = asyncio.Event()
         self._uploads, self._reads, self._mirror = Uploads(node), Reads(node), Mirror(node)
@@ -138,7 +138,7 @@ class StorageServer:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key)
         match request:
-            case storage.AnnounceUpload():
+            case storage.PauseRepair():
                 self._record_announcement(peer)
                 return None
             case ReadShard():

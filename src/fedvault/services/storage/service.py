@@ -16,7 +16,7 @@ from fedvault.services.lifecycle import ServiceOptions
 from fedvault.services.owner_marker import ForeignDirectoryError, check_marker
 from fedvault.services.storage.adoption import adopt_directory
 from fedvault.services.storage.assignments import AssignmentDatabase, discard_database
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
 from fedvault.services.storage.shard_files import ShardFiles
@@ -36,7 +36,7 @@ def _get_endpoint(replica: LedgerReplica) -> Endpoint | None:
     return None if replica.node_id is None else replica.config.nodes[replica.node_id].endpoint
 
 
-async def _catch_up(node: Node) -> None:
+async def _catch_up(node: NodeContext) -> None:
     """An old disk looks like an intact one, so every start catches up past a read barrier."""
     while True:
         try:
@@ -53,7 +53,7 @@ async def _catch_up(node: Node) -> None:
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
-async def _adopt_unmarked_directory(options: ServiceOptions, node: Node) -> None:
+async def _adopt_unmarked_directory(options: ServiceOptions, node: NodeContext) -> None:
     while not check_marker(options.data_directory, options.directory_owner):
         try:
             return await adopt_directory(node, options.directory_owner)
@@ -66,7 +66,7 @@ async def _adopt_unmarked_directory(options: ServiceOptions, node: Node) -> None
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
-async def _serve(options: ServiceOptions, node: Node) -> None:
+async def _serve(options: ServiceOptions, node: NodeContext) -> None:
     storage_server, replica = StorageServer(node), node.replica
     endpoint = _get_endpoint(replica)
     ledger_changed = asyncio.Event()
@@ -119,7 +119,7 @@ async def _run_once(options: ServiceOptions) -> None:
         key = home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
         load_keys = partial(home.load_signing_keys, options.key_name)
         async with open_task_group() as group:
-            await _serve(options, Node(home.name, key, replica, files, group.create_task, load_keys))
+            await _serve(options, NodeContext(home.name, key, replica, files, group.create_task, load_keys))
 
 
 async def run_storage_node(options: ServiceOptions) -> None:

@@ -19,7 +19,7 @@ from fedvault.services.storage.access import STATE_WAIT_SECONDS
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import CachedShard
 from fedvault.services.storage.move_admission import MoveAdmission
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.quota import Purpose
 from fedvault.services.storage.shard_files import ShardImage, ShardKey, compute_file_size
 from fedvault.shards.errors import ShardHashError
@@ -60,7 +60,7 @@ def _get_account(peer: Identity, purpose: Purpose) -> str:
 
 
 class Uploads:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: NodeContext) -> None:
         self._node, self._replica = node, node.replica
         self._move_admission = MoveAdmission(node)
         # By the id of the body buffer, which the server passes back.
@@ -209,7 +209,7 @@ class Uploads:
             if upload.purpose == "update" and self._upload_counts.total() == 1:
                 # The model's shard may come next, and every trainer would wait for its page faults.
                 size = len(image.contents)
-                asyncio.get_running_loop().run_in_executor(None, node.files.buffers.prepare_spare, size)
+                asyncio.get_running_loop().run_in_executor(None, node.files.buffers.preallocate_buffer, size)
             return node.sign_receipt(upload.claim)
         finally:
             self.end_upload(body)

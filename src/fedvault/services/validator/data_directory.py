@@ -16,7 +16,7 @@ from fedvault.services.owner_marker import ForeignDirectoryError, check_role
 from fedvault.services.validator.vote_log import VoteLog
 
 DATABASE_NAME = "ledger.sqlite"
-RECOVERY_ORDER_NAME = "recovery.json"
+RECOVERY_REQUEST_NAME = "recovery.json"
 
 logger = logging.getLogger(__name__)
 
@@ -56,22 +56,22 @@ def discard_database(data_directory: Path) -> None:
     sync_directory(data_directory)
 
 
-def order_recovery(data_directory: Path, absent_members: Iterable[str] = ()) -> None:
+def write_recovery_request(data_directory: Path, absent_members: Iterable[str] = ()) -> None:
     """Let the stopped validator create a vote log at its next start, without a quorum that can vote.
 
     This is for the loss of more than f logs only. It waits for every validator but `absent_members`.
     """
     with lock_directory(data_directory):
         check_role(data_directory, "validator")
-        write_json_file(data_directory / RECOVERY_ORDER_NAME, sorted(absent_members))
+        write_json_file(data_directory / RECOVERY_REQUEST_NAME, sorted(absent_members))
 
 
-def read_recovery_order(data_directory: Path) -> frozenset[str] | None:
-    path = data_directory / RECOVERY_ORDER_NAME
+def read_recovery_request(data_directory: Path) -> frozenset[str] | None:
+    path = data_directory / RECOVERY_REQUEST_NAME
     return frozenset(read_json_file(path, list[str])) if path.exists() else None
 
 
-def remove_recovery_order(data_directory: Path) -> None:
+def remove_recovery_request(data_directory: Path) -> None:
     """An order is used at most once: it must not apply to a later loss."""
-    (data_directory / RECOVERY_ORDER_NAME).unlink(missing_ok=True)
+    (data_directory / RECOVERY_REQUEST_NAME).unlink(missing_ok=True)
     sync_directory(data_directory)

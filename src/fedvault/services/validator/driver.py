@@ -11,7 +11,7 @@ from fedvault.consensus.events import BarrierRequested, Event, PeerDisconnected,
 from fedvault.consensus.replica import Replica
 from fedvault.errors import FedvaultError
 from fedvault.formats.records import Record, compute_record_digest
-from fedvault.services.validator.data_directory import remove_recovery_order
+from fedvault.services.validator.data_directory import remove_recovery_request
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.vote_log import VoteLog
 
@@ -107,7 +107,7 @@ class ReplicaDriver:
                         await asyncio.sleep(0)
                     self._log.append(entries)
                 case effects.CreateLog(entries):
-                    remove_recovery_order(self._log.path.parent)
+                    remove_recovery_request(self._log.path.parent)
                     self._log.replace(entries)
                 case effects.DiscardLog():
                     logger.error("discarding %s: it lacks a vote that this validator sent", self._log.path)

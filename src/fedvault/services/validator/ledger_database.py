@@ -10,7 +10,7 @@ import msgspec
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.blocks import Block, EpochProof, Header
-from fedvault.formats.encoding import decode, decode_union, encode
+from fedvault.formats.encoding import decode, decode_typed, encode
 from fedvault.runtime.files import create_empty_file
 
 FORMAT_VERSION = 1
@@ -151,7 +151,7 @@ class LedgerDatabase:
             "SELECT height, data FROM blocks WHERE first_index <= ? ORDER BY first_index DESC, height DESC"
         )
         for _, data in self._read_rows(f"{query} LIMIT 1", ledger_index):
-            header: Header = decode_union(data, tuple[Header, msgspec.Raw])[0]
+            header: Header = decode_typed(data, tuple[Header, msgspec.Raw])[0]
             if 0 <= ledger_index - header.first_index < header.record_count:
                 return header.height
         raise CorruptDatabaseError(f"{self.path}: no block holds the committed ledger_index={ledger_index}")

@@ -81,7 +81,7 @@ class LedgerQueries:
                     raise UnavailableError(f"the validator has fewer than {record_count} records")
                 return self._run_query(query, record_count)
 
-    async def _find_record(self, request: requests.FindRecord) -> requests.FoundRecord | None:
+    async def _find_record(self, request: requests.FindRecord) -> requests.LocatedRecord | None:
         ledger, round_number = self.ledger, request.round_number
 
         def is_decided() -> bool:
@@ -99,7 +99,7 @@ class LedgerQueries:
         if ledger_index is None:
             return None
         proof = prover.create_record_proof(ledger, ledger_index, request.epoch)
-        return requests.FoundRecord(proof, entry.holders if entry else ())
+        return requests.LocatedRecord(proof, entry.holders if entry else ())
 
     def _read_group_keys(self, query: requests.GroupKeyQuery) -> list[Raw]:
         rows, byte_count = [], 0

@@ -12,7 +12,7 @@ from pathlib import Path
 from fedvault.consensus.events import MessageReceived
 from fedvault.consensus.messages import Envelope
 from fedvault.consensus.replica import Replica
-from fedvault.consensus.settings import Settings
+from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.signatures import SigningKey
@@ -61,9 +61,11 @@ def initialize_validator(home: Home, data_directory: Path) -> None:
         log.replace([])
 
 
-async def run_validator(options: ServiceOptions, settings: Settings | None = None) -> None:
+async def run_validator(options: ServiceOptions, settings: ReplicaSettings | None = None) -> None:
     """Run until cancelled. A new key or address, or a corrupt database, restarts the replica."""
-    settings = settings or Settings(votes_through_leader=os.environ.get(VOTES_THROUGH_LEADER_VARIABLE) == "1")
+    settings = settings or ReplicaSettings(
+        votes_through_leader=os.environ.get(VOTES_THROUGH_LEADER_VARIABLE) == "1"
+    )
     corrupt_count = 0
     with lock_directory(options.data_directory):
         if not check_marker(options.data_directory, options.directory_owner):
@@ -103,13 +105,15 @@ def _adopt_directory(options: ServiceOptions) -> None:
 class Validator:
     """One replica with its server and connections."""
 
-    def __init__(self, options: ServiceOptions, settings: Settings, ledger: Ledger, log: VoteLog) -> None:
+    def __init__(
+        self, options: ServiceOptions, settings: ReplicaSettings, ledger: Ledger, log: VoteLog
+    ) -> None:
         self._options, self._ledger = options, ledger
         self._signing_key, self._address = self._select_identity()
         log_entries = files.load_vote_log(log)
         if log_entries is not None:
-            files.remove_recovery_order(options.data_directory)
-        absentees = files.read_recovery_order(options.data_directory)
+            files.remove_recovery_request(options.data_directory)
+        offline_members = files.read_recovery_request(options.data_directory)
         self._replica = Replica(
             ledger,
             self._signing_key,
@@ -117,7 +121,7 @@ class Validator:
             secrets.token_bytes(32),
             get_time_ms(),
             settings,
-            absentees,
+            offline_members,
         )
         self._config = self._identity_config = ledger.head.config
         self._peers = Peers(self._signing_key)

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from fedvault.consensus.log_entries import LogEntry, compact_entries
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
-from fedvault.formats.encoding import decode_union, encode
+from fedvault.formats.encoding import decode_typed, encode
 from fedvault.formats.sizes import divide_rounding_up
 from fedvault.runtime.files import find_unused_path, sync_directory, write_file
 
@@ -85,7 +85,7 @@ def _decode_log(data: bytes) -> list[LogEntry]:
                 raise IntegrityError(f"the frame at sector {first_sector} is incomplete")
             break
         try:
-            entries += decode_union(b"".join(payloads)[:length], list[LogEntry])
+            entries += decode_typed(b"".join(payloads)[:length], list[LogEntry])
         except InvalidInputError as error:
             # Every checksum matched, so the frame is as it was written.
             message = f"another release wrote the frame at sector {first_sector} of {VOTE_LOG_NAME}: {error}"

@@ -13,8 +13,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 from fedvault.formats.config import Endpoint
-from fedvault.services.aggregator.context import Context
-from fedvault.services.aggregator.messages import ReportBusy
+from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.messages import AggregatorHeartbeat
 
 # With "1", no aggregator is a standby. The loss of one then delays no round, but a burst on shared hardware
 # takes longer (journal/05). Turn it on if each aggregator has its own machine and the storage nodes' links
@@ -23,14 +23,14 @@ ALL_ACTIVE_VARIABLE = "FEDVAULT_ALL_AGGREGATORS_ACTIVE"
 
 REPORT_INTERVAL_SECONDS = 0.1
 REPORT_TIMEOUT_SECONDS = 0.5
-OPEN_SILENCE_SECONDS = 3.0
-CLOSED_SILENCE_SECONDS = 0.6
+OPEN_HEARTBEAT_TIMEOUT_SECONDS = 3.0
+CLOSED_HEARTBEAT_TIMEOUT_SECONDS = 0.6
 
 
-class Duty:
+class StandbyPolicy:
     """For one round."""
 
-    def __init__(self, context: Context, closed: asyncio.Event) -> None:
+    def __init__(self, context: AggregatorContext, closed: asyncio.Event) -> None:
         self._context, self._closed = context, closed
         self._announcement_time = time.monotonic()
         self._close_time: float | None = None
@@ -76,7 +76,7 @@ class Duty:
         is_later = False
         for name, endpoint in self._get_endpoints().items():
             if is_later:
-                self._context.pool.notify(endpoint, ReportBusy(self._is_reporting))
+                self._context.pool.notify(endpoint, AggregatorHeartbeat(self._is_reporting))
             is_later = is_later or name == self._context.home.name
         if self._is_reporting:
             asyncio.get_running_loop().call_later(REPORT_INTERVAL_SECONDS, self._send_reports)
@@ -91,14 +91,14 @@ class Duty:
         finally:
             self._job_count -= 1
 
-    async def wait_for_silence(self, names: Sequence[str], silence_seconds: float) -> None:
-        """Return once none of `names` has reported for `silence_seconds`, counted from this call."""
+    async def wait_for_heartbeat_timeout(self, names: Sequence[str], timeout_seconds: float) -> None:
+        """Return once none of `names` has reported for `timeout_seconds`, counted from this call."""
         last_time = time.monotonic()
-        while (remaining := last_time + silence_seconds - time.monotonic()) > 0:
+        while (remaining := last_time + timeout_seconds - time.monotonic()) > 0:
             await asyncio.sleep(remaining)
             last_time = max([last_time, *(self._busy_times.get(name, 0.0) for name in names)])
 
-    async def wait_for_turn(self) -> None:
+    async def wait_for_activation(self) -> None:
         while not self.is_active:
             report_time = min(self._busy_times.get(name, 0.0) for name in self._list_active())
             busy_time = max(report_time, self._announcement_time)
@@ -106,8 +106,8 @@ class Duty:
             if self._closed.is_set():
                 self._close_time = self._close_time or now
             if (
-                now - busy_time > OPEN_SILENCE_SECONDS
-                or now - max(busy_time, self._close_time or now) > CLOSED_SILENCE_SECONDS
+                now - busy_time > OPEN_HEARTBEAT_TIMEOUT_SECONDS
+                or now - max(busy_time, self._close_time or now) > CLOSED_HEARTBEAT_TIMEOUT_SECONDS
             ):
                 return
             await asyncio.sleep(REPORT_INTERVAL_SECONDS)

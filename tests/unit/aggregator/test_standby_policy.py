@@ -5,18 +5,18 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.services.aggregator import duty
-from fedvault.services.aggregator.messages import ReportBusy
+from fedvault.services.aggregator import standby_policy
+from fedvault.services.aggregator.messages import AggregatorHeartbeat
 
 NAMES = ["a", "b", "c", "d", "e"]
-LATE_SECONDS = duty.REPORT_TIMEOUT_SECONDS + 0.01
+LATE_SECONDS = standby_policy.REPORT_TIMEOUT_SECONDS + 0.01
 
 
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(now=100.0)
-    monkeypatch.setattr(duty, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    monkeypatch.delenv(duty.ALL_ACTIVE_VARIABLE, raising=False)
+    monkeypatch.setattr(standby_policy, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.delenv(standby_policy.ALL_ACTIVE_VARIABLE, raising=False)
     return clock
 
 
@@ -28,7 +28,7 @@ def create_duty(own_name, notify=None):
         ledger=SimpleNamespace(head=SimpleNamespace(config=config)),
         pool=SimpleNamespace(is_down=lambda endpoint: False, notify=notify),
     )
-    return duty.Duty(context, asyncio.Event())
+    return standby_policy.StandbyPolicy(context, asyncio.Event())
 
 
 def report(standbys, senders, is_busy=True):
@@ -73,4 +73,4 @@ def test_later_aggregators_get_a_last_report_after_the_last_job(clock):
             pass
         return [await reports.get(), await reports.get()]
 
-    assert asyncio.run(run_job()) == [("e", ReportBusy(True)), ("e", ReportBusy(False))]
+    assert asyncio.run(run_job()) == [("e", AggregatorHeartbeat(True)), ("e", AggregatorHeartbeat(False))]

@@ -15,7 +15,7 @@ from fedvault.formats.state import BlobEntry
 from fedvault.ledger import repair
 from fedvault.ledger.repairers import select_repairers
 from fedvault.remote.node_probes import probe_node
-from fedvault.services.storage.node import Node
+from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.pacer import CYCLE_SECONDS
 
 # A correct repairer commits at least once in each of the pacer's cycles.
@@ -55,8 +55,8 @@ def order_repairers(config: Config, entry: BlobEntry) -> list[int]:
     return sorted(repairers, key=lambda node_id: config.node_owners[node_id].name == recipient)
 
 
-class Turns:
-    def __init__(self, node: Node) -> None:
+class RepairerElection:
+    def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._start_time = time.monotonic()
         self._progress_times: dict[int, float] = {}
@@ -76,7 +76,7 @@ class Turns:
 
     async def _probe_node(self, node_id: int) -> None:
         node, is_ready = self._node, True
-        await node.pacer.wait_for_turn(PROBE_COST_BYTES)
+        await node.pacer.wait_for_budget(PROBE_COST_BYTES)
         try:
             await probe_node(node.pool, node.consortium_id, node.replica.config.nodes[node_id])
         except FedvaultError:
