@@ -6,7 +6,6 @@ import threading
 from blake3 import blake3
 
 from fedvault.adapters.reader import build_payload
-from fedvault.client.blob_reads import locate_blob
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.config import GROUPS
 from fedvault.formats.encoding import Tag
@@ -17,6 +16,7 @@ from fedvault.home.identity import create_auditor_home
 from fedvault.local_cluster.creation import create_local_member, list_processes
 from fedvault.local_cluster.synthetic import generate_update
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import iterate_group_keys
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until

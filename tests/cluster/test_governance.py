@@ -9,7 +9,6 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from fedvault import Client
-from fedvault.client.blob_reads import locate_blob
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.governance import SetKey
@@ -19,6 +18,7 @@ from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import list_endpoints
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.local_cluster.directory import Process
+from fedvault.remote.blob_lookup import locate_blob
 from tests.cluster.governance_support import create_newcomer, execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 

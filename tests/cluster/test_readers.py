@@ -5,12 +5,12 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from fedvault.client.blob_reads import locate_blob
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.home.directory import Home
 from fedvault.home.identity import _write_public_file, create_member_home
 from fedvault.local_cluster.creation import list_processes
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import Keyring
 from tests.cluster.governance_support import (
     complete_key_rotation,

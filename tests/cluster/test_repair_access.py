@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from fedvault.client.blob_reads import locate_blob
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Receipt
 from fedvault.formats.encoding import Tag
@@ -16,6 +15,7 @@ from fedvault.formats.storage_requests import (
 )
 from fedvault.ledger.repair import create_move_claim
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.loop import run_event_loop
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.messages import RelayShard

@@ -124,8 +124,8 @@ def _decode_canonical(data: bytes, value_type: type[T], subject: str) -> T:
 def read_versioned_file(path: Path, magic: bytes, value_type: type[T]) -> T:
     """Return the value that follows the line `magic`, which names the format and its version."""
     with open_regular_file(path) as file:
-        if (found := file.read(len(magic))) != magic:
-            raise CheckError(Check.FORMAT, f"{path} starts with {found!r}, expected {magic!r}")
+        if (actual := file.read(len(magic))) != magic:
+            raise CheckError(Check.FORMAT, f"{path} starts with {actual!r}, expected {magic!r}")
         data = file.read(MAX_PROOF_BYTES + 1)
     if len(data) > MAX_PROOF_BYTES:
         raise CheckError(Check.FORMAT, f"{path} has more than {MAX_PROOF_BYTES} bytes")
@@ -175,10 +175,10 @@ def verify_file_list(directory: Path, fingerprints: Collection[bytes]) -> None:
     expected = {PROOF_FILE_NAME, BLOCKS_FILE_NAME, *map(get_payload_name, fingerprints)}
     if fingerprints:
         expected.add(f"{PAYLOAD_DIRECTORY_NAME}/")
-    found = _list_entries(directory)
-    if missing := expected - found:
+    actual = _list_entries(directory)
+    if missing := expected - actual:
         raise CheckError(Check.FILES, f"the bundle lacks {min(missing)!r}")
-    if unexpected := found - expected:
+    if unexpected := actual - expected:
         raise CheckError(Check.FILES, f"{min(unexpected)!r} is not part of the bundle")
     for name in map(get_payload_name, fingerprints):
         if not (directory / name).is_file():

@@ -189,17 +189,17 @@ def verify_model_layout(key: tuple[int, str], matches_layout: bool) -> None:
 
 def _verify_exclusions(manifest: Manifest, expected: Outcome) -> list[ExclusionReport]:
     claimed = {item.member: item.reason for item in manifest.excluded}
-    found = {item.member: item.reason for item in expected.excluded}
-    for member in sorted(claimed.keys() | found.keys()):
-        if claimed.get(member) != found.get(member):
+    recomputed = {item.member: item.reason for item in expected.excluded}
+    for member in sorted(claimed.keys() | recomputed.keys()):
+        if claimed.get(member) != recomputed.get(member):
             raise CheckError(
                 Check.EXCLUSIONS,
-                f"{_describe_payload((manifest.round_number, member))} is {found.get(member, 'valid')}, "
+                f"{_describe_payload((manifest.round_number, member))} is {recomputed.get(member, 'valid')}, "
                 f"but the manifest has it as {claimed.get(member, 'an input')}",
             )
     return [
         ExclusionReport(member, reason, "attested" if reason in ATTESTED_REASONS else "verified")
-        for member, reason in found.items()
+        for member, reason in recomputed.items()
     ]
 
 

@@ -1,10 +1,9 @@
 """Verified reads of updates and models."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
 
 from blake3 import blake3
 
@@ -16,11 +15,12 @@ from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
-from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.retractions import find_rollback_index
-from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.blob_lookup import find_certified, locate_blob
+from fedvault.remote.keyring import try_content_keys
+from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.mirrors import READ_WINDOW_BYTES, assign_pieces
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
 from fedvault.runtime.tasks import set_stage, start_tasks
@@ -28,54 +28,10 @@ from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
 
-T = TypeVar("T")
-
-ABSENCE_CHECK_SECONDS = 0.2
 READ_RETRY_SECONDS = 0.5
 # Below either, the holders send a model to every member in less time than a mirror's extra hop takes.
 MIN_MIRRORED_BYTES_PER_HOLDER = 30 * 10**6
 MIN_MIRRORED_MODELS_PER_HOLDER = 1.5
-
-
-async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> tuple[Head, BlobEntry]:
-    """Return the blob's entry after a read barrier; raise RefusedError if it is not certified."""
-    head = await ledger.read_barrier()
-    entry = await ledger.run_query(requests.BlobQuery(round_number, member), BlobEntry | None, head)
-    if entry is None:
-        subject = "model" if member == MODEL_MEMBER else f"certified update of {member!r}"
-        message, current = f"round {round_number} has no {subject}", head.state.round.number
-        if round_number > current:
-            message += f": it has not opened, and the current round is {current}"
-        elif round_number == current and member == MODEL_MEMBER:
-            message += " yet: wait for its end with `model get --wait` or wait_for_model"
-        raise RefusedError(message, "not_found")
-    return head, entry
-
-
-async def _raise_if_absent(ledger: LedgerClient, round_number: int, member: str, wait: bool) -> None:
-    await asyncio.sleep(ABSENCE_CHECK_SECONDS)
-    if wait:
-        await ledger.wait_for_head(min_round=round_number + 1)
-        await asyncio.sleep(ABSENCE_CHECK_SECONDS)
-    await locate_blob(ledger, round_number, member)
-
-
-async def find_certified(
-    ledger: LedgerClient, round_number: int, member: str, wait: bool = False
-) -> requests.LocatedRecord:
-    """Return the proven record of an update or model, with `wait` as soon as it commits.
-
-    A proof needs no quorum. Without one, a read barrier decides that the record does not exist.
-    """
-    set_stage(f"waiting for round {round_number} to end" if wait else "reading the ledger")
-    async with (
-        start_tasks(ledger.find_record(round_number, member)) as (search,),
-        start_tasks(_raise_if_absent(ledger, round_number, member, wait)) as (absence,),
-    ):
-        await asyncio.wait([search, absence], return_when=asyncio.FIRST_COMPLETED)
-        if not search.done():
-            absence.result()
-        return await search
 
 
 async def _read_once(
@@ -145,14 +101,6 @@ async def _read_payload(
             set_stage(f"retrying: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS if is_located else 0)
             is_located = True
-
-
-async def try_content_keys(content_keys: Sequence[bytes], read: Callable[[bytes], Awaitable[T]]) -> T:
-    """Return the first result of `read(key)`. Raise InvalidBlobError if it does so for every key."""
-    for content_key in content_keys[:-1]:
-        with suppress(InvalidBlobError):
-            return await read(content_key)
-    return await read(content_keys[-1])
 
 
 async def read_model_payload(

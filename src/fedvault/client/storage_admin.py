@@ -6,13 +6,13 @@ from contextlib import suppress
 
 import msgspec
 
-from fedvault.client.blob_reads import locate_blob
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.config import Config, Endpoint, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeState, NodeStateChange, NodeStateRecord
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import gather_all, set_stage
 

@@ -9,7 +9,6 @@ from typing import Any
 from blake3 import blake3
 
 from fedvault.client import results
-from fedvault.client.blob_reads import find_certified
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
 from fedvault.client.lineage import Origin, check_lineage
 from fedvault.client.session import Session
@@ -26,6 +25,7 @@ from fedvault.home.signing_log import read_reserved_fingerprint, reserve_round
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger import authorization
 from fedvault.ledger.retractions import find_revocation_index
+from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.remote.send_queue import SendQueue

@@ -90,7 +90,7 @@ class ReserveRound(Struct, frozen=True, tag="reserve_round"):
 
 
 class FindRecord(Struct, frozen=True, tag="find_record"):
-    """Reply: LocatedRecord of the update or, for MODEL_MEMBER, of the record that ended the round; or None."""
+    """Reply: LocatedRecord of the update or, for MODEL_MEMBER, of the round's last record; or None."""
 
     round_number: Unsigned
     member: Name

@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedvault.client.blob_reads import locate_blob
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
@@ -16,6 +15,7 @@ from fedvault.governance.descriptions import get_parameters
 from fedvault.governance.own_keys import NewKey
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import LedgerClient
 
 

@@ -1,4 +1,4 @@
-"""`python -m fedvault.local_cluster.launcher DIRECTORY ROLE LOCK` starts the processes named on standard input.
+"""`python -m fedvault.local_cluster.launcher DIRECTORY ROLE LOCK` starts the processes named on stdin.
 
 It imports the role's modules once and forks for each process, which saves their import time and lets them
 share those pages. Its output ends once every child holds its process lock. LOCK is the descriptor from

@@ -1,7 +1,9 @@
 """The group secrets that a home's decryption keys open, and the content keys that follow from them."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -15,6 +17,9 @@ from fedvault.ledger.readers import list_entitled_readers
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
 from fedvault.shards import keys
+from fedvault.shards.errors import InvalidBlobError
+
+T = TypeVar("T")
 
 
 async def fetch_group_key(ledger: LedgerClient, head: Head, key_id: KeyId) -> GroupKey:
@@ -42,6 +47,14 @@ async def read_upgraded_head(ledger: LedgerClient) -> Head:
         set_stage("waiting for the validators to upgrade the ledger", "unavailable")
         head = await ledger.wait_for_head(head.header.height + 1)
     return head
+
+
+async def try_content_keys(content_keys: Sequence[bytes], read: Callable[[bytes], Awaitable[T]]) -> T:
+    """Return the first result of `read(key)`. Raise InvalidBlobError if it does so for every key."""
+    for content_key in content_keys[:-1]:
+        with suppress(InvalidBlobError):
+            return await read(content_key)
+    return await read(content_keys[-1])
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,10 +16,11 @@ from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.online.readers import PayloadKey, Readers
 from fedvault.audit.rounds import list_payloads
 from fedvault.audit.verify import derive_rounds
-from fedvault.client import blob_reads, ledger_reads
+from fedvault.client import ledger_reads
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import CommitProof, Header, RecordProof
+from fedvault.remote import blob_lookup
 
 
 def _write_blocks(
@@ -111,7 +112,7 @@ def _write_record(cluster: LiveCluster, proof: RecordProof, output_file: Path) -
 def export_certificate(cluster: LiveCluster, round_number: int, member: str | None, output_file: Path) -> int:
     """Write the certificate of a member's update or, without `member`, of the round's model."""
     subject = MODEL_MEMBER if member is None else member
-    located = cluster.run(blob_reads.find_certified(cluster.ledger, round_number, subject))
+    located = cluster.run(blob_lookup.find_certified(cluster.ledger, round_number, subject))
     return _write_record(cluster, located.proof, output_file)
 
 

@@ -8,7 +8,7 @@ from fedvault.audit.chain import ChainReplay, verify_opening
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.records import list_submit_signatures
 from fedvault.audit.reports import ImpactReport, SignatureReport
-from fedvault.client import blob_reads, ledger_reads
+from fedvault.client import ledger_reads
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -18,6 +18,7 @@ from fedvault.formats.records import get_record_kind, get_record_subject
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import Manifest
+from fedvault.remote import blob_lookup
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
 
@@ -50,7 +51,7 @@ async def _fetch_manifest(ledger: LedgerClient, head: Head, round_number: int) -
 def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> ImpactReport:
     """List every certified model that descends from the update, as of the call."""
     ledger = cluster.ledger
-    head, entry = cluster.run(blob_reads.locate_blob(ledger, round_number, member))
+    head, entry = cluster.run(blob_lookup.locate_blob(ledger, round_number, member))
     current = head.state.round
     rounds: list[int] = []
     fingerprints: set[bytes] = set()

@@ -24,6 +24,7 @@ from fedvault.errors import IntegrityError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.round_records import ModelRecord
 from fedvault.home.directory import Home
+from fedvault.remote import blob_lookup
 from fedvault.runtime.worker_processes import initialize_worker
 
 T = TypeVar("T")
@@ -39,7 +40,7 @@ async def _read_payload(session: Session, key: PayloadKey) -> tuple[PayloadKey, 
     round_number, member = key
     if member != MODEL_MEMBER:
         return key, (await blob_reads.fetch_update(session, round_number, member)).payload
-    located = await blob_reads.find_certified(session.ledger, round_number, MODEL_MEMBER)
+    located = await blob_lookup.find_certified(session.ledger, round_number, MODEL_MEMBER)
     record = located.proof.record
     if not isinstance(record, ModelRecord) or (model := record.attested.manifest.model) is None:
         raise IntegrityError(f"round {round_number} is named as a parent, but has no model")

@@ -19,7 +19,6 @@ from fedvault.audit.verify import verify_export
 from fedvault.cli.demo.workers import kill_workers, run_member, start_workers
 from fedvault.cli.output import escape_text, format_bytes, is_json_mode, show_progress
 from fedvault.client.api import Client
-from fedvault.client.blob_reads import locate_blob
 from fedvault.client.results import Model
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.genesis import Genesis
@@ -32,6 +31,7 @@ from fedvault.local_cluster.ports import reserve_ports
 from fedvault.local_cluster.resources import check_resources
 from fedvault.local_cluster.synthetic import generate_update, load_layout
 from fedvault.local_cluster.temporary import create_guarded_directory
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.host_resources import count_usable_cores
 
 MAX_WORKER_COUNT = 8
@@ -123,9 +123,9 @@ class _Scenario:
     def show_incidents(self, model: Model) -> None:
         sender, revoker = self.members[CONFLICTING_INDEX], self.members[REVOKING_INDEX]
         evidence = self.auditor.list_evidence(timeout=self.timeout)
-        found = [(item.kind, item.member, item.round_number) for item in evidence]
+        actual = [(item.kind, item.member, item.round_number) for item in evidence]
         _require(
-            found == [("conflicting_updates", sender, model.round_number)], f"only {sender} has evidence"
+            actual == [("conflicting_updates", sender, model.round_number)], f"only {sender} has evidence"
         )
         _print_line(
             f"Conflict: {sender} signed a second update for round {model.round_number}. It was refused, "

@@ -4,12 +4,12 @@ import asyncio
 import logging
 from contextlib import suppress
 
-from fedvault.client.blob_reads import find_certified
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import AttestationEvidenceRecord, ModelRecord
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature
+from fedvault.remote.blob_lookup import find_certified
 from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.messages import ShareAttestation

@@ -7,12 +7,13 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
-from fedvault.client.blob_reads import locate_blob, try_content_keys
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import LocatedRecord
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
+from fedvault.remote.blob_lookup import locate_blob
+from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.shard_reader import get_endpoints
 from fedvault.services.aggregator.commands import EncryptedBlob
 from fedvault.services.aggregator.context import AggregatorContext
