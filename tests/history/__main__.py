@@ -3,6 +3,7 @@
 import signal
 import sys
 import threading
+from functools import partial
 from pathlib import Path
 
 import click
@@ -39,6 +40,7 @@ def main():
 @click.option("--max-fault-seconds", default=12.0, show_default=True)
 @click.option("--deadline-seconds", default=4.0, show_default=True, help="The rounds' deadline.")
 @click.option("--loss-phase-interval", default=2, show_default=True, help="Phases per forced node loss.")
+@click.option("--lying-members", "lying_member_count", default=0, help="Members that lie; the others govern.")
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
     from tests.history.run import Scenario, run_scenario
@@ -76,12 +78,13 @@ def await_recovery(home, history):
     """Record whether a new round ends and every blob gets all its shards, while the load still runs."""
     from fedvault import Client
     from tests.history.records import HistoryWriter
-    from tests.history.recovery import wait_for_new_round, wait_for_redundancy
+    from tests.history.recovery import read_storage_status, wait_for_new_round, wait_for_redundancy
 
     writer = HistoryWriter(history, "recovery")
     with Client(home) as client:
         click.echo(writer.record_call("await_progress", {}, lambda: wait_for_new_round(client), int))
-    click.echo(writer.record_call("await_repair", {}, lambda: wait_for_redundancy(home), dict))
+    read_status = partial(read_storage_status, home)
+    click.echo(writer.record_call("await_repair", {}, lambda: wait_for_redundancy(read_status), dict))
 
 
 @main.command("read-back")

@@ -2,7 +2,7 @@
 
 Outages may exceed every tolerance. Damage to disks may not, because no system survives that: between two
 calls of `reset_damage`, at most f validators and either `parity_shards` storage nodes or one region's nodes
-lose data. The seed fixes the sequence of draws, but not their timing against the rounds.
+lose data, less what the lying members hold. The seed fixes the sequence of draws, but not their timing.
 """
 
 import math
@@ -26,6 +26,7 @@ FAULT_WEIGHTS = {
     "kill_role": 1,
     "kill_all": 1,
 }
+LYING_FAULT_WEIGHTS = FAULT_WEIGHTS | {"change_lies": 18}
 
 
 def corrupt_files(directory, generator):
@@ -69,12 +70,19 @@ class FaultInjector:
             "storage": config.storage.code.parity_shards,
             "aggregator": len(config.aggregators) - config.aggregator_threshold,
         }
+        lying_count = len(system.lying_members)
+        self.weights = LYING_FAULT_WEIGHTS if lying_count else FAULT_WEIGHTS
+        self.damage_limits = {
+            "validator": self.fault_limit - lying_count,
+            "storage": self.tolerances["storage"] - lying_count * config.storage.member_cap,
+            "aggregator": math.inf,
+        }
         self.active_faults, self.snapshots, self.lost_nodes = [], {}, set()
         self.reset_damage()
 
     def reset_damage(self):
         """Call this once every damaged process has recovered."""
-        self.damage_budgets = self.tolerances | {"aggregator": math.inf}
+        self.damage_budgets = dict(self.damage_limits)
 
     def _list_names(self, role=None):
         """Return the processes that are under no fault."""
@@ -101,6 +109,13 @@ class FaultInjector:
         names = self._choose_names(self._choose_role()) if names is None else names
         self.system.kill_processes(names)
         return names, lambda: self.system.start_processes(names)
+
+    def _inject_change_lies(self):
+        """A lying server draws its behaviors at each start."""
+        names = list(filter(self.system.is_lying, self._list_names(self._choose_role())))
+        self.system.kill_processes(names)
+        self.system.start_processes(names)
+        return names, lambda: None
 
     def _inject_stop(self):
         names = self._choose_names(self._choose_role())
@@ -156,7 +171,7 @@ class FaultInjector:
         """Destroy up to 8 nodes of one region for good, and let their owners declare them lost."""
         members = self.cluster.genesis.config.members
         region = self.generator.choice(sorted({member.region for member in members}))
-        available = self._list_names("storage")
+        available = [name for name in self._list_names("storage") if not self.system.is_lying(name)]
         # Each member keeps a node, so that there are always enough slots for a blob.
         names = [
             node.name
@@ -165,8 +180,9 @@ class FaultInjector:
             if member.region == region and node.name in available
         ]
         spare_count = len(members) // 2 - len(self.lost_nodes)
-        names = self.generator.sample(names, max(0, min(8, len(names), spare_count)))
-        if self.damage_budgets["storage"] < self.tolerances["storage"] or not names:
+        max_count = self.damage_limits["storage"] if self.system.lying_members else 8
+        names = self.generator.sample(names, max(0, min(max_count, len(names), spare_count)))
+        if self.damage_budgets["storage"] < self.damage_limits["storage"] or not names:
             return [], None
         # A region holds at most `parity_shards` shards of a blob, which is the whole budget.
         self.damage_budgets["storage"] = 0
@@ -241,6 +257,6 @@ class FaultInjector:
                 self.end_faults(time.monotonic())
                 self.system.observe_processes()
                 time.sleep(0.1)
-            drawn = self.generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))[0]
+            drawn = self.generator.choices(list(self.weights), list(self.weights.values()))[0]
             self.inject_fault(required_kinds.pop(0) if required_kinds else drawn)
         self.end_faults()

@@ -11,6 +11,8 @@ from tests.history.recorder import RETRYABLE_CODES
 from tests.history.reference import Reference
 
 MAX_TIMEOUT_OVERRUN_SECONDS = 30.0
+# The time that a storage node may take to become ready after a fault.
+RESTART_SECONDS = 5.0
 CONTENT_REASONS = {"non_finite", "out_of_range"}
 EXPECTED_REFUSALS = {
     "submit": {"conflict", "round_closed", "round_not_open"},
@@ -110,6 +112,8 @@ def check_conflicts(reference):
         events = reference.submissions.get((item["round"], item["member"]), [])
         is_deliberate = any(event.arguments["skip_checks"] for event in events)
         fingerprints = {event.arguments["fingerprint"] for event in events}
+        if item["kind"] == "conflicting_attestation" and item["member"] in reference.lying_members:
+            continue
         if item["kind"] != "conflicting_updates" or len(fingerprints) < 2 or not is_deliberate:
             yield f"evidence against a party that signed no conflict: {item}"
     listed = [item["ledger_index"] for item in reference.evidence]
@@ -221,6 +225,41 @@ def check_confidentiality(reference):
     yield from (f"found plaintext: {event}" for event in scans if event.result["plaintext_files"])
 
 
+def _measure_longest_outage(reference, name):
+    """Return the longest time for which consecutive faults may have kept the node from being ready."""
+    faults = [
+        event for event in reference.select("fault") if {name, "network"} & set(event.arguments["names"])
+    ]
+    longest, start, end = 0.0, 0.0, -math.inf
+    for event in sorted([*faults, *reference.select("no_quorum")], key=lambda event: event.start):
+        start, end = event.start if event.start > end else start, max(end, event.end + RESTART_SECONDS)
+        longest = max(longest, end - start)
+    return longest
+
+
+def check_losses(reference):
+    """The validators declare an honest member's node lost only after an outage of `lost_after_seconds`."""
+    for event in reference.select("node_loss"):
+        loss = event.arguments
+        seconds = _measure_longest_outage(reference, loss["name"])
+        if loss["member"] not in reference.lying_members and seconds < loss["lost_after_seconds"]:
+            yield f"the node's longest outage took {seconds:.1f} s: {event}"
+
+
+def check_former_readers(reference):
+    """A member's keys open no round that began after it stopped being a reader."""
+    for event in reference.select("open_rounds"):
+        if event.result:
+            yield f"a former reader opens later rounds: {event}"
+
+
+def check_changes(reference):
+    """Every proposal, key rotation and node change of the honest members finishes."""
+    for event in reference.select("change"):
+        if not event.succeeded:
+            yield f"the change did not finish: {event}"
+
+
 def check_agreement(reference):
     """Every log that any validator served at any time is a prefix of the final one."""
     if [entry["index"] for entry in reference.log] != list(range(len(reference.log))):
@@ -233,11 +272,20 @@ def check_agreement(reference):
 
 
 def check_progress(reference):
-    """Once faults stop, every process becomes ready and rounds end. No process exits by itself."""
-    for event in reference.select("await_progress"):
+    """Once faults stop, processes become ready, rounds end and members read. No process exits by itself."""
+    required_reads = [event for event in reference.events if event.arguments.get("is_required")]
+    for event in (*reference.select("await_progress"), *required_reads):
         if not event.succeeded:
             yield f"no progress after the faults ended: {event}"
     yield from (f"a process exited by itself: {event}" for event in reference.select("unexpected_exit"))
+
+
+def _is_caused_by_lie(reference, event):
+    """A lying member is suspended at times, and a call to one lying validator has no other to ask."""
+    lying_members = reference.lying_members
+    if event.arguments.get("validator") in lying_members:
+        return event.error != "exception"
+    return event.client in lying_members and event.error == "unauthorized"
 
 
 def check_errors(reference):
@@ -248,7 +296,8 @@ def check_errors(reference):
     for event in reference.events:
         if "timeout" not in event.arguments:
             continue
-        if event.error not in {None, *RETRYABLE_CODES, *EXPECTED_REFUSALS.get(event.operation, ())}:
+        expected = {None, *RETRYABLE_CODES, *EXPECTED_REFUSALS.get(event.operation, ())}
+        if event.error not in expected and not _is_caused_by_lie(reference, event):
             yield f"unexpected error: {event}"
         # A call without an end lasted at least until its process began its last call.
         min_duration = last_starts[event.writer_id] - event.monotonic_start
@@ -273,5 +322,8 @@ def check_history(events, payload_store, clock_skew=0.0):
         "agreement": check_agreement(reference),
         "progress": check_progress(reference),
         "errors": check_errors(reference),
+        "losses": check_losses(reference),
+        "former_readers": check_former_readers(reference),
+        "changes": check_changes(reference),
     }
     return {name: list(violations) for name, violations in checks.items()}

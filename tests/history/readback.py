@@ -22,7 +22,21 @@ def _read_round(recorder, store, round_number):
         store.save(encode_payload(model.tensors))
 
 
-def read_back(auditor_home, history_directory):
+def _record_losses(client, writer, log):
+    ledger = client.session.ledger
+    for entry in log:
+        if entry.kind == "node_loss":
+            claim = client.run(ledger.get_record(entry.index), READ_TIMEOUT_SECONDS).record.claim
+            config = ledger.head.config
+            details = {
+                "name": config.nodes[claim.node_id].name,
+                "member": config.node_owners[claim.node_id].name,
+                "lost_after_seconds": config.storage.lost_after_seconds,
+            }
+            writer.record_event("node_loss", details)
+
+
+def read_back(auditor_home, history_directory, lying_members=()):
     """Read everything, without retries. Rounds that change meanwhile are read again."""
     store = PayloadStore(history_directory)
     with Client(auditor_home) as client, ThreadPoolExecutor(THREAD_COUNT) as executor:
@@ -34,9 +48,11 @@ def read_back(auditor_home, history_directory):
         weights = {member.name: member.weight for member in (*final_config.members, *config.members)}
         assert config.rule == "clipped_mean", f"rule={config.rule} has no reference computation"
         writer.record_event("genesis", {"weights": weights, "min_updates": config.rounds.min_updates})
-        list(executor.map(recorder.list_records, [member.name for member in final_config.validators]))
+        validators = [member.name for member in final_config.validators if member.name not in lying_members]
+        list(executor.map(recorder.list_records, validators))
         read_count = 0
         while log := recorder.read_ledger()[0]:
+            _record_losses(client, writer, log[read_count:])
             numbers = {entry.round_number for entry in log[read_count:] if entry.kind in ROUND_RECORD_KINDS}
             if not numbers:
                 break

@@ -28,10 +28,14 @@ def wait_for_new_round(client, on_poll=lambda: None):
     return number
 
 
-def wait_for_redundancy(home, on_poll=lambda: None):
+def read_storage_status(home):
+    return run_command(home, "storage", "status").json
+
+
+def wait_for_redundancy(count_degraded_blobs, on_poll=lambda: None):
     """Return the store's counts once no blob is degraded, or at the timeout."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-    while (status := run_command(home, "storage", "status").json).get("degraded_count", 1):
+    while (status := count_degraded_blobs()).get("degraded_count", 1):
         if time.monotonic() > deadline:
             break
         on_poll()

@@ -28,6 +28,7 @@ class Reference:
         self.indexes = defaultdict(list)
         for entry in self.log:
             self.indexes[entry["kind"], entry["round"], entry["member"]].append(entry["index"])
+        self.lying_members = {event.arguments["member"] for event in self.select("start_lying")}
         self.submissions = defaultdict(list)
         for event in self.select("submit"):
             self.submissions[event.arguments["round"], event.arguments["member"]].append(event)

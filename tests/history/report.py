@@ -6,7 +6,14 @@ from tests.history.reference import Reference
 
 MAX_EXAMPLE_COUNT = 5
 # Without an event of this operation, the check cannot fail for the reason that it names.
-REQUIRED_OPERATIONS = {"quorum": "no_quorum", "repair": "await_repair", "progress": "await_progress"}
+REQUIRED_OPERATIONS = {
+    "quorum": "no_quorum",
+    "repair": "await_repair",
+    "progress": "await_progress",
+    "losses": "lie",
+    "former_readers": "open_rounds",
+    "changes": "change",
+}
 
 
 def _format_counts(values):
@@ -31,6 +38,14 @@ def format_report(events, violations):
         f"revocations: {_format_counts(revocation_order)}",
         f"faults: {_format_counts(event.arguments['kind'] for event in reference.select('fault'))}",
     ]
+    if reference.lying_members:
+        behaviors = [name for event in reference.select("start_lying") for name in event.result]
+        lines += [
+            f"lying members: {', '.join(sorted(reference.lying_members))}",
+            f"lying servers: {_format_counts(behaviors)}",
+            f"lies: {_format_counts(event.arguments['kind'] for event in reference.select('lie'))}",
+            f"changes: {_format_counts(event.arguments['kind'] for event in reference.select('change'))}",
+        ]
     for operation in ("await_progress", "await_repair"):
         durations = [f"{event.end - event.start:.1f}" for event in reference.select(operation)]
         lines.append(f"{operation} seconds: {' '.join(durations)}")

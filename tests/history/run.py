@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from tests.cluster.harness import run_cluster
 from tests.history.faults import FaultInjector
+from tests.history.lying_system import LyingSystem
 from tests.history.proxy import run_proxies
 from tests.history.readback import read_back, scan_disks
 from tests.history.system import System
@@ -40,6 +41,23 @@ class Scenario:
     deadline_seconds: float = 4
     required_kinds: tuple[str, ...] = ()
     loss_phase_interval: int = 0
+    lying_member_count: int = 0
+
+    def create_settings(self):
+        rounds = {"deadline_seconds": self.deadline_seconds, "grace_seconds": 1.0}
+        if not self.lying_member_count:
+            return {"rounds": rounds}
+        # A narrow code lowers `member_cap`, which leaves honest nodes a part of the damage budget.
+        data_shards = min(max(2, self.member_count - 7), 10)
+        return {
+            "rounds": rounds | {"key_rotation_rounds": 5},
+            "storage": {"data_shards": data_shards, "lost_after_seconds": 2 * self.max_fault_seconds + 15},
+        }
+
+    def create_system(self, *arguments):
+        if self.lying_member_count:
+            return LyingSystem(*arguments, self.seed, self.lying_member_count)
+        return System(*arguments, self.seed)
 
 
 def write_layout(path):
@@ -58,7 +76,8 @@ def _run_phases(system, scenario, report_progress):
         if scenario.loss_phase_interval and phase_number % scenario.loss_phase_interval == 0:
             required_kinds = ("lose_nodes", *required_kinds)
         seconds = min(remaining_seconds, scenario.phase_seconds)
-        injector.run_phase(seconds, scenario.mean_gap_seconds, required_kinds)
+        with system.run_changes():
+            injector.run_phase(seconds, scenario.mean_gap_seconds, required_kinds)
         remaining_seconds, required_kinds = remaining_seconds - seconds, ()
     return injector
 
@@ -79,10 +98,10 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             storage_nodes=scenario.storage_node_count,
             layout=write_layout(directory / "layout.json"),
             start=False,
-            rounds={"deadline_seconds": scenario.deadline_seconds, "grace_seconds": 1.0},
+            **scenario.create_settings(),
         ) as cluster,
         run_proxies(cluster) as set_partition,
-        System(cluster, set_partition, history_directory, scenario.seed) as system,
+        scenario.create_system(cluster, set_partition, history_directory) as system,
     ):
         try:
             system.start_load()
@@ -91,8 +110,9 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             report_progress(f"{time.strftime('%X')} reading everything back")
             # The final reads must succeed with as many further nodes down as the code tolerates.
             nodes = sorted(name for name in system.running if system.processes[name].role == "storage")
-            system.kill_processes(generator.sample(nodes, injector.tolerances["storage"]))
-            read_back(cluster.auditor_home, history_directory)
+            nodes = [name for name in nodes if not system.is_lying(name)]
+            system.kill_processes(generator.sample(nodes, injector.damage_limits["storage"]))
+            read_back(cluster.auditor_home, history_directory, system.lying_members)
             names = [name for name, process in system.processes.items() if process.role != "aggregator"]
             scan_disks(cluster.auditor_home, history_directory, map(cluster.get_data_directory, names))
         finally:

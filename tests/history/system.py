@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 from fedvault.local_cluster.control import fetch_statuses
@@ -16,6 +17,7 @@ from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
 from tests.history.recovery import (
     RECOVERY_TIMEOUT_SECONDS,
+    read_storage_status,
     run_command,
     wait_for_new_round,
     wait_for_redundancy,
@@ -33,7 +35,7 @@ class System:
         self.recorder = Recorder(cluster.get_client(), self.writer, RECOVERY_TIMEOUT_SECONDS)
         self.processes = {process.name: process for process in cluster.select_processes()}
         self.clients, self.running, self.restart_times = {}, set(), {}
-        self.damaged_nodes = set()
+        self.damaged_nodes, self.lying_members = set(), []
         self.executor, self.pending = ThreadPoolExecutor(8), []
         self._observed_at = 0.0
 
@@ -73,12 +75,22 @@ class System:
             if client.wait(RECOVERY_TIMEOUT_SECONDS):
                 self._record_exit(f"{name}-load")
 
+    def run_changes(self):
+        """Return a context manager within which the consortium changes."""
+        return nullcontext()
+
+    def is_lying(self, name):
+        return self.processes[name].member in self.lying_members
+
+    def spawn_processes(self, names):
+        self.cluster.start(*names, wait=False, environment=create_environment())
+
     def start_processes(self, names, is_damaged=False):
         if is_damaged:
-            roles = {name: self.processes[name].role for name in names}
-            self.restart_times |= {name: time.time() for name in names if roles[name] == "validator"}
-            self.damaged_nodes |= {name for name in names if roles[name] == "storage"}
-        self.cluster.start(*names, wait=False, environment=create_environment())
+            roles = {name: self.processes[name].role for name in names if not self.is_lying(name)}
+            self.restart_times |= {name: time.time() for name in roles if roles[name] == "validator"}
+            self.damaged_nodes |= {name for name in roles if roles[name] == "storage"}
+        self.spawn_processes(names)
         self.running.update(names)
 
     def kill_processes(self, names, is_graceful=False):
@@ -146,10 +158,14 @@ class System:
 
         def wait_for_round():
             number = wait_for_new_round(self.recorder.client, self.observe_processes)
-            self.cluster.start(*self.running, timeout=RECOVERY_TIMEOUT_SECONDS)
+            honest_names = [name for name in self.running if not self.is_lying(name)]
+            self.cluster.start(*honest_names, timeout=RECOVERY_TIMEOUT_SECONDS)
             return number
 
         return self.writer.record_call("await_progress", {}, wait_for_round, lambda value: value)[1] is None
+
+    def count_degraded_blobs(self):
+        return read_storage_status(self.cluster.auditor_home)
 
     def await_repair(self):
         """Scrub the nodes with damaged disks; return whether every blob then gets all its shards."""
@@ -160,7 +176,7 @@ class System:
                 self._run_as_owner(node, "storage", "scrub", "--node", node)
             while self.pending:
                 self.pending.pop().result()
-            return wait_for_redundancy(self.cluster.auditor_home, self.observe_processes)
+            return wait_for_redundancy(self.count_degraded_blobs, self.observe_processes)
 
         status, _ = self.writer.record_call("await_repair", {}, scrub_and_wait, lambda value: value)
         return status is not None and not status["degraded_count"]

@@ -8,11 +8,13 @@ import numpy as np
 import pytest
 
 from tests.history import payloads
+from tests.history.inspection import count_degraded_blobs, list_opened_rounds
 from tests.history.promises import check_history
 from tests.history.readback import read_back, scan_disks
 from tests.history.recorder import Recorder
 from tests.history.records import Event, HistoryWriter, read_history
 from tests.history.run import write_layout
+from tests.support.storage import get_owner, locate_shards
 
 OTHER_FINGERPRINT = "ab" * 32
 
@@ -194,10 +196,33 @@ def hang_until_killed(history):
     call.monotonic_start -= call.arguments["timeout"] + 31
 
 
+def accuse_honest_aggregator(history):
+    history.events.append(Event("injector", "start_lying", {"member": "member-00"}, 0, 0, []))
+    history.find("list_evidence", is_final=True).result[-1]["kind"] = "conflicting_attestation"
+
+
+def lock_out_honest_member(history):
+    history.events.append(Event("injector", "start_lying", {"member": "member-00"}, 0, 0, []))
+    call = history.repeat_at_end(history.find("get_model"))
+    call.error, call.arguments["is_required"] = "unauthorized", True
+
+
+def declare_honest_node_lost(history):
+    name = "member-01-storage-0"
+    loss = {"name": name, "member": "member-01", "lost_after_seconds": 30}
+    history.events.append(Event("readback", "node_loss", loss, 0, 0))
+    for start in (0, 40):
+        history.events.append(Event("injector", "fault", {"names": [name]}, start, start + 20))
+
+
+def block_proposal(history):
+    history.events.append(Event("injector", "change", {}, 0, 240, error="timeout"))
+
+
 CORRUPTIONS = {
     "durability": [lose_saved_update, lose_payload],
     "reads": [return_other_update, return_other_model],
-    "conflicts": [certify_second_update, drop_evidence, treat_retry_as_evidence],
+    "conflicts": [certify_second_update, drop_evidence, treat_retry_as_evidence, accuse_honest_aggregator],
     "models": [
         include_revoked_update,
         omit_input,
@@ -216,9 +241,13 @@ CORRUPTIONS = {
         report_ready_before_catching_up,
     ],
     "agreement": [fork_log],
-    "progress": [halt_rounds],
-    "errors": [raise_unexpected_error, hang_past_timeout, hang_until_killed],
+    "progress": [halt_rounds, lock_out_honest_member],
+    "errors": [raise_unexpected_error, hang_past_timeout, hang_until_killed, lock_out_honest_member],
+    "losses": [declare_honest_node_lost],
+    "changes": [block_proposal],
 }
+# These fail on a real observation instead of a corrupted history.
+CHECK_NAMES = {*CORRUPTIONS, "confidentiality", "former_readers"}
 
 
 @pytest.fixture
@@ -233,7 +262,7 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
     store = {path.name: path.read_bytes() for path in (directory / "payloads").iterdir()}
     violations = check_history(events, store)
     assert not any(violations.values()), violations
-    assert violations.keys() == {*CORRUPTIONS, "confidentiality"}
+    assert violations.keys() == CHECK_NAMES
     for check_name, corruptions in CORRUPTIONS.items():
         for corrupt in corruptions:
             history = History(copy.deepcopy(events), dict(store))
@@ -246,3 +275,21 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
     (tmp_path / "disk" / "shard").write_bytes(payload[: len(payload) // 10])
     scan_disks(small_cluster.auditor_home, directory, [tmp_path / "disk"])
     assert check_history(read_history(directory), store)["confidentiality"]
+
+    # An aggregator is a reader, and so is whoever chose the secret.
+    auditor, config = small_cluster.get_client(), small_cluster.genesis.config
+    outsider = min(set(small_cluster.members) - set(config.aggregators))
+    for member, chosen_keys, expected in (
+        (outsider, [], False),
+        (outsider, [config.get_group_key("updates").public_key], True),
+        (config.aggregators[0], [], True),
+    ):
+        home = small_cluster.get_client(member).home
+        opened = auditor.run(list_opened_rounds(auditor.session.ledger, home, ["updates"], 2, chosen_keys))
+        observation = Event("injector", "open_rounds", {}, 0, 0, opened)
+        assert bool(check_history([*events, observation], store)["former_readers"]) == expected
+
+    # A missing shard counts, unless a lying member holds it.
+    small_cluster.kill(holder := locate_shards(small_cluster, 2)[0])
+    assert auditor.run(count_degraded_blobs(auditor.session, []))["degraded_count"]
+    assert not auditor.run(count_degraded_blobs(auditor.session, [get_owner(holder)]))["degraded_count"]

@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from tests.history.test_checker import CORRUPTIONS
+from tests.history.test_checker import CHECK_NAMES
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -12,4 +12,4 @@ def test_page_names_existing_tests_and_every_check():
     page = (REPOSITORY / "docs" / "promises.md").read_text()
     sources = "".join(path.read_text() for path in (REPOSITORY / "tests").rglob("test_*.py"))
     assert not set(re.findall(r"`(test_\w+)`", page)) - set(re.findall(r"def (test_\w+)", sources))
-    assert set(re.findall(r"^\| `(\w+)` \|", page, re.MULTILINE)) == {*CORRUPTIONS, "confidentiality"}
+    assert set(re.findall(r"^\| `(\w+)` \|", page, re.MULTILINE)) == CHECK_NAMES

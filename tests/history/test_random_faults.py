@@ -1,5 +1,6 @@
-"""A short seeded run with every kind of fault. `python -m tests.history run` is the long one."""
+"""Short seeded runs with every kind of fault. `python -m tests.history run` is the long one."""
 
+from tests.history.changes import CHANGE_KINDS
 from tests.history.faults import FAULT_WEIGHTS
 from tests.history.payloads import PayloadStore
 from tests.history.promises import check_history
@@ -25,3 +26,22 @@ def test_promises_hold_under_random_faults(tmp_path):
     violations = check_history(events, PayloadStore(tmp_path / "history"))
     assert not any(violations.values()), format_report(events, violations)
     assert {"kill", "kill_all"} <= {event.arguments["kind"] for event in events if event.operation == "fault"}
+
+
+def test_promises_hold_with_a_lying_member(tmp_path):
+    scenario = Scenario(
+        seed=2,
+        member_count=4,
+        storage_node_count=3,
+        seconds=15,
+        mean_gap_seconds=1.5,
+        max_fault_seconds=3,
+        deadline_seconds=1.5,
+        required_kinds=("lose_nodes", "partition", "change_lies", "kill", "wipe", "pause", "change_lies"),
+        lying_member_count=1,
+    )
+    run_scenario(tmp_path, scenario)
+    events = read_history(tmp_path / "history")
+    violations = check_history(events, PayloadStore(tmp_path / "history"))
+    assert not any(violations.values()), format_report(events, violations)
+    assert {event.arguments["kind"] for event in events if event.operation == "change"} == set(CHANGE_KINDS)

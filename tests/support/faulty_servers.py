@@ -34,9 +34,8 @@ def wrap_method(owner, name):
     return install
 
 
-def start_faulty(cluster, behavior, names, *arguments):
-    """Restart the processes `names`, which have one role, after `behavior(*arguments)`."""
-    cluster.kill(*names)
+def spawn_faulty(cluster, behavior, names, arguments, environment=None):
+    """Start the processes `names`, which have one role, after `behavior(*arguments)`."""
     role = cluster.select_processes(names)[0].role
     with cluster.lock_launching(fcntl.LOCK_SH) as lock:
         command = [cluster.directory, role, lock, behavior.__module__, behavior.__name__, *arguments]
@@ -47,10 +46,16 @@ def start_faulty(cluster, behavior, names, *arguments):
             stdout=subprocess.PIPE,
             check=True,
             cwd=Path(__file__).parents[2],
-            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1", **(environment or {})},
             start_new_session=True,
             pass_fds=[lock],
         )
+
+
+def start_faulty(cluster, behavior, names, *arguments):
+    """Restart the processes `names` as faulty ones, and wait until they are ready."""
+    cluster.kill(*names)
+    spawn_faulty(cluster, behavior, names, arguments)
     cluster.start(*names)
 
 

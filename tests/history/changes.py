@@ -1,0 +1,127 @@
+"""The changes that the honest members make during a run with lying members. Each must finish."""
+
+import random
+from contextlib import suppress
+
+from fedvault.client import storage_admin
+from fedvault.errors import RefusedError
+from fedvault.formats import governance as formats
+from fedvault.formats.config import GROUPS
+from fedvault.governance import own_keys, proposals
+from tests.history.inspection import list_opened_rounds, wait_for_rotation
+from tests.history.recovery import RECOVERY_TIMEOUT_SECONDS
+
+MEAN_INTERVAL_SECONDS = 1.5
+CHANGE_KINDS = (
+    "remove_lying_aggregator",
+    "suspend_lying_member",
+    "rotate_own_keys",
+    "drain_node",
+    "rotate_group_keys",
+    "reappoint_honest_aggregator",
+)
+KEY_NAMES = ("admin", "client", "decryption", "validator", "storage-0", "aggregator", "aggregator-decryption")
+
+
+class Changes:
+    """A source of honest changes. `lying_keys` maps each lying member to its LyingKeys.
+
+    The kinds come in shuffled cycles, one at a time. No lying member approves a proposal.
+    """
+
+    def __init__(self, cluster, writer, lying_keys, seed):
+        self.cluster, self.writer, self.lying_keys = cluster, writer, lying_keys
+        self.honest_members = [name for name in cluster.members if name not in lying_keys]
+        self.clients = {name: cluster.get_client(name) for name in self.honest_members}
+        self.auditor, self.generator = cluster.get_client(), random.Random(f"{seed}:changes")
+        self.pending_kinds, self.cycle_count = [], 0
+
+    def run_changes(self, stop_event):
+        """Run until `stop_event` is set and the first cycle is complete, or until a change fails."""
+        while not stop_event.wait(self.generator.expovariate(1 / MEAN_INTERVAL_SECONDS)) or (
+            self.cycle_count <= bool(self.pending_kinds)
+        ):
+            if not self.pending_kinds:
+                self.pending_kinds = self.generator.sample(CHANGE_KINDS, len(CHANGE_KINDS))
+                self.cycle_count += 1
+            kind = self.pending_kinds.pop()
+            if self.writer.record_call("change", {"kind": kind}, getattr(self, f"_{kind}"), str)[1]:
+                return
+
+    def _read_head(self):
+        return self.auditor.run(self.auditor.session.ledger.read_barrier(), RECOVERY_TIMEOUT_SECONDS)
+
+    def _run_as(self, member, function, *arguments, **options):
+        client = self.clients[member]
+        return client.run(function(client.session, *arguments, **options), RECOVERY_TIMEOUT_SECONDS)
+
+    def _execute_proposal(self, *changes):
+        """Return the head after the execution. The checker assumes that `min_updates` never changes."""
+        parameters = formats.SetParameters(min_updates=self.cluster.genesis.config.rounds.min_updates)
+        proposer, *approvers = self.generator.sample(self.honest_members, len(self.honest_members))
+        status = self._run_as(
+            proposer, proposals.submit_proposal, [*changes, parameters], "history", accepts_risks=True
+        )
+        while status.state != "executed":
+            status = self._run_as(approvers.pop(), proposals.approve_proposal, status.number)
+        return self._read_head()
+
+    def _wait_for_rotation(self):
+        self.auditor.run(wait_for_rotation(self.auditor.session.ledger), RECOVERY_TIMEOUT_SECONDS)
+
+    def _wait_for_round(self, round_number):
+        ledger = self.auditor.session.ledger
+        self.auditor.run(ledger.wait_for_head(min_round=round_number), RECOVERY_TIMEOUT_SECONDS)
+
+    def _exclude_reader(self, member, groups, exclusion, *readmissions):
+        """Exclude `member` until a later round has ended, and record which later rounds its keys open."""
+        first_round = self._execute_proposal(exclusion).state.round.number + 1
+        self._wait_for_round(first_round + 1)
+        keys, ledger = self.lying_keys[member], self.auditor.session.ledger
+        listing = list_opened_rounds(ledger, keys.client.home, groups, first_round, keys.chosen_keys)
+        opened = self.auditor.run(listing, RECOVERY_TIMEOUT_SECONDS)
+        self.writer.record_event("open_rounds", {"member": member, "first_round": first_round}, opened)
+        self._execute_proposal(*readmissions)
+        return member
+
+    def _remove_lying_aggregator(self):
+        member = self.generator.choice(sorted(self.lying_keys.keys() & self._read_head().config.aggregators))
+        removal, addition = formats.SetAggregators(removed=(member,)), formats.SetAggregators((member,))
+        return self._exclude_reader(member, ["updates"], removal, addition)
+
+    def _suspend_lying_member(self):
+        member = self.generator.choice(sorted(self.lying_keys))
+        changes = [formats.SetState(member, "suspended"), formats.SetState(member, "active")]
+        if member in self._read_head().config.aggregators:
+            changes.append(formats.SetAggregators((member,)))
+        return self._exclude_reader(member, GROUPS, *changes)
+
+    def _reappoint_honest_aggregator(self):
+        """In between, the lying aggregators can stall rounds and rotations, but stay under the threshold."""
+        aggregators = self._read_head().config.aggregators
+        member = self.generator.choice([name for name in aggregators if name in self.honest_members])
+        self._execute_proposal(formats.SetAggregators(removed=(member,)))
+        self._execute_proposal(formats.SetAggregators((member,)))
+        self._wait_for_rotation()
+        return member
+
+    def _rotate_group_keys(self):
+        self._execute_proposal(*map(formats.RotateGroupKey, GROUPS))
+        self._wait_for_rotation()
+
+    def _rotate_own_keys(self):
+        member, key_names = self.generator.choice(self.honest_members), self.generator.sample(KEY_NAMES, 3)
+        self._run_as(member, own_keys.rotate_keys, dict.fromkeys(key_names))
+        self._wait_for_rotation()
+        # A member replaces its validator key at most once in a round.
+        self._wait_for_round(self._read_head().state.round.number + 1)
+        return member, key_names
+
+    def _drain_node(self):
+        """The injector destroys no member's first node, so this one can be reinstated."""
+        member = self.generator.choice(self.honest_members)
+        with suppress(RefusedError):  # The validators have declared the node lost.
+            self._run_as(member, storage_admin.set_node_state, f"{member}-storage-0", "draining")
+        self._wait_for_round(self._read_head().state.round.number + self.generator.randint(0, 3))
+        self._run_as(member, storage_admin.set_node_state, f"{member}-storage-0", "active")
+        return member

@@ -1,0 +1,88 @@
+"""Observations for runs with lying members. None trusts a single validator or a lying member's node."""
+
+import asyncio
+
+from fedvault.client.ledger_reads import get_round_state
+from fedvault.errors import FedvaultError
+from fedvault.formats import requests
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.config import DEFAULT_TASK, KeyId
+from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.state import BlobEntry
+from fedvault.remote.keyring import Keyring, fetch_group_key
+from fedvault.shards.geometry import HASH_BYTES, Geometry
+from fedvault.shards.hashes import hash_chunk, verify_table
+
+
+async def wait_for_rotation(ledger):
+    """Wait until every generation that is due now has been replaced."""
+    head = await ledger.read_barrier()
+    due = {key.key_id for key in head.config.group_keys if key.needs_rotation}
+    while due & {key.key_id for key in head.config.group_keys}:
+        head = await ledger.wait_for_head(head.header.height + 1)
+
+
+async def _list_used_generations(ledger, state):
+    """Return the (group, generation) pairs that the round's certified blobs name."""
+    indexes = [*(entry.ledger_index for entry in state.updates), *filter(None, [state.end_index])]
+    records = [(await ledger.get_record(index)).record for index in indexes]
+    used = {("updates", record.signed.statement.key_generation) for record in records[: len(state.updates)]}
+    if records and isinstance(records[-1], ModelRecord) and (model := records[-1].attested.manifest.model):
+        used.add(("models", model.key_generation))
+    return used
+
+
+async def list_opened_rounds(ledger, home, groups, first_round, chosen_keys=()):
+    """Return the (round, group) pairs from `first_round` on whose secret `home` unwraps or has chosen."""
+    head, keyring = await ledger.read_barrier(), Keyring(home, "decryption", "aggregator-decryption")
+    opened = []
+    for number in range(first_round, head.state.round.number + 1):
+        for group, generation in await _list_used_generations(
+            ledger, await get_round_state(ledger, head, number)
+        ):
+            key = await fetch_group_key(ledger, head, KeyId(DEFAULT_TASK, group, generation))
+            if group in groups and (keyring.unwrap_secret(key) or key.public_key in chosen_keys):
+                opened.append((number, group))
+    return opened
+
+
+async def _has_shard(session, node, entry, shard_index):
+    """Read the shard's first chunk, and check it against the shard root."""
+    geometry = Geometry(entry.blob.header)
+    request = requests.ReadShard(entry.blob, shard_index, 0, 1, True)
+    chunk = memoryview(bytearray(min(geometry.chunk_bytes, geometry.shard_bytes)))
+    try:
+        table = await session.pool.call(node.endpoint, request, bytes, into=chunk, timeout=30)
+        verify_table(session.genesis.consortium_id, entry.blob, table)
+    except FedvaultError:
+        return False
+    return table[shard_index * HASH_BYTES :][:HASH_BYTES] == hash_chunk(chunk)
+
+
+async def count_degraded_blobs(session, lying_members):
+    """Return the counts of `storage status`, from the certified holders and a read of each honest one.
+
+    No repair can restore a shard on a lying member's active node, so it counts only against readability.
+    """
+    ledger, head = session.ledger, await session.ledger.read_barrier()
+    config, counts = head.config, {"blob_count": 0, "degraded_count": 0, "unreadable_count": 0}
+
+    async def count_blob(round_number, member):
+        entry = await ledger.run_query(requests.BlobQuery(round_number, member), BlobEntry | None, head)
+        if entry is None:
+            return
+        nodes = [config.nodes[node_id] for node_id in entry.holders]
+        present = [
+            await _has_shard(session, node, entry, index)
+            for index, node in enumerate(nodes)
+            if config.node_owners[node.node_id].name not in lying_members
+        ]
+        counts["blob_count"] += 1
+        counts["degraded_count"] += not all(present) or any(node.state != "active" for node in nodes)
+        counts["unreadable_count"] += sum(present) < entry.blob.header.code.data_shards
+
+    for number in range(head.state.round.number):
+        state = await get_round_state(ledger, head, number)
+        members = [MODEL_MEMBER, *(entry.member for entry in state.updates)]
+        await asyncio.gather(*(count_blob(number, member) for member in members))
+    return counts

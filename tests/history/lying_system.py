@@ -1,0 +1,87 @@
+"""A System in which some members lie with every server and key, while the others change the consortium."""
+
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from itertools import groupby
+
+from tests.history.changes import Changes
+from tests.history.inspection import count_degraded_blobs
+from tests.history.lying_keys import LyingKeys
+from tests.history.lying_servers import apply_behaviors, draw_behaviors
+from tests.history.proxy import create_environment
+from tests.history.recorder import Recorder
+from tests.history.recovery import RECOVERY_TIMEOUT_SECONDS
+from tests.history.system import System
+from tests.support.faulty_servers import spawn_faulty
+
+
+def choose_lying_members(config, count, generator):
+    """Return `count` members, of which as many as the threshold tolerates are aggregators."""
+    storage = config.storage
+    max_count = min((len(config.members) - 1) // 3, storage.code.parity_shards // storage.member_cap)
+    assert count <= max_count, f"lying_member_count={count} exceeds the tolerance, {max_count}"
+    aggregator_count = min(count, len(config.aggregators) - config.aggregator_threshold)
+    others = [member.name for member in config.members if member.name not in config.aggregators]
+    aggregators = generator.sample(config.aggregators, aggregator_count)
+    return aggregators + generator.sample(others, count - aggregator_count)
+
+
+class LyingSystem(System):
+    """The servers lie for the whole run, also during recovery and the final reads; the keys in each phase."""
+
+    def __init__(self, cluster, set_partition, history_directory, seed, lying_member_count):
+        super().__init__(cluster, set_partition, history_directory, seed)
+        self.generator = random.Random(f"{seed}:lies")
+        self.lying_members = choose_lying_members(cluster.genesis.config, lying_member_count, self.generator)
+        honest_members = [name for name in cluster.members if name not in self.lying_members]
+        self.lying_keys = {
+            name: LyingKeys(cluster.get_client(name), self.writer, honest_members, seed)
+            for name in self.lying_members
+        }
+        self.changes = Changes(cluster, self.writer, self.lying_keys, seed)
+
+    def start_load(self):
+        super().start_load()
+        names = list(filter(self.is_lying, self.processes))
+        self.kill_processes(names)
+        self.start_processes(names)
+
+    def spawn_processes(self, names):
+        def get_owner_and_role(name):
+            return self.processes[name].member, self.processes[name].role
+
+        for (member, role), group in groupby(sorted(filter(self.is_lying, names)), get_owner_and_role):
+            group_names, behaviors = list(group), draw_behaviors(role, self.generator)
+            self.writer.record_event("start_lying", {"member": member, "names": group_names}, behaviors)
+            arguments = (role, member, *behaviors)
+            spawn_faulty(self.cluster, apply_behaviors, group_names, arguments, create_environment())
+        if honest_names := [name for name in names if not self.is_lying(name)]:
+            super().spawn_processes(honest_names)
+
+    @contextmanager
+    def run_changes(self):
+        """The lies continue until the last honest change has finished."""
+        changes_stopped, lies_stopped = threading.Event(), threading.Event()
+        with ThreadPoolExecutor(len(self.lying_keys) + 1) as executor:
+            changes = executor.submit(self.changes.run_changes, changes_stopped)
+            changes.add_done_callback(lambda _: lies_stopped.set())
+            lies = [executor.submit(keys.run_lies, lies_stopped) for keys in self.lying_keys.values()]
+            try:
+                yield
+            finally:
+                changes_stopped.set()
+        for future in (changes, *lies):
+            future.result()
+
+    def await_progress(self):
+        """Also require that no honest member is locked out of the latest model."""
+        return super().await_progress() and all(
+            Recorder(client, self.writer, RECOVERY_TIMEOUT_SECONDS, is_required=True).get_model()[0]
+            for client in self.changes.clients.values()
+        )
+
+    def count_degraded_blobs(self):
+        client = self.recorder.client
+        return client.run(count_degraded_blobs(client.session, self.lying_members), RECOVERY_TIMEOUT_SECONDS)
