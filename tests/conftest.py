@@ -4,6 +4,8 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from tests.support.clock import ManualClock
+
 WORKER_MEMORY_BYTES = 3 * 2**30
 MAX_WORKER_COUNT = 16
 
@@ -45,3 +47,8 @@ def create_module_cluster(tmp_path_factory):
 def cluster(create_cluster):
     """A started cluster of 4 members with default settings."""
     return create_cluster()
+
+
+@pytest.fixture
+def clock():
+    return ManualClock()

@@ -1,6 +1,7 @@
 """When to duplicate a slow shard transfer, and which nodes to avoid afterwards."""
 
 import time
+from collections.abc import Callable
 
 from fedvault.formats.config import Endpoint
 
@@ -23,8 +24,15 @@ class HedgeTimer:
     last few are late sooner: a fifth of the elapsed time, plus `slack_seconds`, after all the others.
     """
 
-    def __init__(self, transfer_count: int, transfer_bytes: int, slack_seconds: float) -> None:
-        self._start = time.monotonic()
+    def __init__(
+        self,
+        transfer_count: int,
+        transfer_bytes: int,
+        slack_seconds: float,
+        read_clock: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._read_clock = read_clock
+        self._start = self._read_clock()
         self._transfer_count = self._remaining_count = transfer_count
         self._slack_seconds = slack_seconds
         self._interval = FIRST_REPLY_SECONDS + transfer_count * transfer_bytes / FIRST_REPLY_BYTES_PER_SECOND
@@ -32,7 +40,7 @@ class HedgeTimer:
 
     def record_completion(self) -> None:
         self._remaining_count -= 1
-        now = time.monotonic()
+        now = self._read_clock()
         if self._remaining_count == self._transfer_count // 2:
             self._interval = now - self._start + self._slack_seconds
             self._deadline = now + self._interval
@@ -40,12 +48,12 @@ class HedgeTimer:
             self._deadline = min(self._deadline, now + (now - self._start) / 5 + self._slack_seconds)
 
     def get_timeout(self) -> float:
-        return max(0.0, self._deadline - time.monotonic())
+        return max(0.0, self._deadline - self._read_clock())
 
     def restart(self) -> None:
         """Call after hedging; the next hedge comes after twice the interval."""
         self._interval *= 2
-        self._deadline = time.monotonic() + self._interval
+        self._deadline = self._read_clock() + self._interval
 
 
 class NodeHealth:

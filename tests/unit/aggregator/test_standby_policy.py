@@ -12,15 +12,12 @@ NAMES = ["a", "b", "c", "d", "e"]
 LATE_SECONDS = standby_policy.REPORT_TIMEOUT_SECONDS + 0.01
 
 
-@pytest.fixture
-def clock(monkeypatch):
-    clock = SimpleNamespace(now=100.0)
-    monkeypatch.setattr(standby_policy, "time", SimpleNamespace(monotonic=lambda: clock.now))
+@pytest.fixture(autouse=True)
+def enable_standbys(monkeypatch):
     monkeypatch.delenv(standby_policy.ALL_ACTIVE_VARIABLE, raising=False)
-    return clock
 
 
-def create_duty(own_name, notify=None):
+def create_policy(clock, own_name, notify=None):
     aggregators = {name: SimpleNamespace(endpoint=name) for name in NAMES}
     config = SimpleNamespace(active_aggregators=aggregators, aggregator_threshold=3)
     context = SimpleNamespace(
@@ -28,7 +25,7 @@ def create_duty(own_name, notify=None):
         ledger=SimpleNamespace(head=SimpleNamespace(config=config)),
         pool=SimpleNamespace(is_down=lambda endpoint: False, notify=notify),
     )
-    return standby_policy.StandbyPolicy(context, asyncio.Event())
+    return standby_policy.StandbyPolicy(context, asyncio.Event(), clock.read_time)
 
 
 def report(standbys, senders, is_busy=True):
@@ -38,7 +35,7 @@ def report(standbys, senders, is_busy=True):
 
 
 def test_only_the_first_standby_replaces_an_aggregator_whose_reports_stop(clock):
-    standbys = [create_duty("d"), create_duty("e")]
+    standbys = [create_policy(clock, "d"), create_policy(clock, "e")]
     report(standbys, "abc")
     assert [standby.is_active for standby in standbys] == [False, False]
     clock.now += LATE_SECONDS
@@ -49,7 +46,7 @@ def test_only_the_first_standby_replaces_an_aggregator_whose_reports_stop(clock)
 
 
 def test_an_aggregator_that_has_finished_is_not_replaced(clock):
-    standby = create_duty("d")
+    standby = create_policy(clock, "d")
     report([standby], "abc")
     report([standby], "abc", is_busy=False)
     clock.now += LATE_SECONDS
@@ -57,7 +54,7 @@ def test_an_aggregator_that_has_finished_is_not_replaced(clock):
 
 
 def test_further_announcements_do_not_postpone_a_missing_first_report(clock):
-    standby = create_duty("d")
+    standby = create_policy(clock, "d")
     for _ in range(2):
         assert not standby.is_active
         standby.expect_reports()
@@ -69,7 +66,7 @@ def test_further_announcements_do_not_postpone_a_missing_first_report(clock):
 def test_later_aggregators_get_a_last_report_after_the_last_job(clock):
     async def run_job():
         reports = asyncio.Queue()
-        with create_duty("d", lambda *arguments: reports.put_nowait(arguments)).report_busy():
+        with create_policy(clock, "d", lambda *arguments: reports.put_nowait(arguments)).report_busy():
             pass
         return [await reports.get(), await reports.get()]
 

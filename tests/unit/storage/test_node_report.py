@@ -5,6 +5,7 @@ import pytest
 from fedvault.errors import UnavailableError
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import GetNodeReport
+from fedvault.network.server import Call
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import server
 from fedvault.services.storage.assignments import AssignmentDatabase
@@ -23,8 +24,10 @@ def test_report_needs_the_height_but_not_the_whole_inventory(tmp_path, monkeypat
         files = ShardFiles(tmp_path, genesis.consortium_id, BufferPool(0))
         name = genesis.config.nodes[0].name
         replica = LedgerReplica(genesis, name, AssignmentDatabase(":memory:"), files.get_size)
-        node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
-        return await server.StorageServer(node)._create_report(GetNodeReport(min_height))
+        node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, lambda step: step.close())
+        storage, peer_key = server.StorageServer(node), genesis.config.validator_keys[0]
+        storage.start_serving()
+        return await storage.server.handler(Call(peer_key, GetNodeReport(min_height)))
 
     assert asyncio.run(request_report(0)).damaged_count == 0
     with pytest.raises(UnavailableError, match="recovering"):

@@ -1,10 +1,8 @@
 import asyncio
-from types import SimpleNamespace
-
-import pytest
 
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import PauseRepair
+from fedvault.network.server import Call
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage import pacer
 from fedvault.services.storage.assignments import AssignmentDatabase
@@ -15,15 +13,8 @@ from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis
 
 
-@pytest.fixture
-def clock(monkeypatch):
-    clock = SimpleNamespace(now=1000.0)
-    monkeypatch.setattr(pacer, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    return clock
-
-
 def test_next_phase_ends_the_previous_one_but_not_local_traffic(clock):
-    instance = pacer.Pacer()
+    instance = pacer.Pacer(clock.read_time)
     instance.record_round_phase(20.0)
     clock.now += 5
     assert instance.is_busy
@@ -43,12 +34,13 @@ def test_only_a_members_first_announcement_in_a_round_pauses_repair(clock, tmp_p
         files = ShardFiles(tmp_path, genesis.consortium_id, BufferPool(0))
         name = genesis.config.nodes[0].name
         replica = LedgerReplica(genesis, name, AssignmentDatabase(":memory:"), files.get_size)
-        node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
-        server, busy = StorageServer(node), []
-        server._is_ready.set()
+        node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, lambda step: step.close())
+        node.pacer = pacer.Pacer(clock.read_time)
+        storage, busy = StorageServer(node), []
+        storage.start_serving()
         for sender in senders:
             clock.now += 10
-            await server._handle_call(SimpleNamespace(request=PauseRepair(), peer_key=keys[sender]))
+            await storage.server.handler(Call(keys[sender], PauseRepair()))
             busy.append(node.pacer.is_busy)
         return busy
 
@@ -57,7 +49,7 @@ def test_only_a_members_first_announcement_in_a_round_pauses_repair(clock, tmp_p
 
 
 def test_continuous_round_traffic_leaves_repair_a_share(clock):
-    instance, busy = pacer.Pacer(), []
+    instance, busy = pacer.Pacer(clock.read_time), []
     assert not instance.is_busy
     for _ in range(320):
         instance.record_round_traffic()

@@ -1,19 +1,9 @@
 import asyncio
-from types import SimpleNamespace
-
-import pytest
 
 from fedvault.services.storage import read_window
 from fedvault.services.storage.read_window import ReadWindow, WindowBuffers
 
 CHUNK_BYTES = 260_000
-
-
-@pytest.fixture
-def clock(monkeypatch):
-    clock = SimpleNamespace(now=1000.0)
-    monkeypatch.setattr(read_window, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    return clock
 
 
 def record_windows(window, slow_source_count):
@@ -23,7 +13,7 @@ def record_windows(window, slow_source_count):
 
 
 def test_window_follows_the_median_latency(clock):
-    window = ReadWindow()
+    window = ReadWindow(clock.read_time)
     assert window.get_chunk_count(CHUNK_BYTES) == 2
     record_windows(window, slow_source_count=4)
     assert window.get_chunk_count(CHUNK_BYTES) == 8
@@ -33,7 +23,7 @@ def test_window_follows_the_median_latency(clock):
 
 
 def test_window_starts_small_after_a_pause(clock):
-    window = ReadWindow()
+    window = ReadWindow(clock.read_time)
     record_windows(window, slow_source_count=0)
     clock.now += read_window.IDLE_RESET_SECONDS
     assert window.get_chunk_count(CHUNK_BYTES) == 2
@@ -41,7 +31,7 @@ def test_window_starts_small_after_a_pause(clock):
 
 def test_second_reader_is_admitted_only_at_full_size(clock):
     async def count_readers():
-        window, readers, release = ReadWindow(), [], asyncio.Event()
+        window, readers, release = ReadWindow(clock.read_time), [], asyncio.Event()
 
         async def read_blob():
             async with window.hold_reader_slot():

@@ -5,13 +5,14 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
-from fedvault.ledger.repair import _replace_node_state
 from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage import repairer as repairer_module
 from fedvault.services.storage.assignments import PAGE_SIZE, Assignment, AssignmentDatabase
 from fedvault.services.storage.node import NodeContext
@@ -25,41 +26,50 @@ ASSIGNMENT = Assignment(BlobEntry(0, bytes(32), BLOB, (0, 2, 4, 6), (0,) * 4), 0
 
 
 @pytest.fixture
-def setup(tmp_path, monkeypatch):
+def setup(tmp_path):
     """A repairer with one degraded blob, whose sources always fail. `offset` advances its clocks."""
     files = ShardFiles(tmp_path, GENESIS.consortium_id, BufferPool(0))
     database = AssignmentDatabase(":memory:")
     replica = LedgerReplica(GENESIS, GENESIS.config.nodes[0].name, database, files.get_size)
     node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
-    repairer = repairer_module.Repairer(node)
+    repairer = repairer_module.Repairer(
+        node, lambda: time.monotonic() + state.offset, lambda: 1e9 + state.offset
+    )
     state = SimpleNamespace(repairer=repairer, node=node, is_own_turn=True, offset=0.0)
 
     async def obtain_shards(assignment, indexes):
         raise UnavailableError("too few sources")
 
-    clocks = SimpleNamespace(
-        time=lambda: 1e9 + state.offset,
-        monotonic=lambda: time.monotonic() + state.offset,
-        thread_time=time.thread_time,
-    )
-    monkeypatch.setattr(repairer_module, "time", clocks)
     repairer.rebuilder.obtain_shards = obtain_shards
     repairer.relocator.plan_moves = lambda entry: {1: 3}
-    repairer._turns.is_own_turn = lambda entry: state.is_own_turn
+    repairer.election.is_own_turn = lambda entry: state.is_own_turn
     database.put_assignment(ASSIGNMENT)
-    return state
+    with asyncio.Runner() as state.runner:
+        yield state
 
 
-def run_job(setup):
+def create_job(setup):
+    """Return the coroutine of the job that the next pass starts."""
+
+    async def run_until_job():
+        jobs = asyncio.Queue()
+        setup.node.start_task = jobs.put_nowait
+        async with asyncio.timeout(20), start_tasks(setup.repairer.run_pass()):
+            return await jobs.get()
+
+    return setup.runner.run(run_until_job())
+
+
+def run_job(setup, job=None):
     """Attempt the repair, and return the seconds until the next attempt."""
-    setup.repairer._running.add(ASSIGNMENT.position)
-    asyncio.run(setup.repairer._run_job(ASSIGNMENT.position))
+    setup.runner.run(job or create_job(setup))
     return max(0.0, setup.node.database.find_assignment(ASSIGNMENT.position).retry_at - 1e9 - setup.offset)
 
 
 def test_turn_that_ends_before_the_job_starts_causes_no_backoff(setup):
+    job = create_job(setup)
     setup.is_own_turn = False
-    assert run_job(setup) == 0
+    assert run_job(setup, job) == 0
 
 
 def test_blob_that_no_node_can_take_is_postponed(setup):
@@ -81,7 +91,7 @@ def test_backoff_starts_again_once_the_queue_was_empty(setup):
         asyncio.get_running_loop().call_soon(setup.node.repair_needed.set)
         await setup.repairer.run_pass()
 
-    asyncio.run(run_empty_pass())
+    setup.runner.run(run_empty_pass())
     setup.offset = 86_400.0
     setup.node.database.put_assignment(ASSIGNMENT)
     assert run_job(setup) == 2
@@ -92,8 +102,8 @@ def test_process_pause_during_a_scan_does_not_delay_the_next_pass(setup):
         setup.offset += 3600.0
         return False
 
-    setup.repairer._turns.is_own_turn = pause_process
-    asyncio.run(asyncio.wait_for(setup.repairer.run_pass(), 20))
+    setup.repairer.election.is_own_turn = pause_process
+    setup.runner.run(asyncio.wait_for(setup.repairer.run_pass(), 20))
     assert setup.offset == 3600
 
 
@@ -109,15 +119,21 @@ def test_new_config_ends_the_sleep_after_a_long_scan(setup, monkeypatch):
         await asyncio.wait_for(run_pass, 20)
         update_queue.cancel()
 
-    asyncio.run(change_config_after_scan())
+    setup.runner.run(change_config_after_scan())
 
 
 def set_node_state(setup, node_id, state):
     """Apply a config with that state, and return whether it restarted the takeover timeout."""
     replica, restarts = setup.node.replica, []
-    replica.config = _replace_node_state(replica.config, node_id, state, 0)
-    setup.repairer._turns.restart = lambda: restarts.append(None)
-    setup.repairer._handle_blocks()
+    owner = replica.config.node_owners[node_id]
+    nodes = (replace(item, state=state) if item.node_id == node_id else item for item in owner.storage_nodes)
+    changed = replace(owner, storage_nodes=tuple(nodes), sequence=owner.sequence + 1)
+    members = tuple(changed if item is owner else item for item in replica.config.members)
+    replica.config = replace(replica.config, members=members)
+    replica.state = replace(replica.state, config_digest=replica.config.digest)
+    setup.repairer.election.restart = lambda: restarts.append(None)
+    for listener in setup.node.follower.listeners:
+        listener(())
     return bool(restarts)
 
 
@@ -125,8 +141,9 @@ def test_repeated_node_changes_do_not_hold_up_a_queue(setup):
     assert set_node_state(setup, 2, "lost")
     setup.offset = 60.0
     assert not any(set_node_state(setup, 2, state) for state in ("lost", "active", "lost"))
+    job = create_job(setup)
     setup.node.pool.is_down = lambda endpoint: pytest.fail("the job waits for declarations")
-    asyncio.run(setup.repairer._wait_for_declarations(ASSIGNMENT.entry))
+    assert run_job(setup, job) == 2
     assert set_node_state(setup, 4, "lost")
     # A reinstated node may take the shards that no node could take before.
     setup.offset = 86_400.0
@@ -151,9 +168,9 @@ def test_blob_waits_for_the_declaration_of_an_unreachable_holder(setup, is_decla
         planned_states.append(node.replica.config.nodes[4].state)
         return {}
 
-    async def declare_nodes():
+    async def declare_nodes(coroutine):
         set_node_state(setup, 2, "lost")
-        job = asyncio.create_task(setup.repairer._repair_blob(ASSIGNMENT))
+        job = asyncio.create_task(coroutine)
         await asyncio.sleep(0.1)
         if is_declared:
             set_node_state(setup, 4, "lost")
@@ -163,7 +180,7 @@ def test_blob_waits_for_the_declaration_of_an_unreachable_holder(setup, is_decla
         await job
 
     setup.repairer.relocator.plan_moves = plan_moves
-    asyncio.run(declare_nodes())
+    setup.runner.run(declare_nodes(create_job(setup)))
     assert planned_states == ["lost" if is_declared else "active"]
 
 
@@ -176,8 +193,8 @@ def test_scan_reaches_the_last_blob_while_the_config_keeps_changing(setup):
     set_node_state(setup, 2, "lost")
 
     async def change_config(byte_count):
-        setup.repairer._config_changed.set()
+        set_node_state(setup, 2, "lost")
 
     setup.node.pacer.wait_for_budget = change_config
-    asyncio.run(setup.repairer.update_queue())
+    setup.runner.run(setup.repairer.update_queue())
     assert database.find_assignment((round_number, "member-00")).redundancy == 1

@@ -9,7 +9,7 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 from fedvault.formats.config import Endpoint
@@ -30,9 +30,14 @@ CLOSED_HEARTBEAT_TIMEOUT_SECONDS = 0.6
 class StandbyPolicy:
     """For one round."""
 
-    def __init__(self, context: AggregatorContext, closed: asyncio.Event) -> None:
-        self._context, self._closed = context, closed
-        self._announcement_time = time.monotonic()
+    def __init__(
+        self,
+        context: AggregatorContext,
+        closed: asyncio.Event,
+        read_clock: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._context, self._closed, self._read_clock = context, closed, read_clock
+        self._announcement_time = self._read_clock()
         self._close_time: float | None = None
         self._busy_times: dict[str, float] = {}
         self._report_deadlines: dict[str, float] = {}
@@ -44,7 +49,7 @@ class StandbyPolicy:
         return {name: aggregator.endpoint for name, aggregator in aggregators.items()}
 
     def _list_active(self) -> list[str]:
-        context, now = self._context, time.monotonic()
+        context, now = self._context, self._read_clock()
         responsive = [
             name
             for name, endpoint in self._get_endpoints().items()
@@ -59,14 +64,14 @@ class StandbyPolicy:
 
     def handle_report(self, sender: str, is_busy: bool) -> None:
         if is_busy:
-            self._busy_times[sender] = time.monotonic()
-            self._report_deadlines[sender] = time.monotonic() + REPORT_TIMEOUT_SECONDS
+            self._busy_times[sender] = self._read_clock()
+            self._report_deadlines[sender] = self._read_clock() + REPORT_TIMEOUT_SECONDS
         else:
             self._report_deadlines.pop(sender, None)
 
     def expect_reports(self) -> None:
         """Call when an update is announced: the active aggregators have that announcement too."""
-        now = time.monotonic()
+        now = self._read_clock()
         self._announcement_time = now
         for name in self._list_active():
             self._report_deadlines.setdefault(name, now + REPORT_TIMEOUT_SECONDS)
@@ -93,8 +98,8 @@ class StandbyPolicy:
 
     async def wait_for_heartbeat_timeout(self, names: Sequence[str], timeout_seconds: float) -> None:
         """Return once none of `names` has reported for `timeout_seconds`, counted from this call."""
-        last_time = time.monotonic()
-        while (remaining := last_time + timeout_seconds - time.monotonic()) > 0:
+        last_time = self._read_clock()
+        while (remaining := last_time + timeout_seconds - self._read_clock()) > 0:
             await asyncio.sleep(remaining)
             last_time = max([last_time, *(self._busy_times.get(name, 0.0) for name in names)])
 
@@ -102,7 +107,7 @@ class StandbyPolicy:
         while not self.is_active:
             report_time = min(self._busy_times.get(name, 0.0) for name in self._list_active())
             busy_time = max(report_time, self._announcement_time)
-            now = time.monotonic()
+            now = self._read_clock()
             if self._closed.is_set():
                 self._close_time = self._close_time or now
             if (

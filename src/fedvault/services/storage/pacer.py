@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 IDLE_TIMEOUT_SECONDS = 0.5
 POLL_SECONDS = 0.1
@@ -16,7 +17,8 @@ MIN_COST_BYTES = 25_000
 class Pacer:
     """A node is busy until IDLE_TIMEOUT_SECONDS after the last sign of round traffic."""
 
-    def __init__(self) -> None:
+    def __init__(self, read_clock: Callable[[], float] = time.monotonic) -> None:
+        self._read_clock = read_clock
         self._busy_since = self._traffic_until = self._phase_until = 0.0
 
     @property
@@ -24,7 +26,7 @@ class Pacer:
         return max(self._traffic_until, self._phase_until)
 
     def _compute_end_time(self, duration: float) -> float:
-        now = time.monotonic()
+        now = self._read_clock()
         if now > self._busy_until:
             self._busy_since = now
         return now + duration + IDLE_TIMEOUT_SECONDS
@@ -39,12 +41,12 @@ class Pacer:
 
     @property
     def is_busy(self) -> bool:
-        now = time.monotonic()
+        now = self._read_clock()
         return now < self._busy_until and (now - self._busy_since) % CYCLE_SECONDS < MAX_PAUSE_SECONDS
 
     async def wait_for_budget(self, byte_count: int, max_seconds: float = MAX_PAUSE_SECONDS) -> None:
         """Return when background work on `byte_count` bytes may start."""
         delay = min(max_seconds, max(byte_count, MIN_COST_BYTES) / BUSY_BYTES_PER_SECOND)
-        deadline = time.monotonic() + delay
-        while self.is_busy and (remaining := deadline - time.monotonic()) > 0:
+        deadline = self._read_clock() + delay
+        while self.is_busy and (remaining := deadline - self._read_clock()) > 0:
             await asyncio.sleep(min(remaining, POLL_SECONDS))

@@ -5,7 +5,7 @@ repair builds on disks and links drain in a fraction of a second on any hardware
 """
 
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from fedvault.runtime.buffers import HUGE_PAGE_BYTES, MIN_POOLED_BYTES, BufferPool
@@ -45,7 +45,8 @@ class WindowBuffers(BufferPool):
 class ReadWindow:
     """Converges where the median read takes TARGET_SECONDS, so a few slow sources cannot shrink it."""
 
-    def __init__(self) -> None:
+    def __init__(self, read_clock: Callable[[], float] = time.monotonic) -> None:
+        self._read_clock = read_clock
         self._byte_count: float = MIN_WINDOW_BYTES
         self._last_read_time = float("-inf")
         self._reader_count = 0
@@ -53,13 +54,13 @@ class ReadWindow:
 
     def _get_byte_count(self) -> float:
         """The size from before a pause says nothing about the load after it."""
-        is_recent = time.monotonic() - self._last_read_time < IDLE_RESET_SECONDS
+        is_recent = self._read_clock() - self._last_read_time < IDLE_RESET_SECONDS
         return self._byte_count if is_recent else MIN_WINDOW_BYTES
 
     def record_read(self, seconds: float) -> None:
         factor = STEP_FACTOR if seconds < TARGET_SECONDS else 1 / STEP_FACTOR
         self._byte_count = min(max(self._get_byte_count() * factor, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
-        self._last_read_time = time.monotonic()
+        self._last_read_time = self._read_clock()
         self._waiters.notify()
 
     def get_chunk_count(self, chunk_bytes: int) -> int:

@@ -5,6 +5,7 @@ import logging
 import sqlite3
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
@@ -43,12 +44,20 @@ logger = logging.getLogger(__name__)
 
 
 class Repairer:
-    def __init__(self, node: NodeContext) -> None:
+    """The scheduler of a node's repairs. Retry times outlive the process, so they use `read_wall_clock`."""
+
+    def __init__(
+        self,
+        node: NodeContext,
+        read_clock: Callable[[], float] = time.monotonic,
+        read_wall_clock: Callable[[], float] = time.time,
+    ) -> None:
+        self._read_clock, self._read_wall_clock = read_clock, read_wall_clock
         self._node, self._database = node, node.database
         self.rebuilder = Rebuilder(node)
         self.relocator = Relocator(node, self.rebuilder.health)
         self.restorer = Restorer(node, self.rebuilder)
-        self._election = RepairerElection(node)
+        self.election = RepairerElection(node)
         self._running: set[Position] = set()
         self._job_ended = asyncio.Event()
         self._planned_digest = b""
@@ -67,7 +76,7 @@ class Repairer:
 
         A member can change its nodes at will, so while there is a queue its repeated changes do not count.
         """
-        now, config = time.monotonic(), self._node.replica.config
+        now, config = self._read_clock(), self._node.replica.config
         previous = self._node_states
         self._node_states = {node_id: item.state for node_id, item in config.nodes.items()}
         if not self._database.list_repair_queue(None, 1):
@@ -78,7 +87,7 @@ class Repairer:
             if now > first_time + REPEATED_CHANGE_SECONDS:
                 first_time = self._first_change_times[owner] = now
             if now < first_time + CHANGE_BURST_SECONDS:
-                self._election.restart()
+                self.election.restart()
                 if state != "active":
                     self._declaration_time = now
 
@@ -92,7 +101,7 @@ class Repairer:
 
     def get_rate(self) -> float:
         """Return the shard bytes restored per second, recently."""
-        now = time.monotonic()
+        now = self._read_clock()
         recent = [item for item in self._completions if item[0] > now - RATE_WINDOW_SECONDS]
         return sum(item[2] for item in recent) / (now - min(item[1] for item in recent)) if recent else 0.0
 
@@ -105,7 +114,7 @@ class Repairer:
         node = self._node
         self._config_changed.clear()
         if not self._planned_digest:
-            self._election.restart()
+            self.election.restart()
         self._planned_digest, position = node.replica.state.config_digest, FIRST_POSITION
         self._failing_since = None
         has_inactive_node = any(item.state != "active" for item in node.replica.config.nodes.values())
@@ -129,7 +138,7 @@ class Repairer:
 
     def _get_retry_time(self) -> float:
         """The backoff is half the time for which every repair has failed."""
-        now = time.time()
+        now = self._read_wall_clock()
         self._failing_since = self._failing_since or now
         return now + min(max(MIN_RETRY_SECONDS, (now - self._failing_since) / 2), MAX_RETRY_SECONDS)
 
@@ -153,22 +162,22 @@ class Repairer:
                         return True
             return False
 
-        while time.monotonic() < self._declaration_time + DECLARATION_GAP_SECONDS:
+        while self._read_clock() < self._declaration_time + DECLARATION_GAP_SECONDS:
             if await connect_holders():
                 return
             await self._wait_for_new_config(HOLDER_POLL_SECONDS)
 
     async def _repair_blob(self, assignment: Assignment) -> None:
-        node, entry, start_time = self._node, assignment.entry, time.monotonic()
+        node, entry, start_time = self._node, assignment.entry, self._read_clock()
         await self._wait_for_declarations(entry)
-        is_own_turn = self._election.is_own_turn(entry)
+        is_own_turn = self.election.is_own_turn(entry)
         movable = list(self.relocator.plan_moves(entry)) if is_own_turn else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
         if not movable and not in_place:
             # A turn that ended while the job waited for a slot can return at any time, so it has no backoff.
             if is_own_turn:
                 # No node can take the shard within the caps. A new config ends this backoff.
-                self._postpone(assignment.position, time.time() + UNPLACEABLE_RETRY_SECONDS)
+                self._postpone(assignment.position, self._read_wall_clock() + UNPLACEABLE_RETRY_SECONDS)
             return
         if movable:
             images = await self.rebuilder.obtain_shards(assignment, movable + in_place)
@@ -180,7 +189,7 @@ class Repairer:
         if restored_count := placed_count + len(in_place):
             self._failing_since = None
             size = restored_count * compute_file_size(entry.blob.header)
-            self._completions.append((time.monotonic(), start_time, size))
+            self._completions.append((self._read_clock(), start_time, size))
             node.counters["repaired_shards"] += restored_count
         if placed_count < len(images):
             raise UnavailableError(f"no node took {len(images) - placed_count} of its shards")
@@ -208,10 +217,10 @@ class Repairer:
         if (
             position in self._running
             or position in self.relocator.pending
-            or assignment.retry_at > time.time()
+            or assignment.retry_at > self._read_wall_clock()
         ):
             return False
-        is_responsible = self._is_repairable_in_place(assignment) or self._election.is_own_turn(
+        is_responsible = self._is_repairable_in_place(assignment) or self.election.is_own_turn(
             assignment.entry
         )
         # Unreadable blobs are first in the queue, so attempts at them would starve the others.
@@ -230,7 +239,7 @@ class Repairer:
     async def run_pass(self) -> None:
         """Start the repairs that are due, least redundancy first, and wait until more may be."""
         node, last, scan_seconds = self._node, None, 0.0
-        deadline = time.monotonic() + MAX_PASS_SECONDS
+        deadline = self._read_clock() + MAX_PASS_SECONDS
         node.repair_needed.clear()
         self._pass_outdated.clear()
         while True:
@@ -243,7 +252,7 @@ class Repairer:
                 break
             for position in due:
                 await self._start_job(position)
-                if self._pass_outdated.is_set() or time.monotonic() > deadline:
+                if self._pass_outdated.is_set() or self._read_clock() > deadline:
                     return
             last = page[-1]
             await asyncio.sleep(0)
