@@ -31,7 +31,8 @@ from fedvault.formats.statements import (
     ValidatorSignatures,
 )
 from fedvault.home.directory import Home
-from fedvault.ledger.chain import Checkpoint, Ledger, build_history_key
+from fedvault.ledger.chain import Checkpoint, Ledger
+from fedvault.ledger.executor import build_history_key
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.repair import create_move_claim, select_new_holder
 from fedvault.ledger.tables import Table, build_key
@@ -41,6 +42,7 @@ from fedvault.services.storage.service import DATABASE_FILE_NAME
 from fedvault.services.storage.shard_files import ShardFiles, ShardKey, compute_file_size
 from fedvault.services.validator.data_directory import DATABASE_NAME
 from fedvault.services.validator.ledger_database import LedgerDatabase
+from tests.support.blocks import begin_unchecked_transition
 from tests.support.memory_store import MemoryStore
 
 RECORDS_PER_BLOCK = 6
@@ -49,10 +51,7 @@ MAX_WORKER_COUNT = 12
 
 
 class UncheckedLedger(Ledger):
-    def _begin_transition(self, parent):
-        transition = super()._begin_transition(parent)
-        transition.verify_signatures = False
-        return transition
+    begin_transition = begin_unchecked_transition
 
 
 class SyntheticHistory:

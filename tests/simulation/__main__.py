@@ -16,7 +16,7 @@ import msgspec
 
 from fedvault.formats.blocks import Block
 from fedvault.formats.statements import ValidatorSignatures
-from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.executor import Snapshot
 from tests.simulation.scenario import generate_scenario
 from tests.simulation.simulation import run_seed
 

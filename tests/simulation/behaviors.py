@@ -10,10 +10,9 @@ from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, Vote, VoteKind
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, decode_typed, encode
 from fedvault.formats.round_records import CloseRecord
-from fedvault.ledger import chain
 from fedvault.ledger.prover import create_batch
 from fedvault.ledger.restarts import create_restart_record
-from fedvault.ledger.rules import apply_record
+from tests.support.blocks import build_unchecked_block
 
 
 class Behavior:
@@ -76,7 +75,7 @@ class Equivocating(Behavior):
             parent = self.generator.choice((self.get_parent(message), ledger.head))
             record = create_restart_record(
                 ledger.genesis.consortium_id,
-                ledger._begin_transition(parent).tables,
+                ledger.open_tables(parent),
                 self.node.member,
                 self.node.key,
                 nonce,
@@ -118,11 +117,10 @@ class Forging(Behavior):
         if isinstance(message, BlockProposal) and not message.block.header.is_trailer:
             parent, header = self.get_parent(message), message.block.header
             record = self.simulation.workload.forge_record(parent)
-            transition = self.node.replica.ledger._begin_transition(parent)
-            transition.verify_signatures = False
             with suppress(FedvaultError):
-                apply_record(transition, record)
-                snapshot = chain._create_snapshot(parent, header.epoch, header.view, (record,), transition)
+                snapshot = build_unchecked_block(
+                    self.node.replica.ledger, parent, header.epoch, header.view, record
+                )
                 return self.transmit_proposal(recipients, message, snapshot)
         self.transmit_message(recipients, message)
 

@@ -20,6 +20,7 @@ from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, Assignm
 from fedvault.services.storage.collector import Verdict, decide_collection
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardKey, compute_file_size
+from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium
 from tests.support.repair import create_move, create_relocation_record, create_state_record, get_entry
 
@@ -138,7 +139,9 @@ class Simulation:
 
     def follow_ledger(self):
         replica = self.random.choice(self.nodes).replica
-        if blocks := self.ledger.store.blocks[replica.header.height + 1 :][: self.random.choice([1, 3, 500])]:
+        if blocks := list_committed_blocks(self.ledger, replica.header.height + 1)[
+            : self.random.choice([1, 3, 500])
+        ]:
             replica.apply_blocks(blocks)
 
     def reset_database(self):
@@ -210,7 +213,7 @@ class Simulation:
     def check_convergence(self):
         """A node that has caught up has its assignments, and keeps only files that may yet be needed."""
         for node, keys in zip(self.nodes, self.list_assigned_keys(), strict=True):
-            if blocks := self.ledger.store.blocks[node.replica.header.height + 1 :]:
+            if blocks := list_committed_blocks(self.ledger, node.replica.header.height + 1):
                 node.replica.apply_blocks(blocks)
             assignments = node.database.list_assignments(FIRST_POSITION, 10_000)
             assert {item.key for item in assignments if not item.is_damaged} == keys

@@ -178,7 +178,7 @@ def equivocate(member):
         parent, sends = replica._simplex.tree.execute_chain(header.parent), []
         for recipient in send.recipients:
             nonce, consortium_id = secrets.token_bytes(32), ledger.genesis.consortium_id
-            tables = ledger._begin_transition(parent).tables
+            tables = ledger.open_tables(parent)
             record = create_restart_record(consortium_id, tables, member, keys[-1], nonce)
             snapshot = ledger.build_block(parent, header.epoch, header.view, [record])
             sends.append(Send((recipient,), replace(send.message, block=snapshot.block)))

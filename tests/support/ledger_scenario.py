@@ -6,7 +6,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blocks import Block
 from fedvault.formats.encoding import decode, encode
 from fedvault.ledger.rules import apply_record
-from fedvault.ledger.tables import Tables
+from fedvault.ledger.tables import PartialTables
 from fedvault.ledger.transition import Transition
 from tests.support import governance as builders
 from tests.support.consortium import Consortium
@@ -42,8 +42,7 @@ class Scenario:
             parent.state,
             parent.config,
             parent.round_config,
-            Tables(lambda key: None),
-            has_history=False,
+            PartialTables(lambda key: None),
         )
         for record in records:
             apply_record(transition, record)

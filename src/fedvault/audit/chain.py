@@ -16,9 +16,9 @@ from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
-from fedvault.ledger.chain import Snapshot, execute_block, put_opening_rows
-from fedvault.ledger.tables import Table, Tables, build_key
-from fedvault.ledger.transition import Transition
+from fedvault.ledger.chain import put_opening_rows
+from fedvault.ledger.executor import Snapshot, execute_block
+from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,10 +62,9 @@ class ChainReplay:
     From genesis, every rule applies. From a later opening, the rules skip what needs earlier rounds.
     """
 
-    def __init__(self, genesis: Genesis, opening: Opening, *, verify_signatures: bool = True) -> None:
+    def __init__(self, genesis: Genesis, opening: Opening) -> None:
         header, state = opening.header, opening.state
-        self._genesis, self._verify_signatures = genesis, verify_signatures
-        self._has_history = header.height == 0
+        self._genesis, self._tables_type = genesis, PartialTables if header.height else Tables
         configs = {config.digest: config for config in opening.configs}
         digest, peaks = header.compute_digest(), list(opening.history_peaks)
         merkle.append_leaf(peaks, header.height, digest)
@@ -91,19 +90,9 @@ class ChainReplay:
 
     def apply_block(self, block: Block) -> EndedRound | None:
         """Execute the next block, and return the round that it ends, if any."""
-        parent, tables = self.head, Tables(self._read_value)
-        transition = Transition(
-            self._genesis,
-            parent.header.height + 1,
-            parent.state,
-            parent.config,
-            parent.round_config,
-            tables,
-            self._verify_signatures,
-            self._has_history,
-        )
+        parent, tables = self.head, self._tables_type(self._read_value)
         with run_check(Check.RULES, f"the committed block at height {block.header.height} is invalid"):
-            self.head = execute_block(parent, block, transition)
+            self.head = execute_block(self._genesis, parent, block, tables)
         self.head.parent = None
         self._store_writes(tables)
         round_number = parent.state.round.number

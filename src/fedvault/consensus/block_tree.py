@@ -10,7 +10,8 @@ from fedvault.errors import FedvaultError, IntegrityError
 from fedvault.formats import merkle
 from fedvault.formats.blocks import Block, CommitProof, Header
 from fedvault.formats.records import compute_record_digest
-from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.executor import Snapshot
+from fedvault.ledger.proofs import accept_block
 
 
 @dataclass(slots=True)
@@ -119,8 +120,9 @@ class BlockTree:
             digest = node.block.header.parent
         for node in reversed(unexecuted):
             try:
-                # At least f + 1 correct validators have verified the signatures in a notarized chain.
-                snapshot = node.snapshot = ledger.execute_block(snapshot, node.block, verify_signatures=False)
+                snapshot = node.snapshot = ledger.execute_block(
+                    snapshot, accept_block(node.block, node.digest)
+                )
             except FedvaultError as error:
                 raise AssertionError(f"notarized block {node.digest.hex()} is invalid: {error}") from error
         return snapshot

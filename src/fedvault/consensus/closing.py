@@ -8,7 +8,7 @@ from fedvault.formats.records import get_record_subject
 from fedvault.formats.round_records import CloseRecord, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
-from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.rounds import find_missing_members, is_round_complete
 
 

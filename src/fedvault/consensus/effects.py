@@ -10,7 +10,7 @@ from typing import TypeAlias
 from fedvault.consensus.log_entries import LogEntry
 from fedvault.consensus.messages import Message
 from fedvault.errors import FedvaultError
-from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.executor import Snapshot
 
 
 @dataclass(frozen=True, slots=True)

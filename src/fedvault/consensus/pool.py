@@ -32,7 +32,7 @@ from fedvault.formats.round_records import (
 from fedvault.formats.statements import CertificationRequest, SignedStatement
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.authorization import check_sender
-from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.rounds import ConflictError
 from fedvault.ledger.transition import DuplicateRecordError

@@ -41,7 +41,8 @@ from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.config import Member
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
-from fedvault.ledger.chain import Ledger, Snapshot
+from fedvault.ledger.chain import Ledger
+from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
 

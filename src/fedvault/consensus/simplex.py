@@ -13,7 +13,7 @@ from fedvault.consensus.voter import Voter
 from fedvault.errors import FedvaultError
 from fedvault.formats.encoding import ZERO_DIGEST
 from fedvault.formats.records import Record
-from fedvault.ledger.chain import Snapshot
+from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.proofs import verify_certificate
 
 # Returns the records for a block, given the digests of those in its uncommitted ancestors.

@@ -1,27 +1,25 @@
 """The chain of blocks: building, validating and committing them."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
 from fedvault.formats import merkle
 from fedvault.formats.blocks import (
-    MAX_BLOCK_BYTES,
     MAX_BLOCK_RECORDS,
     Block,
     BlockBatch,
     CommitProof,
     EpochProof,
-    Header,
 )
 from fedvault.formats.config import Config
-from fedvault.formats.encoding import ZERO_DIGEST, Struct, Tag, compute_digest, decode, encode
+from fedvault.formats.encoding import Struct, decode, encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record
 from fedvault.formats.state import State
-from fedvault.ledger import proofs
+from fedvault.ledger import executor, proofs
+from fedvault.ledger.executor import Snapshot, build_history_key
 from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.store import LedgerStore
@@ -30,40 +28,12 @@ from fedvault.ledger.transition import Transition, find_config
 from fedvault.ledger.v1.upgrade import check_upgraded
 
 
-@dataclass(slots=True, eq=False)
-class Snapshot:
-    """A valid block and the state after it. Until it commits, `writes` overlays `parent`'s tables."""
-
-    block: Block
-    digest: bytes
-    state: State
-    config: Config
-    round_config: Config
-    history_peaks: list[bytes]
-    writes: dict[bytes, bytes]
-    parent: "Snapshot | None"
-
-    @property
-    def header(self) -> Header:
-        return self.block.header
-
-
 class Checkpoint(Struct, frozen=True):
     """`commit` proves the head or, during catch-up, one of its descendants."""
 
     height: int
     state: State
     commit: CommitProof
-
-
-def build_history_key(level: int, index: int) -> bytes:
-    # Keys sort by the subtree's last leaf, so the table is append-only.
-    return build_key(Table.HISTORY, ((index + 1) << level) - 1, bytes([level]))
-
-
-def _append_history(peaks: list[bytes], header: Header, digest: bytes, writes: dict[bytes, bytes]) -> None:
-    for level, index, node in merkle.append_leaf(peaks, header.height, digest):
-        writes[build_history_key(level, index)] = node
 
 
 def put_opening_rows(tables: Tables, state: State, config: Config, round_config: Config) -> None:
@@ -107,7 +77,7 @@ class Ledger:
         header, state = proofs.create_genesis_header(self.genesis), proofs.create_genesis_state(self.genesis)
         tables = Tables(self.store.read_value)
         put_opening_rows(tables, state, self.genesis.config, self.genesis.config)
-        _append_history([], header, header.compute_digest(), tables.writes)
+        executor.append_history([], header, header.compute_digest(), tables.writes)
         checkpoint = encode(Checkpoint(0, state, CommitProof(header, None)))
         self.store.append([Block(header, ())], tables.writes, [], checkpoint)
         return checkpoint
@@ -135,9 +105,12 @@ class Ledger:
             snapshot = snapshot.parent
         return self.store.read_value(key)
 
-    def _begin_transition(self, parent: Snapshot) -> Transition:
-        tables, height = Tables(partial(self._read_value, parent)), parent.header.height + 1
-        return Transition(self.genesis, height, parent.state, parent.config, parent.round_config, tables)
+    def open_tables(self, snapshot: Snapshot) -> Tables:
+        """Return the tables after `snapshot`, for one child block."""
+        return Tables(partial(self._read_value, snapshot))
+
+    def begin_transition(self, parent: Snapshot) -> Transition:
+        return executor.begin_transition(self.genesis, parent, self.open_tables(parent))
 
     def check_record(self, record: Record, parent: Snapshot | None = None) -> None:
         """Return if `record` is valid after `parent`, by default the head.
@@ -146,37 +119,33 @@ class Ledger:
         and another FedvaultError if it is invalid.
         """
         parent = parent or self.head
-        _measure_record(record, 0)
+        executor.add_record_bytes(record, 0)
         check_upgraded(parent.config, record)
-        apply_record(self._begin_transition(parent), record)
+        apply_record(self.begin_transition(parent), record)
 
     def build_block(self, parent: Snapshot, epoch: int, view: int, candidates: Iterable[Record]) -> Snapshot:
         """Build a block from the `candidates` that are valid in order; a trailer if `epoch` has ended."""
-        transition, byte_count = self._begin_transition(parent), 0
+        transition, byte_count = self.begin_transition(parent), 0
         records: list[Record] = []
         for record in candidates:
-            if len(records) == MAX_BLOCK_RECORDS or _is_block_complete(parent, epoch, transition):
+            if len(records) == MAX_BLOCK_RECORDS or executor.is_block_complete(parent, epoch, transition):
                 break
             try:
-                next_byte_count = _measure_record(record, byte_count)
+                next_byte_count = executor.add_record_bytes(record, byte_count)
                 check_upgraded(parent.config, record)
                 apply_record(transition, record)
             except FedvaultError:
                 continue
             records.append(record)
             byte_count = next_byte_count
-        return _create_snapshot(parent, epoch, view, tuple(records), transition)
+        return executor.create_snapshot(parent, epoch, view, tuple(records), transition)
 
-    def execute_block(self, parent: Snapshot, block: Block, *, verify_signatures: bool = True) -> Snapshot:
-        """Raise FedvaultError unless every record is valid after `parent` and the header matches.
-
-        Without `verify_signatures`, a quorum has already accepted the block, perhaps under version 1.
-        """
-        for record in block.records if verify_signatures else ():
-            check_upgraded(parent.config, record)
-        transition = self._begin_transition(parent)
-        transition.verify_signatures = verify_signatures
-        return execute_block(parent, block, transition)
+    def execute_block(self, parent: Snapshot, block: Block) -> Snapshot:
+        """Raise FedvaultError unless every record is valid after `parent` and the header matches."""
+        if not isinstance(block, proofs.AcceptedBlock):
+            for record in block.records:
+                check_upgraded(parent.config, record)
+        return executor.execute_block(self.genesis, parent, block, self.open_tables(parent))
 
     def commit(self, snapshot: Snapshot, commit: CommitProof) -> list[Snapshot]:
         """Commit `snapshot` and its uncommitted ancestors, which are returned, oldest first.
@@ -205,12 +174,12 @@ class Ledger:
             if anchor.height > verifier.epoch_proofs[anchor.epoch].commit.header.height:
                 raise IntegrityError(f"height {anchor.height} is past the end of epoch {anchor.epoch}")
             verifier = verifier.copy_at_epoch(anchor.epoch)
-        verifier.verify_batch(batch, min(first_height, head_height + 1))
+        verified = verifier.verify_batch(batch, min(first_height, head_height + 1))
         snapshots = [self.head]
-        for block in batch.blocks[head_height + 1 - first_height :]:
+        for block in verified.blocks[head_height + 1 - first_height :]:
             snapshot = snapshots[-1]
             try:
-                child = self.execute_block(snapshot, block, verify_signatures=False)
+                child = self.execute_block(snapshot, block)
             except FedvaultError as error:
                 raise AssertionError(f"committed block {block.header.height} is invalid: {error}") from error
             if snapshot is not self.head:
@@ -246,62 +215,3 @@ class Ledger:
             item.parent, item.writes = None, {}
         self.head, self.head_commit = snapshot, commit
         return chain
-
-
-def _measure_record(record: Record, byte_count: int) -> int:
-    byte_count += len(encode(record))
-    if byte_count > MAX_BLOCK_BYTES:
-        raise InvalidInputError(f"the records have {byte_count} bytes, expected at most {MAX_BLOCK_BYTES}")
-    return byte_count
-
-
-def _is_block_complete(parent: Snapshot, epoch: int, transition: Transition) -> bool:
-    """A record that ends a round or an epoch is the last of its block."""
-    return transition.state.epoch != epoch or transition.state.round.number != parent.state.round.number
-
-
-def execute_block(parent: Snapshot, block: Block, transition: Transition) -> Snapshot:
-    """Apply `block` to `transition`, which starts at `parent`; raise FedvaultError if it is invalid."""
-    header, byte_count = block.header, 0
-    if header.epoch not in (parent.state.epoch, parent.header.epoch) or (
-        parent.header.is_trailer and header.epoch != parent.header.epoch
-    ):
-        raise InvalidInputError(
-            f"a block of epoch {header.epoch} cannot follow height {parent.header.height}"
-        )
-    for record in block.records:
-        if _is_block_complete(parent, header.epoch, transition):
-            raise InvalidInputError(f"block {header.height} has a record after the end of a round or epoch")
-        byte_count = _measure_record(record, byte_count)
-        apply_record(transition, record)
-    snapshot = _create_snapshot(parent, header.epoch, header.view, block.records, transition)
-    if snapshot.header != header:
-        raise InvalidInputError(f"the header of block {header.height} does not match its parent and records")
-    return snapshot
-
-
-def _create_snapshot(
-    parent: Snapshot, epoch: int, view: int, records: tuple[Record, ...], transition: Transition
-) -> Snapshot:
-    state, config, writes = transition.state, transition.config, transition.tables.writes
-    ends_epoch = state.epoch != parent.state.epoch
-    header = Header(
-        epoch=epoch,
-        view=view,
-        height=transition.height,
-        parent=parent.digest,
-        first_index=parent.state.record_count,
-        record_count=len(records),
-        records_root=proofs.compute_records_root(records) if records else ZERO_DIGEST,
-        state_digest=state.compute_digest(),
-        history_root=merkle.combine_peaks(parent.history_peaks),
-        next_validators=compute_digest(Tag.VALIDATORS, config.validator_keys) if ends_epoch else None,
-        is_trailer=parent.state.epoch != epoch,
-    )
-    digest, peaks = header.compute_digest(), list(parent.history_peaks)
-    _append_history(peaks, header, digest, writes)
-    if state.round.number != parent.state.round.number:
-        transition.tables.put(build_key(Table.OPENING, state.round.number), state)
-    return Snapshot(
-        Block(header, records), digest, state, config, transition.round_config, peaks, writes, parent
-    )

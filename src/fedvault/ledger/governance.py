@@ -24,7 +24,7 @@ from fedvault.ledger.governance_changes import (
 from fedvault.ledger.readers import request_due_rotations
 from fedvault.ledger.risks import check_risks_accepted, list_added_risks
 from fedvault.ledger.rounds import find_missing_members, revoke_update
-from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Rule, Transition
 
 MAX_OPEN_PROPOSALS_PER_MEMBER = 4
@@ -159,9 +159,7 @@ def apply_proposal(transition: Transition, record: formats.ProposalRecord) -> No
     _put_proposals(transition, (*proposals, entry))
     if not _execute_if_approved(transition, entry, proposal):
         # A dry run refuses an inapplicable proposal before anyone is asked to approve it.
-        _execute_proposal(
-            replace_dataclass(transition, tables=Tables(transition.tables.read_value)), proposal
-        )
+        _execute_proposal(replace_dataclass(transition, tables=transition.tables.create_overlay()), proposal)
 
 
 def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> None:

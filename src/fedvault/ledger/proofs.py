@@ -25,6 +25,19 @@ from fedvault.formats.state import RoundState, State
 from fedvault.formats.statements import ValidatorSignatures
 
 
+class AcceptedBlock(Block, frozen=True):
+    """A block that a quorum has voted for, so that a correct validator has checked its signatures.
+
+    Only `Verifier.verify_batch` and `accept_block` create one. Decoding never does.
+    """
+
+
+class VerifiedBatch(BlockBatch, frozen=True):
+    """A batch whose blocks `Verifier.verify_batch` has proven committed."""
+
+    blocks: tuple[AcceptedBlock, ...]
+
+
 def create_genesis_state(genesis: Genesis) -> State:
     config_digest = genesis.config.digest
     return State(0, 0, config_digest, RoundState(0, config_digest, None, 0, "closed"))
@@ -73,6 +86,14 @@ def verify_records(block: Block) -> None:
         or compute_records_root(block.records) != header.records_root
     ):
         raise IntegrityError(f"the records do not match the header at height {header.height}")
+
+
+def accept_block(block: Block, certified_digest: bytes) -> AcceptedBlock:
+    """Check that `block` has `certified_digest`, from a verified certificate or an accepted child."""
+    if block.header.compute_digest() != certified_digest:
+        raise IntegrityError(f"the block at height {block.header.height} is not the certified one")
+    verify_records(block)
+    return AcceptedBlock(block.header, block.records)
 
 
 def verify_ancestor(header: Header, history_path: Sequence[bytes], committed: Header) -> None:
@@ -170,7 +191,7 @@ class Verifier:
         digest, position = compute_record_digest(proof.record), proof.ledger_index - header.first_index
         merkle.verify_path(digest, position, header.record_count, proof.record_path, header.records_root)
 
-    def verify_batch(self, batch: BlockBatch, first_height: int) -> None:
+    def verify_batch(self, batch: BlockBatch, first_height: int) -> VerifiedBatch:
         """Check that `batch.blocks` are the committed blocks from `first_height` on."""
         headers = [block.header for block in batch.blocks]
         if headers[0].height != first_height:
@@ -181,3 +202,5 @@ class Verifier:
                 raise IntegrityError(f"the block at height {child.height} does not follow its parent")
         for block in batch.blocks:
             verify_records(block)
+        blocks = tuple(AcceptedBlock(block.header, block.records) for block in batch.blocks)
+        return VerifiedBatch(blocks, batch.history_path, batch.anchor)

@@ -1,5 +1,7 @@
 """The rule for each kind of record."""
 
+import dataclasses
+
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
@@ -8,7 +10,6 @@ from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
 from fedvault.ledger import evidence, governance, group_keys, repair, restarts, rounds
-from fedvault.ledger.tables import Tables
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
 
@@ -42,16 +43,7 @@ def apply_record(transition: Transition, record: Record) -> None:
     version = transition.config.version
     if (rule := RULES_BY_VERSION[version].get(type(record))) is None:
         raise InvalidInputError(f"a version {version} ledger takes no {get_record_kind(record)} record")
-    attempt = Transition(
-        transition.genesis,
-        transition.height,
-        transition.state,
-        transition.config,
-        transition.round_config,
-        Tables(transition.tables.read_value),
-        transition.verify_signatures,
-        transition.has_history,
-    )
+    attempt = dataclasses.replace(transition, tables=transition.tables.create_overlay())
     rule(attempt, record)
     transition.state = replace(attempt.state, record_count=attempt.state.record_count + 1)
     transition.config, transition.round_config = attempt.config, attempt.round_config

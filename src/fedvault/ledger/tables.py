@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from enum import Enum
-from typing import TypeVar
+from typing import Self, TypeVar
 
 from fedvault.formats.encoding import decode, encode
 
@@ -43,6 +43,10 @@ class Tables:
         self._read_value = read_value
         self.writes: dict[bytes, bytes] = {}
 
+    def create_overlay(self) -> Self:
+        """Return tables that read through these, and keep their own writes."""
+        return type(self)(self.read_value)
+
     def read_value(self, key: bytes) -> bytes | None:
         return self.writes.get(key) or self._read_value(key)
 
@@ -52,3 +56,7 @@ class Tables:
 
     def put(self, key: bytes, value: object) -> None:
         self.writes[key] = encode(value)
+
+
+class PartialTables(Tables):
+    """Tables that lack the rows of earlier blocks, as on a storage node or in an audit bundle."""

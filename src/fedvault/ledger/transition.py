@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from typing import Any, TypeAlias
+from typing import Any, ClassVar, TypeAlias
 
 from msgspec.structs import replace
 
@@ -13,7 +13,7 @@ from fedvault.formats.encoding import Tag, decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.state import ModelReference, RoundState, State
-from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
 
 class DuplicateRecordError(FedvaultError):
@@ -36,11 +36,9 @@ def find_config(tables: Tables, digest: bytes) -> Config | None:
 
 @dataclass(slots=True)
 class Transition:
-    """A rule changes this in place. If it raises FedvaultError, the caller discards the whole Transition.
+    """The state and tables while a block's records are applied. `round_config` is that of `state.round`.
 
-    `round_config` is the config of `state.round`. `verify_signatures` is False only for blocks that are
-    already proven committed. Without `has_history`, `tables` starts empty, as in an audit bundle: a rule
-    then makes its change to `state` and skips the checks that need earlier rounds.
+    A rule changes it in place. If the rule raises FedvaultError, the caller discards the whole Transition.
     """
 
     genesis: Genesis
@@ -49,8 +47,12 @@ class Transition:
     config: Config
     round_config: Config
     tables: Tables
-    verify_signatures: bool = True
-    has_history: bool = True
+    verify_signatures: ClassVar[bool] = True
+
+    @property
+    def has_history(self) -> bool:
+        """Whether a missing row proves anything. If not, a rule skips the checks that need earlier rounds."""
+        return not isinstance(self.tables, PartialTables)
 
     @property
     def ledger_index(self) -> int:
@@ -127,6 +129,12 @@ class Transition:
         if self.config.version > 1 and opened.number % self.config.rounds.key_rotation_rounds == 0:
             # The opened round keeps the old generations, so the aggregators have a round to replace them.
             self.put_config(self.config.request_rotation(*GROUPS))
+
+
+class AcceptedTransition(Transition):
+    """The Transition of an AcceptedBlock, whose signatures need no second check."""
+
+    verify_signatures = False
 
 
 Rule: TypeAlias = Callable[[Transition, Any], None]

@@ -322,20 +322,21 @@ class LedgerClient:
 
     async def fetch_batch(
         self, first_height: int, last_height: int | None = None, hedge_seconds: float = HEDGE_SECONDS
-    ) -> BlockBatch:
+    ) -> proofs.VerifiedBatch:
         """Wait for the block at `first_height`, and return it with some of its successors."""
+        verified: list[proofs.VerifiedBatch] = []
 
         def verify(batch: BlockBatch) -> None:
-            self.verifier.verify_batch(batch, first_height)
             _require(last_height is None or batch.blocks[-1].header.height <= last_height)
+            verified.append(self.verifier.verify_batch(batch, first_height))
 
-        batch: BlockBatch = await self._fetch(
+        await self._fetch(
             lambda wait_ms: requests.GetBlocks(first_height, self.verifier.epoch, wait_ms, last_height),
             BlockBatch,
             verify,
             hedge_seconds,
         )
-        return batch
+        return verified[0]
 
     async def iterate_blocks(self, first_height: int, last_height: int) -> AsyncIterator[Block]:
         while first_height <= last_height:

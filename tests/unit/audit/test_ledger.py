@@ -8,7 +8,7 @@ from fedvault.audit.verify import verify_export
 from fedvault.audit.writer import extract_peaks
 from fedvault.formats import merkle
 from fedvault.formats.round_records import EvidenceRecord
-from fedvault.ledger import chain
+from tests.support.blocks import build_unchecked_block
 from tests.support.bundles import AuditedConsortium
 from tests.support.consortium import create_digest
 
@@ -16,10 +16,7 @@ from tests.support.consortium import create_digest
 def commit_unchecked(consortium, record):
     """Commit `record` as a lying quorum would: without checking its signatures."""
     ledger, head = consortium.ledger, consortium.head
-    transition = ledger._begin_transition(head)
-    transition.verify_signatures = False
-    chain.apply_record(transition, record)
-    snapshot = chain._create_snapshot(head, head.state.epoch, head.header.view + 1, (record,), transition)
+    snapshot = build_unchecked_block(ledger, head, head.state.epoch, head.header.view + 1, record)
     ledger.commit(snapshot, consortium.create_commit_proof(snapshot.header))
 
 

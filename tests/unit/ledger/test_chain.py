@@ -10,13 +10,15 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
-from fedvault.formats.blocks import CommitProof
-from fedvault.formats.encoding import encode
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.blocks import Block, CommitProof
+from fedvault.formats.encoding import decode, encode
 from fedvault.formats.round_records import EvidenceRecord
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.proofs import accept_block
 from fedvault.services.validator.ledger_database import LedgerDatabase
+from tests.support.blocks import build_unchecked_block
 from tests.support.consortium import Consortium
 from tests.support.memory_store import MemoryStore
 
@@ -163,3 +165,15 @@ def test_database_log_cut_at_any_write_recovers_a_whole_block(consortium, tmp_pa
         Ledger(consortium.genesis, recovered)
         assert read_contents(recovered) == [contents for end, contents in durable if end <= size][-1]
         recovered.close()
+
+
+def test_only_an_accepted_block_skips_the_signature_checks(consortium, ledger):
+    head, update = ledger.head, consortium.create_update(ledger.head, "member-00")
+    forged = replace(update, signed=replace(update.signed, signature=bytes(64)))
+    snapshot = build_unchecked_block(ledger, head, 0, head.header.view + 1, forged)
+    accepted = accept_block(snapshot.block, snapshot.digest)
+    assert ledger.execute_block(head, accepted).state == snapshot.state
+    with pytest.raises(RefusedError, match="signature"):
+        ledger.execute_block(head, decode(encode(accepted), Block))
+    with pytest.raises(IntegrityError, match="not the certified one"):
+        accept_block(snapshot.block, head.digest)

@@ -14,7 +14,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.statements import Exclusion
 from fedvault.ledger.rules import apply_record
-from fedvault.ledger.tables import Tables
+from fedvault.ledger.tables import PartialTables, Tables
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 from tests.support.consortium import Consortium, get_key
 
@@ -160,10 +160,8 @@ def test_revocation_also_covers_the_same_update_resubmitted_in_the_open_round(
     end_round(consortium, ledger)
     fingerprint = update.signed.statement.fingerprint
     head = consortium.commit(ledger, consortium.create_update(ledger.head, MEMBER, fingerprint=fingerprint))
-    tables = Tables(ledger.store.read_value if has_history else {}.get)
-    transition = Transition(
-        ledger.genesis, 9, head.state, head.config, head.config, tables, True, has_history
-    )
+    tables = Tables(ledger.store.read_value) if has_history else PartialTables({}.get)
+    transition = Transition(ledger.genesis, 9, head.state, head.config, head.config, tables)
     apply_record(transition, consortium.create_revocation(head, update))
     assert transition.state.round.get_input_set() == []
 

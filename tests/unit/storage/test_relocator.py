@@ -11,6 +11,7 @@ from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.relocations import Relocator
 from fedvault.services.storage.replica import LedgerReplica
+from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import commit_changes
 from tests.support.repair import (
@@ -45,7 +46,7 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
         return consortium.commit(ledger, record)
 
     async def wait_for_height(height, timeout):
-        if blocks := ledger.store.blocks[replica.header.height + 1 :]:
+        if blocks := list_committed_blocks(ledger, replica.header.height + 1):
             replica.apply_blocks(blocks)
 
     node = SimpleNamespace(
@@ -59,7 +60,7 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
         pacer=Pacer(),
         repair_needed=asyncio.Event(),
     )
-    replica.apply_blocks(ledger.store.blocks[1:])
+    replica.apply_blocks(list_committed_blocks(ledger, 1))
     relocator = Relocator(node, NodeHealth())
     for member in members:
         entry = get_entry(ledger, 2, member)

@@ -139,7 +139,7 @@ class LiveCluster:
         revocations = self.run(ledger_reads.fetch_revocations(ledger, proof.head.state, first_index))
         return proof, Retractions(proof.head.state, tuple(revocations)) if recent.config.version > 1 else None
 
-    def iterate_batches(self, first_height: int, last_height: int) -> Iterator[BlockBatch]:
+    def iterate_batches(self, first_height: int, last_height: int) -> Iterator[proofs.VerifiedBatch]:
         while first_height <= last_height:
             self.report_progress(first_height, last_height)
             batch = self.run(self.ledger.fetch_batch(first_height, last_height))

@@ -100,7 +100,7 @@ def list_signatures(cluster: LiveCluster, member: str, first_round: int = 0) -> 
     reports: list[SignatureReport] = []
     versions: list[Member] = []
     # Executing the blocks yields every key that the member had.
-    with closing(ChainReplay(cluster.genesis, opening, verify_signatures=False)) as replay:
+    with closing(ChainReplay(cluster.genesis, opening)) as replay:
         for batch in cluster.iterate_batches(opening.header.height + 1, head.header.height):
             for block in batch.blocks:
                 previous_config = replay.head.config

@@ -5,8 +5,9 @@ once while a request waits for newer state.
 import asyncio
 from collections.abc import Callable, Sequence
 
-from fedvault.formats.blocks import Block, BlockBatch
+from fedvault.formats.blocks import Block
 from fedvault.formats.repair import RelocationRecord
+from fedvault.ledger.proofs import VerifiedBatch
 from fedvault.remote.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
@@ -48,7 +49,7 @@ class LedgerFollower:
         await self._has_waiters.wait()
         await asyncio.sleep(HEDGE_SECONDS)
 
-    async def _fetch_batch(self) -> BlockBatch | None:
+    async def _fetch_batch(self) -> VerifiedBatch | None:
         """Return None if the poll should start again: it is idle, or a waiter needs other validators."""
         height = self._replica.header.height + 1
         is_urgent = self._has_waiters.is_set()

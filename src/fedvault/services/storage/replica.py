@@ -5,15 +5,15 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
-from fedvault.formats.blocks import Block, Header
+from fedvault.formats.blocks import Header
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.state import BlobEntry, State
 from fedvault.ledger import proofs
-from fedvault.ledger.rules import apply_record
-from fedvault.ledger.tables import Table, Tables
-from fedvault.ledger.transition import Transition
+from fedvault.ledger.executor import apply_block
+from fedvault.ledger.tables import PartialTables, Table
+from fedvault.remote.ledger_client import Head
 from fedvault.services.storage.assignments import (
     NEVER,
     Assignment,
@@ -75,36 +75,32 @@ class LedgerReplica:
         nodes = config.nodes.values()
         return next((node.node_id for node in nodes if node.name == self._node_name), None)
 
-    def apply_blocks(self, blocks: Sequence[Block]) -> None:
-        """Apply, atomically, verified blocks that start just above `header`."""
+    def apply_blocks(self, blocks: Sequence[proofs.AcceptedBlock]) -> None:
+        """Apply, atomically, committed blocks that start just above `header`."""
         if blocks[0].header.parent != self.header.compute_digest():
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
-        tables, node_id = Tables(lambda key: None), self.node_id
-        transition = Transition(
-            self.genesis, 0, self.state, self.config, self.round_config, tables, False, has_history=False
-        )
+        head, node_id = Head(self.header, self.state, self.config, self.round_config), self.node_id
         with self.database.open_transaction():
             for block in blocks:
-                transition.height = block.header.height
-                for record in block.records:
-                    apply_record(transition, record)
-                    if node_id is None:
-                        node_id = self._find_node_id(transition.config)
-                    for key, value in tables.writes.items():
-                        if key.startswith(Table.BLOB.value):
-                            self._record_entry(transition.config, node_id, decode(value, BlobEntry))
-                    tables.writes.clear()
-            header, state = blocks[-1].header, transition.state
+                transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
+                head = Head(block.header, transition.state, transition.config, transition.round_config)
+                if node_id is None:
+                    node_id = self._find_node_id(head.config)
+                for key, value in transition.tables.writes.items():
+                    if key.startswith(Table.BLOB.value):
+                        self._record_entry(head.config, node_id, decode(value, BlobEntry))
             try:
-                proofs.verify_state(header, state)
+                proofs.verify_state(head.header, head.state)
             except IntegrityError as error:
-                raise AssertionError(f"the rules need history to reach height {header.height}") from error
+                raise AssertionError(
+                    f"the rules need history to reach height {head.header.height}"
+                ) from error
             owner = (self.genesis.consortium_id, self._node_name)
-            self.database.put_property("checkpoint", (owner, header, state))
-            if transition.config is not self.config or transition.round_config is not self.round_config:
-                self.database.put_property("configs", (transition.config, transition.round_config))
-        self.header, self.state, self.node_id = header, state, node_id
-        self.config, self.round_config = transition.config, transition.round_config
+            self.database.put_property("checkpoint", (owner, head.header, head.state))
+            if head.config is not self.config or head.round_config is not self.round_config:
+                self.database.put_property("configs", (head.config, head.round_config))
+        self.header, self.state, self.node_id = head.header, head.state, node_id
+        self.config, self.round_config = head.config, head.round_config
 
     def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:
         database, header = self.database, entry.blob.header
