@@ -20,6 +20,8 @@ def select_repairers(config: Config, entry: BlobEntry, shard_indexes: Iterable[i
     A member can make a repair of its own shards due at will, and a former reader could decrypt the blob. So
     their nodes are added, a former reader's last, only while the blob would survive the failure of every
     repairer before them. A blob that can be rebuilt then always has a correct repairer.
+
+    Suspended and removed members repair only a blob of which they hold every remaining shard.
     """
     affected_members = {config.node_owners[entry.holders[index]].name for index in shard_indexes}
     if not affected_members:
@@ -36,4 +38,4 @@ def select_repairers(config: Config, entry: BlobEntry, shard_indexes: Iterable[i
         repairers += node_ids
         if len(sources) - len(repairers) < entry.blob.header.code.data_shards:
             break
-    return repairers
+    return repairers or sources

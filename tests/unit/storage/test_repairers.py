@@ -43,6 +43,12 @@ def test_nobody_repairs_without_a_missing_shard():
     assert select_repairers(CONFIG, ENTRY, []) == []
 
 
+def test_blob_that_only_suspended_members_still_hold_has_repairers():
+    config = create_config(lost=(0, 2))
+    members = (*config.members[:2], *(replace(member, state="suspended") for member in config.members[2:]))
+    assert select_repairers(replace(config, members=members), ENTRY, [0, 1]) == [4, 6, 8]
+
+
 def test_member_does_not_repair_only_its_own_shard():
     config = create_config(draining=(0, 2))
     assert select_repairers(config, ENTRY, [0]) == [4, 6, 8, 2]
