@@ -14,8 +14,8 @@ if TYPE_CHECKING:
 
 
 @contextmanager
-def _show_stages() -> Iterator[Callable[[str], None] | None]:
-    if not sys.stderr.isatty():
+def _show_stages(is_enabled: bool) -> Iterator[Callable[[str], None] | None]:
+    if not (is_enabled and sys.stderr.isatty()):
         yield None
         return
     from rich.console import Console
@@ -26,15 +26,18 @@ def _show_stages() -> Iterator[Callable[[str], None] | None]:
 
 
 @contextmanager
-def open_client(home: Path) -> "Iterator[Client]":
-    """Yield the home's client. A terminal on standard error shows the stage that the command is in."""
+def open_client(home: Path, *, shows_stages: bool = True) -> "Iterator[Client]":
+    """Yield the home's client. A terminal on standard error shows the stage that the command is in.
+
+    A command that writes its own progress bar or log there passes `shows_stages=False`.
+    """
     # Imports create objects that live until exit, so a collection among them frees nothing.
     gc.disable()
     from fedvault.client.api import Client
 
     gc.freeze()
     gc.enable()
-    with _show_stages() as on_progress, Client(home, on_progress) as client:
+    with _show_stages(shows_stages) as on_progress, Client(home, on_progress) as client:
         # A command uses each buffer once. A virtual machine may have to fetch every new huge page from its
         # host, which more than doubled the time of `submit` (journal/52-command-start-up.md).
         client.session.buffers.uses_huge_pages = False

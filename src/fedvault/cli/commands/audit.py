@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from fedvault.cli.client import open_client
 from fedvault.cli.options import (
     INPUT_FILE,
     PATH,
@@ -44,9 +45,8 @@ _workers_option = click.option(
 def _connect(home: Path, timeout: float, description: str) -> "Iterator[LiveCluster]":
     """An explicit --timeout bounds the command. The default bounds each read, as an audit can take hours."""
     from fedvault.audit.online.live import LiveCluster
-    from fedvault.client.api import Client
 
-    with Client(home) as client, show_progress(description) as on_progress:
+    with open_client(home, shows_stages=False) as client, show_progress(description) as on_progress:
         yield LiveCluster(client, timeout, get_explicit_timeout(), on_progress)
 
 

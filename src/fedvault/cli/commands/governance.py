@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import click
 
+from fedvault.cli.client import open_client
 from fedvault.cli.options import INPUT_FILE, ROUND_NUMBER, client_options, format_examples
 from fedvault.cli.output import format_records, print_result
 
@@ -24,10 +25,14 @@ def parse_public_key(text: str) -> "NewKey":
     return NewKey.from_hex(text)
 
 
-def run_operation(home: Path, timeout: float | None, operation: "Callable[[Session], Awaitable[T]]") -> T:
-    from fedvault.client.api import Client
-
-    with Client(home) as client:
+def run_operation(
+    home: Path,
+    timeout: float | None,
+    operation: "Callable[[Session], Awaitable[T]]",
+    *,
+    shows_stages: bool = True,
+) -> T:
+    with open_client(home, shows_stages=shows_stages) as client:
 
         async def run() -> T:
             return await operation(client.session)

@@ -102,5 +102,7 @@ def sync(watch: bool, home: Path, timeout: float) -> None:
         await (sharer.watch_readers() if watch else sharer.share_all_keys())
         return actions
 
-    actions = run_operation(home, get_explicit_timeout() if watch else timeout, synchronize)
+    actions = run_operation(
+        home, get_explicit_timeout() if watch else timeout, synchronize, shows_stages=not watch
+    )
     print_result({"actions": actions}, actions or "Nothing is due from this home.")

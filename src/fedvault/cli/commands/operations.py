@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from fedvault.cli.client import open_client
 from fedvault.cli.options import client_options, format_examples, home_option, json_option
 from fedvault.cli.output import print_result
 
@@ -27,13 +28,12 @@ DEFAULT_MONITOR_ADDRESS = "127.0.0.1:7390"
 @json_option
 def monitor(home: Path, listen: str, allow_host: tuple[str, ...]) -> None:
     """Serve the status page, /metrics, /healthz and /readyz."""
-    from fedvault.client.api import Client
     from fedvault.monitor.server import open_monitor
     from fedvault.runtime.logs import configure_logging
 
     with (
         suppress(KeyboardInterrupt),
-        Client(home) as client,
+        open_client(home, shows_stages=False) as client,
         open_monitor(client, listen, allow_host) as server,
     ):
         configure_logging(f"{client.home.name}-monitor", "info")

@@ -117,9 +117,8 @@ def scrub_nodes(names: tuple[str, ...], home: Path, timeout: float) -> None:
     from msgspec import to_builtins
 
     from fedvault.client import storage_admin
-    from fedvault.client.api import Client
 
-    with Client(home) as client, show_progress("Scrubbing") as report:
+    with open_client(home, shows_stages=False) as client, show_progress("Scrubbing") as report:
         results = client.run(storage_admin.scrub_nodes(client.session, names, report), timeout)
     if failures := [result for result in results if result.repaired_count < result.damaged_count]:
         counts = ", ".join(f"{item.damaged_count - item.repaired_count} on {item.node}" for item in failures)
