@@ -164,9 +164,9 @@ def equivocate(member):
     """Propose a different valid block to each validator, and vote for each."""
     keys = []
 
-    @wrap_method(Validator, "_select_identity")
+    @wrap_method(Validator, "run")
     def remember_key(original, validator):
-        keys.append(original(validator)[0])
+        keys.append(validator.identity.key)
         return original(validator)
 
     @_replace_sends

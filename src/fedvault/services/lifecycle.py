@@ -1,19 +1,32 @@
-"""What every server process is started with."""
+"""The lifecycle of every server: it claims its data directory, and runs under the identity in the ledger."""
 
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedvault.errors import FedvaultError
+from fedvault.formats.config import Endpoint
+from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
-from fedvault.services.owner_marker import DirectoryOwner
+from fedvault.network.server import Server
+from fedvault.runtime.locks import lock_directory
+from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks
+from fedvault.services.owner_marker import DirectoryOwner, check_marker, write_marker
 
 # A server whose key the ledger has replaced reads its key file again at this interval.
 KEY_POLL_SECONDS = 1.0
 
+logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True, slots=True)
 class ServiceOptions:
-    """`key_name` selects the process's key in `home`: validator, storage-N or aggregator.
+    """The arguments of a server process.
 
+    `key_name` selects the process's key in `home`: validator, storage-N or aggregator.
     `listen_address` defaults to the address that the ledger has for that key. A service is a coroutine
     function of these options. It runs until it is cancelled, and then releases what it holds.
     """
@@ -26,3 +39,116 @@ class ServiceOptions:
     @property
     def directory_owner(self) -> DirectoryOwner:
         return DirectoryOwner(self.home.genesis.consortium_id.hex(), self.home.name, self.key_name)
+
+    def load_keys(self) -> list[SigningKey]:
+        return self.home.load_signing_keys(self.key_name)
+
+    def check_marker(self) -> bool:
+        return check_marker(self.data_directory, self.directory_owner)
+
+    def write_marker(self) -> None:
+        write_marker(self.data_directory, self.directory_owner)
+
+
+@contextmanager
+def claim_directory(options: ServiceOptions, adopt: Callable[[], None]) -> Iterator[None]:
+    """Lock the data directory, and call `adopt` if it has no owner marker.
+
+    Raise InvalidInputError if another process uses or owns the directory.
+    """
+    with lock_directory(options.data_directory):
+        if not options.check_marker():
+            adopt()
+        yield
+
+
+class ServerIdentity:
+    """The key and the address of one run of a server.
+
+    `get_endpoint` returns the process's entry in its latest config, and the service calls `notify_commit`
+    when that may have changed. A process that has yet to join has no entry, and may have no address.
+    """
+
+    def __init__(self, options: ServiceOptions, get_endpoint: Callable[[], Endpoint | None]) -> None:
+        self._options, self._get_endpoint = options, get_endpoint
+        self._endpoint = get_endpoint()
+        self._waiters = ConditionWaiters()
+        self.key, self.address = self._select_key_and_address(self._endpoint)
+
+    def _select_key_and_address(self, endpoint: Endpoint | None) -> tuple[SigningKey, str | None]:
+        options = self._options
+        key = options.home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
+        return key, options.listen_address or (endpoint.address if endpoint else None)
+
+    def is_key_current(self) -> bool:
+        endpoint = self._get_endpoint()
+        return endpoint is not None and endpoint.public_key == self.key.public_key
+
+    def is_endpoint_changed(self) -> bool:
+        return self._get_endpoint() != self._endpoint
+
+    def notify_commit(self) -> None:
+        self._waiters.notify()
+
+    async def wait_for_endpoint_change(self) -> None:
+        """Return when the entry changes, even to a key that the home lacks."""
+        await self._waiters.wait_until(self.is_endpoint_changed, None)
+
+    async def wait_for_replacement(self, is_catching_up: Callable[[], bool] = lambda: False) -> None:
+        """Return when a restart would select another key or address.
+
+        An address is not adopted while `is_catching_up`, since a historic one may be unusable. A key cannot
+        wait: the rest of the chain may depend on a validator's vote under that key (journal/57).
+        """
+        examined = self._endpoint
+
+        def has_new_endpoint() -> bool:
+            return self._get_endpoint() != examined and not (is_catching_up() and self.is_key_current())
+
+        while True:
+            # A server without the current key sees no further commit, so it polls its key file.
+            if (
+                await self._waiters.wait_until(has_new_endpoint, KEY_POLL_SECONDS)
+                or not self.is_key_current()
+            ):
+                examined = self._get_endpoint()
+                key, address = self._select_key_and_address(examined)
+                if (key.public_key, address) != (self.key.public_key, self.address):
+                    return
+
+
+async def run_server(
+    server: Server,
+    identity: ServerIdentity,
+    *task_functions: Callable[[], Awaitable[None]],
+    is_address_outdated: Callable[[FedvaultError], Awaitable[bool]] | None = None,
+) -> None:
+    """Listen, and run `task_functions` until the first one ends. Then cancel the others and close `server`.
+
+    A failure to listen is raised, unless `is_address_outdated` returns True for it.
+    """
+    logger.info("using public_key=%s, address=%s", identity.key.public_key.hex(), identity.address)
+    try:
+        try:
+            if identity.address:
+                await server.start(identity.address)
+        except FedvaultError as error:
+            if is_address_outdated and await is_address_outdated(error):
+                return
+            raise
+        tasks = [asyncio.ensure_future(function()) for function in task_functions]
+        try:
+            finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in finished:
+                task.result()
+        finally:
+            await cancel_tasks(tasks)
+    finally:
+        await server.close()
+
+
+async def run_with_restarts(serve: Callable[[], Awaitable[None]]) -> None:
+    """Repeat `serve`, which returns when its ServerIdentity is outdated."""
+    while True:
+        await serve()
+        logger.info("restarting with the key and address that the ledger names")

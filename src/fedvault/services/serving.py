@@ -1,4 +1,4 @@
-"""The life of one server process: its data directory lock, its service and its shutdown."""
+"""The entry point of a server process: it selects the service, and cancels it on a signal."""
 
 import asyncio
 import importlib
@@ -7,13 +7,12 @@ import os
 import re
 import signal
 from collections.abc import Callable, Coroutine
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any, TypeAlias
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.home.directory import ServerHome
-from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import run_event_loop, stop_process
 from fedvault.services.lifecycle import ServiceOptions
 
@@ -65,8 +64,6 @@ def run_service(options: ServiceOptions) -> None:
     options = replace(options, home=ServerHome(options.home.directory))
     options.home.load_secrets(options.key_name)
     consortium_id = options.home.genesis.consortium_id
-    # A validator takes the lock itself, because the safety of its votes depends on it.
-    with nullcontext() if options.key_name == "validator" else lock_directory(options.data_directory):
-        logger.info("starting", extra={"pid": os.getpid(), "consortium_id": consortium_id.hex()})
-        run_event_loop(_run_until_signal(service, options))
+    logger.info("starting", extra={"pid": os.getpid(), "consortium_id": consortium_id.hex()})
+    run_event_loop(_run_until_signal(service, options))
     logger.info("stopped")

@@ -3,18 +3,18 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 from functools import partial
 
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
-from fedvault.formats.config import Config, Identity
+from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
-from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
 from fedvault.remote.hedging import NodeHealth
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.runtime.tasks import open_task_group, start_tasks, wait_at_most
+from fedvault.runtime.tasks import open_task_group
 from fedvault.services.aggregator import commands
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.context import AggregatorContext
@@ -32,8 +32,13 @@ from fedvault.services.aggregator.messages import (
 from fedvault.services.aggregator.relay import Relay
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.worker_pool import WorkerLostError, WorkerPool
-from fedvault.services.lifecycle import KEY_POLL_SECONDS, ServiceOptions
-from fedvault.services.owner_marker import check_marker, write_marker
+from fedvault.services.lifecycle import (
+    ServerIdentity,
+    ServiceOptions,
+    claim_directory,
+    run_server,
+    run_with_restarts,
+)
 
 RETRY_SECONDS = 1.0
 
@@ -55,8 +60,10 @@ async def _wait_for_head(ledger: LedgerClient, min_height: int | None) -> Head:
 
 
 class AggregatorService:
-    def __init__(self, context: AggregatorContext) -> None:
-        self._context = context
+    """The request handler and the round loop of an aggregator. `on_head` is called after each new head."""
+
+    def __init__(self, context: AggregatorContext, on_head: Callable[[], None] = lambda: None) -> None:
+        self._context, self._on_head = context, on_head
         self._attestations, self._relay = Attestations(context), Relay(context)
         self._runner: RoundRunner | None = None
         self._is_ready = False
@@ -102,6 +109,7 @@ class AggregatorService:
         head = await _wait_for_head(self._context.ledger, min_height)
         self._head_changed.set()
         self._head_changed.clear()
+        self._on_head()
         return head
 
     async def wait_for_change(self) -> None:
@@ -149,60 +157,33 @@ class AggregatorService:
             await asyncio.sleep(RETRY_SECONDS)
 
 
-def _select_identity(options: ServiceOptions, config: Config) -> tuple[SigningKey, str | None]:
-    """Return the key and the address that `config` gives this process."""
-    member = config.members_by_name.get(options.home.name)
-    endpoint = member.aggregator.endpoint if member and member.aggregator else None
-    key = options.home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
-    return key, options.listen_address or (endpoint.address if endpoint else None)
-
-
 async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerClient) -> None:
-    """Return when the ledger names another key or address."""
-    home, config = options.home, ledger.head.config
-    key, address = _select_identity(options, config)
+    def get_endpoint() -> Endpoint | None:
+        member = ledger.head.config.members_by_name.get(options.home.name)
+        return member.aggregator.endpoint if member and member.aggregator else None
+
+    identity = ServerIdentity(options, get_endpoint)
+    home, key = options.home, identity.key
     context = AggregatorContext(home, key, pool, ledger, Keyring(home, "aggregator-decryption"), NodeHealth())
-    aggregator = AggregatorService(context)
-    server = Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity)
-
-    async def wait_for_other_identity() -> None:
-        examined = config
-        while True:
-            await wait_at_most(aggregator.wait_for_change(), KEY_POLL_SECONDS)
-            if ledger.head.config is not examined or key.public_key not in examined.identities:
-                examined = ledger.head.config
-                next_key, next_address = _select_identity(options, examined)
-                if (next_key.public_key, next_address) != (key.public_key, address):
-                    return
-
-    try:
-        if address:
-            await server.start(address)
-        async with start_tasks(
-            wait_for_other_identity(),
-            maintain_group_keys(context, aggregator.wait_for_change),
-            aggregator.run(),
-        ) as tasks:
-            finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            finished.pop().result()
-    finally:
-        await server.close()
+    aggregator = AggregatorService(context, identity.notify_commit)
+    await run_server(
+        Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity),
+        identity,
+        identity.wait_for_replacement,
+        partial(maintain_group_keys, context, aggregator.wait_for_change),
+        aggregator.run,
+    )
 
 
 async def run_aggregator(options: ServiceOptions) -> None:
-    home, key_name = options.home, options.key_name
-    if not check_marker(options.data_directory, options.directory_owner):
-        write_marker(options.data_directory, options.directory_owner)
-    pool = ConnectionPool(
-        home.load_signing_key(key_name), load_keys=partial(home.load_signing_keys, key_name)
-    )
-    ledger = LedgerClient(home.genesis, pool, home.name, options.data_directory / "head")
-    try:
-        if options.listen_address is None:
-            # The address in the genesis or the cache may now belong to another machine.
-            await _wait_for_head(ledger, None)
-        while True:
-            await _serve(options, pool, ledger)
-            logger.info("starting again with the key and address that the ledger names")
-    finally:
-        await pool.close()
+    home = options.home
+    with claim_directory(options, adopt=options.write_marker):
+        pool = ConnectionPool(home.load_signing_key(options.key_name), load_keys=options.load_keys)
+        ledger = LedgerClient(home.genesis, pool, home.name, options.data_directory / "head")
+        try:
+            if options.listen_address is None:
+                # The address in the genesis or the cache may now belong to another machine.
+                await _wait_for_head(ledger, None)
+            await run_with_restarts(partial(_serve, options, pool, ledger))
+        finally:
+            await pool.close()

@@ -14,6 +14,7 @@ from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repair import compute_next_generation
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.node_probes import find_confirming_holders
+from fedvault.runtime.tasks import wait_uninterrupted
 from fedvault.services.storage.challenges import verify_copy
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
@@ -100,8 +101,10 @@ class Collector:
 
     async def _delete_shard(self, key: ShardKey) -> None:
         node = self._node
-        size = await asyncio.to_thread(node.files.move_to_trash, key)
-        node.quota.trash_bytes += size
+        # The move must end before the directory is unlocked: a successor may store the shard again.
+        move = asyncio.get_running_loop().run_in_executor(None, node.files.move_to_trash, key)
+        await wait_uninterrupted(move)
+        node.quota.trash_bytes += move.result()
         node.counters["collected_shards"] += 1
         self._database.delete_unassigned(key)
 

@@ -12,8 +12,14 @@ from fedvault.formats.config import Endpoint
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.files import create_empty_file
 from fedvault.runtime.tasks import open_task_group
-from fedvault.services.lifecycle import ServiceOptions
-from fedvault.services.owner_marker import ForeignDirectoryError, check_marker
+from fedvault.services.lifecycle import (
+    ServerIdentity,
+    ServiceOptions,
+    claim_directory,
+    run_server,
+    run_with_restarts,
+)
+from fedvault.services.owner_marker import ForeignDirectoryError
 from fedvault.services.storage.adoption import adopt_directory
 from fedvault.services.storage.assignments import AssignmentDatabase, discard_database
 from fedvault.services.storage.node import NodeContext
@@ -28,8 +34,8 @@ MAX_IDLE_BUFFER_BYTES = 64 * 2**20
 logger = logging.getLogger(__name__)
 
 
-class _RestartRequested(Exception):
-    """The node must start again with another key or address."""
+class _NodeStoppedError(Exception):
+    """Cancels the tasks of a node whose identity is outdated."""
 
 
 def _get_endpoint(replica: LedgerReplica) -> Endpoint | None:
@@ -53,8 +59,13 @@ async def _catch_up(node: NodeContext) -> None:
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
+def _open_files(options: ServiceOptions) -> ShardFiles:
+    consortium_id = options.home.genesis.consortium_id
+    return ShardFiles(options.data_directory, consortium_id, BufferPool(MAX_IDLE_BUFFER_BYTES))
+
+
 async def _adopt_unmarked_directory(options: ServiceOptions, node: NodeContext) -> None:
-    while not check_marker(options.data_directory, options.directory_owner):
+    while not options.check_marker():
         try:
             return await adopt_directory(node, options.directory_owner)
         except ForeignDirectoryError:
@@ -66,47 +77,39 @@ async def _adopt_unmarked_directory(options: ServiceOptions, node: NodeContext) 
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
-async def _serve(options: ServiceOptions, node: NodeContext) -> None:
-    storage_server, replica = StorageServer(node), node.replica
-    endpoint = _get_endpoint(replica)
-    ledger_changed = asyncio.Event()
-    node.follower.listeners.append(lambda blocks: ledger_changed.set())
+async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeContext) -> None:
+    storage_server = StorageServer(node)
+
+    async def is_address_outdated(error: FedvaultError) -> bool:
+        """The replica's address may be outdated, and then belong to another machine."""
+        if options.listen_address or getattr(error.__cause__, "errno", None) == errno.EADDRINUSE:
+            return False
+        logger.warning("%s; looking for a newer address in the ledger", error)
+        await _catch_up(node)
+        return identity.is_endpoint_changed()
+
+    async def serve_shards() -> None:
+        await _catch_up(node)
+        # Receipts under another key are invalid, so a node without the current key is never ready.
+        if identity.is_key_current() and not identity.is_endpoint_changed():
+            await _adopt_unmarked_directory(options, node)
+            logger.info("ready at height %d", node.replica.header.height)
+            storage_server.start_serving()
+            await identity.wait_for_endpoint_change()
+
+    node.follower.listeners.append(lambda blocks: identity.notify_commit())
     node.start_task(repeat_step(node.follower.follow_ledger))
     try:
-        if address := options.listen_address or (endpoint and endpoint.address):
-            try:
-                await storage_server.server.start(address)
-            except FedvaultError as error:
-                # The replica's address may be outdated, and then belong to another machine.
-                if options.listen_address or getattr(error.__cause__, "errno", None) == errno.EADDRINUSE:
-                    raise
-                logger.warning("%s; looking for a newer address in the ledger", error)
-                await _catch_up(node)
-                if _get_endpoint(replica) == endpoint:
-                    raise
-                raise _RestartRequested from None
-        await _catch_up(node)
-        current = _get_endpoint(replica)
-        if current and current == endpoint and current.public_key == node.key.public_key:
-            await _adopt_unmarked_directory(options, node)
-            logger.info("ready at height %d", replica.header.height)
-            storage_server.start_serving()
-            while _get_endpoint(replica) == endpoint:
-                await ledger_changed.wait()
-                ledger_changed.clear()
-        raise _RestartRequested
+        await run_server(
+            storage_server.server, identity, serve_shards, is_address_outdated=is_address_outdated
+        )
     finally:
-        await storage_server.server.close()
         await node.pool.close()
+    raise _NodeStoppedError
 
 
 async def _run_once(options: ServiceOptions) -> None:
-    home, genesis = options.home, options.home.genesis
-    is_marked = check_marker(options.data_directory, options.directory_owner)
-    files = ShardFiles(options.data_directory, genesis.consortium_id, BufferPool(MAX_IDLE_BUFFER_BYTES))
-    if not is_marked:
-        # Release 0.1 could move certified shards to the trash, so the collector decides about each again.
-        files.restore_trash()
+    home, genesis, files = options.home, options.home.genesis, _open_files(options)
     create_empty_file(options.data_directory / DATABASE_FILE_NAME)
     with closing(AssignmentDatabase(options.data_directory / DATABASE_FILE_NAME)) as database:
         try:
@@ -115,15 +118,14 @@ async def _run_once(options: ServiceOptions) -> None:
             raise ForeignDirectoryError(
                 options.data_directory, f"{error}, according to {DATABASE_FILE_NAME}"
             ) from None
-        endpoint = _get_endpoint(replica)
-        key = home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
-        load_keys = partial(home.load_signing_keys, options.key_name)
+        identity = ServerIdentity(options, partial(_get_endpoint, replica))
         async with open_task_group() as group:
-            await _serve(options, NodeContext(home.name, key, replica, files, group.create_task, load_keys))
+            node = NodeContext(home.name, identity.key, replica, files, group.create_task, options.load_keys)
+            await _serve(options, identity, node)
 
 
-async def run_storage_node(options: ServiceOptions) -> None:
-    """Serve until cancelled. Raise FedvaultError if the node cannot start."""
+async def _run_with_recovery(options: ServiceOptions) -> None:
+    """Return when the node's identity is outdated. A corrupt database is derived from the ledger again."""
     path = options.data_directory / DATABASE_FILE_NAME
     while True:
         try:
@@ -131,10 +133,18 @@ async def run_storage_node(options: ServiceOptions) -> None:
                 await _run_once(options)
             except BaseExceptionGroup as group:
                 raise group.exceptions[0] from None
-        except _RestartRequested:
-            logger.info("starting again with the key and address that the ledger names")
+        except _NodeStoppedError:
+            return
         except sqlite3.OperationalError as error:
             raise InvalidInputError(f"cannot use {path}: {error}") from error
         except sqlite3.DatabaseError as error:
             logger.error("discarding %s, and deriving it from the ledger again: %s", path, error)
             discard_database(path)
+
+
+async def run_storage_node(options: ServiceOptions) -> None:
+    """Serve until cancelled. Raise FedvaultError if the node cannot start."""
+    # Release 0.1 could move certified shards to the trash, so the collector decides about each again.
+    # The marker is written after the catch-up, because only the ledger identifies the owner of the files.
+    with claim_directory(options, adopt=lambda: _open_files(options).restore_trash()):
+        await run_with_restarts(partial(_run_with_recovery, options))

@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import Awaitable
 from contextlib import AsyncExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 
 from fedvault.consensus.events import MessageReceived
@@ -15,7 +16,7 @@ from fedvault.consensus.replica import Replica
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.signatures import SigningKey
+from fedvault.formats.config import Endpoint
 from fedvault.formats.storage_requests import ReportNode, ScanBlobs, StorageLedgerRequest
 from fedvault.home.directory import Home
 from fedvault.ledger import prover
@@ -23,8 +24,13 @@ from fedvault.ledger.chain import Ledger
 from fedvault.network.server import Call, Server
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import stop_process
-from fedvault.services.lifecycle import KEY_POLL_SECONDS, ServiceOptions
-from fedvault.services.owner_marker import check_marker, write_marker
+from fedvault.services.lifecycle import (
+    ServerIdentity,
+    ServiceOptions,
+    claim_directory,
+    run_server,
+    run_with_restarts,
+)
 from fedvault.services.validator import data_directory as files
 from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
@@ -55,9 +61,9 @@ def initialize_validator(home: Home, data_directory: Path) -> None:
     with lock_directory(data_directory), closing(VoteLog(data_directory)) as log:
         if log.path.exists():
             raise InvalidInputError(f"the validator of {home.name!r} already has the vote log {log.path}")
-        owner = ServiceOptions(home, "validator", data_directory).directory_owner
-        if not check_marker(data_directory, owner):
-            write_marker(data_directory, owner)
+        options = ServiceOptions(home, "validator", data_directory)
+        if not options.check_marker():
+            options.write_marker()
         log.replace([])
 
 
@@ -67,16 +73,16 @@ async def run_validator(options: ServiceOptions, settings: ReplicaSettings | Non
         votes_through_leader=os.environ.get(VOTES_THROUGH_LEADER_VARIABLE) == "1"
     )
     corrupt_count = 0
-    with lock_directory(options.data_directory):
-        if not check_marker(options.data_directory, options.directory_owner):
-            _adopt_directory(options)
+
+    async def run_with_recovery() -> None:
+        nonlocal corrupt_count
         while True:
             try:
                 with (
                     closing(LedgerDatabase(options.data_directory / files.DATABASE_NAME)) as database,
                     closing(VoteLog(options.data_directory)) as log,
                 ):
-                    await Validator(options, settings, _open_ledger(options.home, database), log).run()
+                    return await Validator(options, settings, _open_ledger(options.home, database), log).run()
             except CorruptDatabaseError as error:
                 if (corrupt_count := corrupt_count + 1) > MAX_CORRUPT_DATABASE_COUNT:
                     stop_process(DurabilityError(f"{corrupt_count} databases were corrupt: {error}"))
@@ -84,6 +90,9 @@ async def run_validator(options: ServiceOptions, settings: ReplicaSettings | Non
                 files.discard_database(options.data_directory)
             except DurabilityError as error:
                 stop_process(error)
+
+    with claim_directory(options, adopt=partial(_adopt_directory, options)):
+        await run_with_restarts(run_with_recovery)
 
 
 def _open_ledger(home: Home, database: LedgerDatabase) -> Ledger:
@@ -99,7 +108,7 @@ def _adopt_directory(options: ServiceOptions) -> None:
     files.check_vote_log_owner(VoteLog(directory), options.home)
     with suppress(CorruptDatabaseError), closing(LedgerDatabase(directory / files.DATABASE_NAME)) as database:
         _open_ledger(options.home, database)
-    write_marker(directory, options.directory_owner)
+    options.write_marker()
 
 
 class Validator:
@@ -109,43 +118,37 @@ class Validator:
         self, options: ServiceOptions, settings: ReplicaSettings, ledger: Ledger, log: VoteLog
     ) -> None:
         self._options, self._ledger = options, ledger
-        self._signing_key, self._address = self._select_identity()
+        self.identity = ServerIdentity(options, self._get_endpoint)
         log_entries = files.load_vote_log(log)
         if log_entries is not None:
             files.remove_recovery_request(options.data_directory)
         offline_members = files.read_recovery_request(options.data_directory)
         self._replica = Replica(
             ledger,
-            self._signing_key,
+            self.identity.key,
             log_entries,
             secrets.token_bytes(32),
             get_time_ms(),
             settings,
             offline_members,
         )
-        self._config = self._identity_config = ledger.head.config
-        self._peers = Peers(self._signing_key)
+        self._config = ledger.head.config
+        self._peers = Peers(self.identity.key)
         self._peers.set_config(self._config)
         self._queries = LedgerQueries(ledger)
         self._reservations = Reservations(ledger)
         self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
-        self._storage = StorageMonitor(ledger, self._queries, self._signing_key, self._driver.submit_record)
-        self._stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
+        self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
-    def _select_identity(self) -> tuple[SigningKey, str | None]:
-        """Return the key and the address. One that has yet to join may have no address, and only follows."""
-        options = self._options
-        member = self._ledger.head.config.members_by_name.get(options.home.name)
-        key = options.home.load_signing_key(options.key_name, member.validator.public_key if member else None)
-        return key, options.listen_address or (member.validator.address if member else None)
-
-    def _load_keys(self) -> list[SigningKey]:
-        return self._options.home.load_signing_keys(self._options.key_name)
+    def _get_endpoint(self) -> Endpoint | None:
+        member = self._ledger.head.config.members_by_name.get(self._options.home.name)
+        return member.validator if member else None
 
     async def run(self) -> None:
         """Return when the key or the address has changed."""
         server = Server(
-            self._signing_key,
+            self.identity.key,
             self._handle_call,
             Envelope | requests.GetStatus | ClientRequest,
             find_identity=lambda key: self._ledger.head.config.identities.get(key),
@@ -153,25 +156,16 @@ class Validator:
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
             stack.push_async_callback(self._storage.close)
-            stack.push_async_callback(server.close)
-            if self._address:
-                await server.start(self._address)
-            tasks = [
-                self._stopped,
-                asyncio.create_task(self._driver.run()),
-                asyncio.create_task(self._poll_key_file()),
-                asyncio.create_task(
-                    fetch_blocks_when_stalled(self._replica, self._load_keys, self._driver.add_event)
+            await run_server(
+                server,
+                self.identity,
+                lambda: self._database_failure,
+                self._driver.run,
+                partial(self.identity.wait_for_replacement, lambda: self._ledger.is_catching_up),
+                partial(
+                    fetch_blocks_when_stalled, self._replica, self._options.load_keys, self._driver.add_event
                 ),
-            ]
-            try:
-                finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                for task in tasks:
-                    task.cancel()
-                await asyncio.wait(tasks)
-            for task in finished:
-                task.result()
+            )
 
     def _handle_commit(self) -> None:
         self._queries.notify_commit()
@@ -179,26 +173,7 @@ class Validator:
         if config is not self._config:
             self._config = config
             self._peers.set_config(config)
-        # An address is adopted only after catching up, since a historic one may be unusable. A key cannot
-        # wait: the rest of the chain may depend on this validator's vote under that key.
-        is_key_current = self._signing_key.public_key in config.validator_keys
-        if config is not self._identity_config and not (self._ledger.is_catching_up and is_key_current):
-            self._identity_config = config
-            self._restart_if_identity_changed()
-
-    async def _poll_key_file(self) -> None:
-        """Without the key in force, the validator sees no further commit that would make it look again."""
-        while True:
-            await asyncio.sleep(KEY_POLL_SECONDS)
-            if self._signing_key.public_key not in self._config.validator_keys:
-                self._restart_if_identity_changed()
-
-    def _restart_if_identity_changed(self) -> None:
-        key, address = self._select_identity()
-        is_changed = (key.public_key, address) != (self._signing_key.public_key, self._address)
-        if is_changed and not self._stopped.done():
-            logger.info("restarting with public_key=%s, address=%s", key.public_key.hex(), address)
-            self._stopped.set_result(None)
+        self.identity.notify_commit()
 
     def _handle_call(self, call: Call) -> requests.Status | Awaitable[object] | None:
         request, sender = call.request, call.peer_key
@@ -250,6 +225,6 @@ class Validator:
                 case _:
                     return await self._queries.answer(request)
         except CorruptDatabaseError as error:
-            if not self._stopped.done():
-                self._stopped.set_exception(error)
+            if not self._database_failure.done():
+                self._database_failure.set_exception(error)
             raise UnavailableError("the validator's database is corrupt") from error
