@@ -17,12 +17,12 @@ import numpy as np
 from blake3 import blake3
 
 from fedvault.aggregation.kernels import accumulate_updates
-from fedvault.formats.blobs import BlobHeader, Code
+from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.sizes import round_up
 from fedvault.runtime.buffers import BufferPool
-from fedvault.shards.codec import decode_stripes, encode_stripes
+from fedvault.shards.codec import decode_stripes, decode_unverified_stripes, encode_stripes
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_chunks
+from fedvault.shards.hashes import compute_shard_root, verify_shard, verify_table
 
 LENGTH, MEMBER_COUNT, ACTIVE_AGGREGATOR_COUNT = 60_000_000, 40, 3
 HEADER = BlobHeader(1, "member", LENGTH, Code(10, 4))
@@ -44,15 +44,21 @@ def create_steps(buffers, chunk_bytes):
     # The first touch of a page must not be timed.
     sums.fill(0)
     parent.fill(0)
-    table = encode_stripes(KEY, header, KEY, payload, geometry.stripes, shards)
-    arguments = (KEY, header, KEY, table, geometry.stripes, dict(enumerate(shards[:10])), output)
+    hashes = encode_stripes(KEY, header, KEY, payload, geometry.stripes, shards)
+    table = verify_table(KEY, Blob(header, compute_shard_root(KEY, header, hashes)), hashes)
+    sources = dict(enumerate(shards[:10]))
+
+    def verify_sources():
+        return [verify_shard(table, index, geometry.stripes, data) for index, data in sources.items()]
+
+    verified_shards = verify_sources()
     return {
         "copy": lambda: np.copyto(parent, elements),
         "hash": lambda: blake3(payload).digest(),
         "encode": lambda: encode_stripes(KEY, header, KEY, payload, geometry.stripes, shards),
-        "verify": lambda: [verify_chunks(header, table, i, geometry.stripes, shards[i]) for i in range(10)],
-        "decrypt": lambda: decode_stripes(*arguments, check_consistency=False),
-        "decode": lambda: decode_stripes(*arguments, check_consistency=True),
+        "verify": verify_sources,
+        "decrypt": lambda: decode_unverified_stripes(KEY, header, KEY, geometry.stripes, sources, output),
+        "decode": lambda: decode_stripes(KEY, verified_shards, output),
         "add": lambda: accumulate_updates(sums, parent, [(elements, 2.0**49)]),
     }
 

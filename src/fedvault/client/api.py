@@ -166,15 +166,17 @@ class Client:
         self, round_number: RoundNumber | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Model:
         """Return that round's model; by default the latest, which the current round starts from."""
-        model = self.run(blob_reads.fetch_model(self.session, round_number), timeout)
-        if round_number is None and self.session.needs_buffers:
-            self._loop.call_soon_threadsafe(self.session.keep_connections)
+        if round_number is not None:
+            return self.run(blob_reads.fetch_model(self.session, round_number), timeout)
+        model = self.run(blob_reads.fetch_latest_model(self.session), timeout)
+        if self.session.needs_buffers:
+            self._loop.call_soon_threadsafe(self.session.prepare_next_submission)
         return model
 
     @check_arguments
     def wait_for_model(self, round_number: RoundNumber, timeout: float | None = None) -> results.Model:
         """Wait until the round ends, and return its model. Raise RefusedError if it ends without one."""
-        return self.run(blob_reads.fetch_model(self.session, round_number, wait=True), timeout)
+        return self.run(blob_reads.wait_for_model(self.session, round_number), timeout)
 
     @check_arguments
     def get_update(

@@ -15,6 +15,7 @@ from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
+from fedvault.formats.state import State
 from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.retractions import find_rollback_index
@@ -22,7 +23,7 @@ from fedvault.remote.blob_lookup import find_certified, locate_blob
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.mirrors import READ_WINDOW_BYTES, assign_pieces
-from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.remote.shard_reader import BlobSource, StripeDecoder, get_endpoints, read_plaintext
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
@@ -35,16 +36,16 @@ MIN_MIRRORED_MODELS_PER_HOLDER = 1.5
 
 
 async def _read_once(
-    session: Session, source: BlobSource, content_key: bytes, fingerprint: bytes
+    session: Session, decode: StripeDecoder, source: BlobSource, content_key: bytes, fingerprint: bytes
 ) -> memoryview:
     header, hasher = source.blob.header, blake3()
     payload = session.buffers.allocate(header.length)
-    await session.reader.read_plaintext(
+    await read_plaintext(
+        decode,
         source,
         content_key,
         Geometry(header).stripes,
         payload,
-        check_consistency=not header.is_model,
         window_bytes=READ_WINDOW_BYTES,
         on_plaintext=hasher.update,
     )
@@ -86,13 +87,14 @@ async def _read_payload(
         with suppress(IntegrityError, UnavailableError):
             endpoints = get_endpoints(session.ledger.head.config, holders)
             mirrors = _select_mirrors(session, blob, holders) if is_new_model else {}
-            source = BlobSource(blob, endpoints, first_shard, verify_chunks=False, mirrors=mirrors)
-            return await _read_once(session, source, content_key, fingerprint)
+            source = BlobSource(blob, endpoints, first_shard, mirrors)
+            decode = session.reader.decode_unverified_stripes
+            return await _read_once(session, decode, source, content_key, fingerprint)
     is_located = False
     while True:
         source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
         try:
-            return await _read_once(session, source, content_key, fingerprint)
+            return await _read_once(session, session.reader.decode_stripes, source, content_key, fingerprint)
         except (IntegrityError, UnavailableError) as error:
             if isinstance(error, InvalidBlobError) or (is_located and isinstance(error, IntegrityError)):
                 raise
@@ -112,44 +114,63 @@ async def read_model_payload(
     return await try_content_keys(content_keys, read)
 
 
-async def _reach_height(ledger: LedgerClient, height: int) -> None:
+async def _wait_for_height(ledger: LedgerClient, height: int) -> None:
     if ledger.head.header.height < height:
         await ledger.wait_for_head(height)
 
 
-async def read_model(session: Session, round_number: int, wait: bool = False) -> tuple[Manifest, memoryview]:
-    """Return the round's manifest and model. The session's head is then as new as the manifest's proof."""
-    located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait)
+async def _download_model(
+    session: Session, located: requests.LocatedRecord, is_awaited: bool = False
+) -> tuple[Manifest, memoryview]:
+    """Return the record's manifest and model. The session's head is then as new as the record's proof."""
     assert isinstance(located.proof.record, ModelRecord)
     manifest = located.proof.record.attested.manifest
+    round_number = manifest.round_number
     if (model := manifest.model) is None:
         raise RefusedError(
             f"round {round_number} ended without a model: it had {len(manifest.inputs)} usable updates",
             "not_found",
         )
     height = located.proof.anchor.commit.header.height
-    async with start_tasks(_reach_height(session.ledger, height)) as (head_read,):
-        payload = await read_model_payload(session, model, located.holders, wait)
+    async with start_tasks(_wait_for_height(session.ledger, height)) as (head_read,):
+        payload = await read_model_payload(session, model, located.holders, is_awaited)
         await head_read
-    if wait:
-        session.keep_connections()
     if not session.model_layout.matches(payload):
         raise IntegrityError(f"the certified model of round {round_number} does not match the adapter spec")
     return manifest, payload
 
 
-async def fetch_model(session: Session, round_number: int | None, wait: bool = False) -> results.Model:
-    """Return that round's model; by default the one that the current round starts from."""
-    if round_number is None:
-        state = (await session.ledger.read_barrier()).state
-        if state.round.parent is None:
-            return await fetch_model(session, 0, wait=True)
-        manifest, payload = await read_model(session, state.round.parent.round_number)
-    else:
-        if not wait:
-            await read_recent_head(session.ledger)
-        manifest, payload = await read_model(session, round_number, wait)
-        state = session.ledger.head.state
+async def read_model(session: Session, round_number: int) -> tuple[Manifest, memoryview]:
+    """Return the manifest and the model of an ended round, without an entry in the training log."""
+    return await _download_model(session, await find_certified(session.ledger, round_number, MODEL_MEMBER))
+
+
+async def fetch_model(session: Session, round_number: int) -> results.Model:
+    await read_recent_head(session.ledger)
+    manifest, payload = await read_model(session, round_number)
+    return _record_model_read(session, session.ledger.head.state, manifest, payload)
+
+
+async def wait_for_model(session: Session, round_number: int) -> results.Model:
+    located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait=True)
+    manifest, payload = await _download_model(session, located, is_awaited=True)
+    session.prepare_next_submission()
+    return _record_model_read(session, session.ledger.head.state, manifest, payload)
+
+
+async def fetch_latest_model(session: Session) -> results.Model:
+    """Return the model that the current round starts from."""
+    state = (await session.ledger.read_barrier()).state
+    if state.round.parent is None:
+        return await wait_for_model(session, 0)
+    manifest, payload = await read_model(session, state.round.parent.round_number)
+    return _record_model_read(session, state, manifest, payload)
+
+
+def _record_model_read(
+    session: Session, state: State, manifest: Manifest, payload: memoryview
+) -> results.Model:
+    """Add the read to a member's training log, and return its result."""
     assert manifest.model
     number, parent = manifest.round_number, state.round.parent
     is_parent = parent is not None and parent.round_number == number

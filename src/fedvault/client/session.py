@@ -114,7 +114,7 @@ class Session:
         for node_id in node_ids:
             self.pool.notify(config.nodes[node_id].endpoint, PauseRepair())
 
-    def keep_connections(self) -> None:
+    def prepare_next_submission(self) -> None:
         """While the caller trains, connect to the storage nodes and map the first submission's buffers."""
         if self._connector is None or self._connector.done():
             self._connector = start_background_task(self._connect_nodes())

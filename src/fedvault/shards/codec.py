@@ -5,7 +5,7 @@ and only the part that belongs to `stripes` is accessed, so disjoint ranges can 
 passes through all steps while it is in the CPU cache.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -15,7 +15,7 @@ from fedvault.formats.encoding import Buffer, Tag, encode
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.galois import compute_coding_matrix
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import hash_chunk
+from fedvault.shards.hashes import VerifiedShard, VerifiedTable, hash_chunk
 from fedvault.shards.multiply import multiply_chunks
 
 NONCE_BYTES = 12
@@ -48,7 +48,12 @@ class _ChunkCipher:
             plaintext = bytes(plaintext).ljust(self._plaintext_bytes, b"\0")
         self._cipher.encrypt_into(chunk_number.to_bytes(NONCE_BYTES), plaintext, self._associated_data, chunk)
 
-    def decrypt_chunk(self, chunk_number: int, chunk: memoryview) -> None:
+    def decrypt_stripe(self, stripe: int, chunks: Mapping[int, memoryview]) -> None:
+        data_shards = self._header.code.data_shards
+        for index in range(data_shards):
+            self._decrypt_chunk(stripe * data_shards + index, chunks[index])
+
+    def _decrypt_chunk(self, chunk_number: int, chunk: memoryview) -> None:
         nonce = chunk_number.to_bytes(NONCE_BYTES)
         output = self._get_plaintext(chunk_number)
         try:
@@ -78,12 +83,35 @@ def _select_sources(geometry: Geometry, shards: Mapping[int, memoryview]) -> tup
     return tuple(sorted(shards)[: geometry.data_shards])
 
 
-def _check_derived_chunks(
-    header: BlobHeader, geometry: Geometry, table: Buffer, stripe: int, chunks: Mapping[int, memoryview]
-) -> None:
-    for index, chunk in chunks.items():
-        if hash_chunk(chunk) != geometry.get_chunk_hash(table, stripe, index):
-            raise _create_invalid_blob_error(header)
+def _derive_chunks(
+    geometry: Geometry, stripes: range, shards: Mapping[int, memoryview], shard_count: int
+) -> Iterator[tuple[int, dict[int, memoryview], dict[int, memoryview]]]:
+    """Yield each stripe, its source chunks, and the other chunks below `shard_count` in reused buffers."""
+    _check_buffers(geometry, stripes, shards.items())
+    sources = _select_sources(geometry, shards)
+    targets = tuple(index for index in range(shard_count) if index not in sources)
+    matrix = compute_coding_matrix(sources, targets)
+    derived = {index: memoryview(bytearray(geometry.chunk_bytes)) for index in targets}
+    for position, stripe in enumerate(stripes):
+        chunks = {index: geometry.get_chunk(shards[index], position) for index in sources}
+        multiply_chunks(matrix, list(chunks.values()), list(derived.values()))
+        yield stripe, chunks, derived
+
+
+def _matches_table(
+    geometry: Geometry, table: VerifiedTable, stripe: int, chunks: Mapping[int, memoryview]
+) -> bool:
+    return all(
+        hash_chunk(chunk) == geometry.get_chunk_hash(table.hashes, stripe, index)
+        for index, chunk in chunks.items()
+    )
+
+
+def _unpack_shards(shards: Sequence[VerifiedShard]) -> tuple[VerifiedTable, range, dict[int, memoryview]]:
+    table, stripes = shards[0].table, shards[0].stripes
+    if any((shard.table.blob, shard.stripes) != (table.blob, stripes) for shard in shards):
+        raise AssertionError(f"not all shards are stripes={stripes} of {describe_blob(table.blob.header)}")
+    return table, stripes, {shard.index: shard.data for shard in shards}
 
 
 def encode_stripes(
@@ -111,53 +139,51 @@ def encode_stripes(
     return b"".join(hashes)
 
 
-def decode_stripes(
+def decode_unverified_stripes(
     consortium_id: bytes,
     header: BlobHeader,
     content_key: bytes,
-    table: Buffer,
     stripes: range,
     shards: Mapping[int, memoryview],
     payload_out: bytearray | memoryview,
-    *,
-    check_consistency: bool,
 ) -> None:
-    """Decrypt `stripes` into `payload_out`, from at least `data_shards` shards that passed `verify_chunks`.
+    """Decrypt `stripes` into `payload_out`, from at least `data_shards` shards.
 
-    With `check_consistency`, the other chunks are encoded again and compared with `table`, so the outcome is
-    the same for every choice of shards. Raises InvalidBlobError; `payload_out` then holds arbitrary bytes.
+    Raises InvalidBlobError, of which a holder may be the cause; `payload_out` then holds arbitrary bytes.
     """
-    geometry = Geometry(header)
-    _check_buffers(geometry, stripes, shards.items())
-    sources = _select_sources(geometry, shards)
-    required_count = geometry.shard_count if check_consistency else geometry.data_shards
-    targets = tuple(index for index in range(required_count) if index not in sources)
-    matrix = compute_coding_matrix(sources, targets)
-    derived = {index: memoryview(bytearray(geometry.chunk_bytes)) for index in targets}
-    cipher = _ChunkCipher(consortium_id, header, content_key, payload_out)
-    for position, stripe in enumerate(stripes):
-        chunks = {index: geometry.get_chunk(shards[index], position) for index in sources}
-        multiply_chunks(matrix, list(chunks.values()), list(derived.values()))
-        if check_consistency:
-            _check_derived_chunks(header, geometry, table, stripe, derived)
-        chunks.update(derived)
-        for index in range(geometry.data_shards):
-            cipher.decrypt_chunk(stripe * geometry.data_shards + index, chunks[index])
+    geometry, cipher = Geometry(header), _ChunkCipher(consortium_id, header, content_key, payload_out)
+    for stripe, chunks, derived in _derive_chunks(geometry, stripes, shards, geometry.data_shards):
+        cipher.decrypt_stripe(stripe, chunks | derived)
 
 
-def rebuild_stripes(
-    header: BlobHeader,
-    table: Buffer,
-    stripes: range,
-    shards: Mapping[int, memoryview],
-    outputs: Mapping[int, memoryview],
+def decode_stripes(
+    content_key: bytes, shards: Sequence[VerifiedShard], payload_out: bytearray | memoryview
 ) -> None:
-    """Fill `outputs`, by shard index, from at least `data_shards` shards that passed `verify_chunks`.
+    """Like `decode_unverified_stripes`, but an InvalidBlobError is the sender's fault.
 
-    Needs no key. Raises InvalidBlobError if a rebuilt chunk does not match `table`. So `outputs` are right
-    even with unverified `shards`, but the error then does not prove that the blob is invalid.
+    An update's other chunks are encoded again and compared with the table, so the outcome is the same for
+    every choice of shards. A model needs no such check, because a correct aggregator has attested its root.
     """
-    geometry = Geometry(header)
+    table, stripes, buffers = _unpack_shards(shards)
+    consortium_id, header = table.consortium_id, table.blob.header
+    if header.is_model:
+        decode_unverified_stripes(consortium_id, header, content_key, stripes, buffers, payload_out)
+        return
+    geometry, cipher = Geometry(header), _ChunkCipher(consortium_id, header, content_key, payload_out)
+    for stripe, chunks, derived in _derive_chunks(geometry, stripes, buffers, geometry.shard_count):
+        if not _matches_table(geometry, table, stripe, derived):
+            raise _create_invalid_blob_error(header)
+        cipher.decrypt_stripe(stripe, chunks | derived)
+
+
+def try_rebuild_stripes(
+    table: VerifiedTable, stripes: range, shards: Mapping[int, memoryview], outputs: Mapping[int, memoryview]
+) -> bool:
+    """Fill `outputs`, by shard index, from at least `data_shards` shards. Needs no key.
+
+    Return whether they match `table`. After False, a source is wrong or the blob is invalid.
+    """
+    geometry = Geometry(table.blob.header)
     _check_buffers(geometry, stripes, (*shards.items(), *outputs.items()))
     sources = _select_sources(geometry, shards)
     matrix = compute_coding_matrix(sources, tuple(outputs))
@@ -165,4 +191,13 @@ def rebuild_stripes(
         derived = {index: geometry.get_chunk(output, position) for index, output in outputs.items()}
         chunks = [geometry.get_chunk(shards[index], position) for index in sources]
         multiply_chunks(matrix, chunks, list(derived.values()))
-        _check_derived_chunks(header, geometry, table, stripe, derived)
+        if not _matches_table(geometry, table, stripe, derived):
+            return False
+    return True
+
+
+def rebuild_stripes(shards: Sequence[VerifiedShard], outputs: Mapping[int, memoryview]) -> None:
+    """Like `try_rebuild_stripes`, but a mismatch is the sender's fault, and raises InvalidBlobError."""
+    table, stripes, buffers = _unpack_shards(shards)
+    if not try_rebuild_stripes(table, stripes, buffers, outputs):
+        raise _create_invalid_blob_error(table.blob.header)

@@ -35,9 +35,9 @@ def read_shards(monkeypatch, silent_nodes, mirrors=()):
 
     monkeypatch.setattr(shard_reader, "HedgeTimer", CountingTimer)
     pieces = {ReadShard(BLOB, index, 0, 1, False): MIRROR for index in mirrors}
-    source = shard_reader.BlobSource(BLOB, HOLDERS, verify_chunks=False, mirrors=pieces)
+    source = shard_reader.BlobSource(BLOB, HOLDERS, mirrors=pieces)
     reader = shard_reader.ShardReader(Pool(), bytes(32), BufferPool(0))
-    return sorted(asyncio.run(reader.read_stripes(source, range(1)))[1]), len(hedges), calls
+    return sorted(asyncio.run(reader.read_unverified_stripes(source, range(1)))), len(hedges), calls
 
 
 def test_second_hedge_asks_all_remaining_holders(monkeypatch):

@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.encoding import encode
 from fedvault.shards import codec, multiply
-from fedvault.shards.codec import decode_stripes, encode_stripes, rebuild_stripes
+from fedvault.shards.codec import decode_stripes, decode_unverified_stripes, encode_stripes, rebuild_stripes
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
 from fedvault.shards.galois import compute_coding_matrix, get_generator_row
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import compute_shard_root, hash_chunk, verify_chunks, verify_table
+from fedvault.shards.hashes import compute_shard_root, hash_chunk, verify_shard, verify_table
 
 CONSORTIUM_ID = bytes(range(32))
 CONTENT_KEY = bytes(range(32, 64))
@@ -35,17 +35,22 @@ class EncodedBlob:
     shards: list
     table: bytes
 
-    def decode(self, indexes, check_consistency=True, consortium_id=CONSORTIUM_ID):
+    def verify_table(self, consortium_id=CONSORTIUM_ID):
+        blob = Blob(self.header, compute_shard_root(consortium_id, self.header, self.table))
+        return verify_table(consortium_id, blob, self.table)
+
+    def verify_shards(self, indexes, consortium_id=CONSORTIUM_ID):
+        table, stripes = self.verify_table(consortium_id), self.geometry.stripes
+        return [verify_shard(table, index, stripes, self.shards[index].toreadonly()) for index in indexes]
+
+    def decode(self, indexes, consortium_id=CONSORTIUM_ID):
         output = bytearray(b"\xff" * self.header.length)
-        shards = {index: self.shards[index].toreadonly() for index in indexes}
-        arguments = (self.header, CONTENT_KEY, self.table, self.geometry.stripes, shards, output)
-        decode_stripes(consortium_id, *arguments, check_consistency=check_consistency)
+        decode_stripes(CONTENT_KEY, self.verify_shards(indexes, consortium_id), output)
         return output
 
     def rebuild(self, indexes, targets):
         outputs = {index: memoryview(bytearray(b"\xff" * self.geometry.shard_bytes)) for index in targets}
-        shards = {index: self.shards[index] for index in indexes}
-        rebuild_stripes(self.header, self.table, self.geometry.stripes, shards, outputs)
+        rebuild_stripes(self.verify_shards(indexes), outputs)
         return outputs
 
     def rehash(self):
@@ -136,7 +141,7 @@ def test_seeded_subsets_of_wide_codes_decode(data_shards, parity_shards, count):
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=150)
 @given(st.integers(1, 120_000), st.integers(1, 12), st.integers(1, 5), st.booleans(), st.randoms())
-def test_split_ranges_equal_the_whole(length, data_shards, parity_shards, check_consistency, generator):
+def test_split_ranges_equal_the_whole(length, data_shards, parity_shards, is_verified, generator):
     blob = encode_blob(length, data_shards, parity_shards)
     geometry = blob.geometry
     boundary = generator.randint(0, geometry.stripe_count)
@@ -144,12 +149,15 @@ def test_split_ranges_equal_the_whole(length, data_shards, parity_shards, check_
     for stripes in (range(boundary), range(boundary, geometry.stripe_count)):
         shards = [memoryview(bytearray(len(stripes) * geometry.chunk_bytes)) for _ in blob.shards]
         table += encode_stripes(CONSORTIUM_ID, blob.header, CONTENT_KEY, blob.payload, stripes, shards)
-        for index, shard in enumerate(shards):
-            verify_chunks(blob.header, blob.table, index, stripes, shard)
-        count = generator.randint(data_shards, geometry.shard_count)
-        selected = {index: shards[index] for index in generator.sample(range(geometry.shard_count), count)}
-        arguments = (CONSORTIUM_ID, blob.header, CONTENT_KEY, blob.table, stripes, selected, output)
-        decode_stripes(*arguments, check_consistency=check_consistency)
+        verified = [
+            verify_shard(blob.verify_table(), index, stripes, data) for index, data in enumerate(shards)
+        ]
+        selected = generator.sample(verified, generator.randint(data_shards, geometry.shard_count))
+        if is_verified:
+            decode_stripes(CONTENT_KEY, selected, output)
+        else:
+            buffers = {shard.index: shard.data for shard in selected}
+            decode_unverified_stripes(CONSORTIUM_ID, blob.header, CONTENT_KEY, stripes, buffers, output)
     assert (table, output) == (blob.table, blob.payload)
 
 
@@ -182,7 +190,9 @@ def test_unused_inconsistent_parity_passes_only_without_the_check():
     blob = encode_blob(40_000)
     blob.shards[5][0] ^= 1
     blob.rehash()
-    assert blob.decode(range(4), check_consistency=False) == blob.payload
+    output, shards = bytearray(40_000), dict(enumerate(blob.shards[:4]))
+    decode_unverified_stripes(CONSORTIUM_ID, blob.header, CONTENT_KEY, blob.geometry.stripes, shards, output)
+    assert output == blob.payload
     with pytest.raises(InvalidBlobError):
         blob.decode(range(6))
 
@@ -230,6 +240,14 @@ def test_no_nonce_repeats_within_a_blob():
     assert len(set(keystreams)) == len(keystreams) == 28
 
 
+def test_verified_shards_of_two_blobs_cannot_be_combined():
+    shards = encode_blob(900).verify_shards(range(3)) + encode_blob(900, payload=bytes(900)).verify_shards(
+        [3]
+    )
+    with pytest.raises(AssertionError, match="not all shards"):
+        decode_stripes(CONTENT_KEY, shards, bytearray(900))
+
+
 def test_rebuild_detects_a_wrong_decoder(monkeypatch):
     blob = encode_blob(40_000)
     monkeypatch.setattr(codec, "multiply_chunks", lambda *arguments: None)
@@ -241,7 +259,7 @@ def test_table_is_bound_to_root_consortium_header_and_length():
     encoded = encode_blob(40_000)
     header, table = encoded.header, encoded.table
     blob = Blob(header, compute_shard_root(CONSORTIUM_ID, header, table))
-    verify_table(CONSORTIUM_ID, blob, memoryview(table))
+    assert verify_table(CONSORTIUM_ID, blob, table).hashes == table
     for arguments in [
         (bytes(32), blob, table),
         (CONSORTIUM_ID, replace(blob, header=replace(header, member="other")), table),
@@ -255,7 +273,7 @@ def test_table_is_bound_to_root_consortium_header_and_length():
 def test_chunks_are_bound_to_index_stripe_and_length():
     blob = encode_blob(40_000)
     shard, size = bytes(blob.shards[1]), blob.geometry.chunk_bytes
-    verify_chunks(blob.header, blob.table, 1, range(1, 3), shard[size:])
+    verify_shard(blob.verify_table(), 1, range(1, 3), shard[size:])
     for index, stripes, data in [
         (2, range(3), shard),
         (7, range(1), shard[size : 2 * size]),
@@ -266,7 +284,7 @@ def test_chunks_are_bound_to_index_stripe_and_length():
         (1, range(3, 4), shard[:size]),
     ]:
         with pytest.raises(ShardHashError):
-            verify_chunks(blob.header, blob.table, index, stripes, data)
+            verify_shard(blob.verify_table(), index, stripes, data)
 
 
 @requires_isal

@@ -15,7 +15,7 @@ from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles,
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import compute_shard_root
+from fedvault.shards.hashes import compute_shard_root, verify_table
 
 CONSORTIUM_ID = bytes(range(32))
 HEADER = BlobHeader(300, "member-03", 20_000, Code(2, 1, 4096))
@@ -31,8 +31,8 @@ def files(tmp_path):
     return ShardFiles(tmp_path, CONSORTIUM_ID, BufferPool(0))
 
 
-def write_shard(files, data=SHARDS[1]):
-    image = files.create_image(BLOB, 1, TABLE)
+def write_shard(files, data=SHARDS[1], table=TABLE):
+    image = files.create_image(verify_table(CONSORTIUM_ID, BLOB, table), 1)
     image.data[:] = data
     files.write(image, 0)
 
@@ -62,7 +62,8 @@ def test_every_stripe_range_reads_back(files):
     size = GEOMETRY.chunk_bytes
     for start in range(GEOMETRY.stripe_count + 1):
         for stop in range(start, GEOMETRY.stripe_count + 1):
-            assert files.read(BLOB, KEY, range(start, stop)) == (TABLE, SHARDS[1][start * size : stop * size])
+            shard = files.read(BLOB, KEY, range(start, stop))
+            assert (shard.table.hashes, shard.data) == (TABLE, SHARDS[1][start * size : stop * size])
 
 
 def test_any_changed_byte_or_length_is_damage(files):
@@ -81,7 +82,7 @@ def test_wrong_bytes_or_table_are_not_stored(files):
     with pytest.raises(ShardHashError):
         write_shard(files, SHARDS[0])
     with pytest.raises(ShardHashError):
-        files.create_image(BLOB, 1, TABLE[::-1])
+        write_shard(files, table=TABLE[::-1])
     assert list_files(files) == []
 
 
@@ -108,7 +109,7 @@ def test_full_disk_gives_no_capacity_and_no_partial_file(files, monkeypatch, fun
             write_shard(files)
     assert (caught.value.code, list_files(files)) == ("no_capacity", [])
     write_shard(files)
-    assert files.read(BLOB, KEY, GEOMETRY.stripes)[1] == SHARDS[1]
+    assert files.read(BLOB, KEY, GEOMETRY.stripes).data == SHARDS[1]
 
 
 def test_failed_rewrite_keeps_the_stored_shard(files, monkeypatch):
@@ -116,7 +117,7 @@ def test_failed_rewrite_keeps_the_stored_shard(files, monkeypatch):
     monkeypatch.setattr(os, "write", lambda *arguments: raise_error(errno.ENOSPC))
     with pytest.raises(UnavailableError):
         write_shard(files)
-    assert files.read(BLOB, KEY, GEOMETRY.stripes)[1] == SHARDS[1]
+    assert files.read(BLOB, KEY, GEOMETRY.stripes).data == SHARDS[1]
 
 
 @pytest.mark.parametrize("failing_call", [0, 1])
@@ -145,7 +146,7 @@ def test_filesystem_without_direct_io_works(files, monkeypatch, failing_function
             monkeypatch.setattr(os, name, function)
     write_shard(files)
     restarted = ShardFiles(files.directory.parent, CONSORTIUM_ID, BufferPool(0))
-    assert restarted.read(BLOB, KEY, GEOMETRY.stripes)[1] == SHARDS[1]
+    assert restarted.read(BLOB, KEY, GEOMETRY.stripes).data == SHARDS[1]
     assert len(list_files(files)) == 1
 
 

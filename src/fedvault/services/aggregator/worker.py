@@ -19,7 +19,7 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.shard_reader import BlobSource, ShardReader
+from fedvault.remote.shard_reader import BlobSource, ShardReader, read_plaintext
 from fedvault.remote.shard_writer import send_shard
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.loop import run_event_loop
@@ -157,13 +157,8 @@ class Worker:
         if source.relay:
             reader = RelayedReader(self._pool, self._setup.consortium_id, self._buffers)
             reader.relay = source.relay
-        await reader.read_plaintext(
-            BlobSource(source.blob, source.holders),
-            source.content_key,
-            stripes,
-            payload,
-            check_consistency=not source.blob.header.is_model,
-        )
+        blob_source = BlobSource(source.blob, source.holders)
+        await read_plaintext(reader.decode_stripes, blob_source, source.content_key, stripes, payload)
 
     async def _compute_trimmed_mean(self, command: commands.TrimmedMean) -> None:
         """Hold one stripe of every input at a time, so that memory does not grow with the payload."""

@@ -1,18 +1,14 @@
 """Recent shards in memory. O_DIRECT bypasses the page cache, and a new shard is read within seconds."""
 
 import asyncio
-from typing import NamedTuple
 
 from fedvault.formats.blobs import Blob
 from fedvault.formats.state import RoundState
+from fedvault.services.storage.shard_files import ShardImage
+from fedvault.shards.hashes import VerifiedShard
 
 MAX_CACHE_BYTES = 128 * 2**20
 MAX_CACHE_SHARDS = 256
-
-
-class CachedShard(NamedTuple):
-    table: bytes
-    data: memoryview
 
 
 def is_in_use(blob: Blob, round_state: RoundState) -> bool:
@@ -23,22 +19,22 @@ def is_in_use(blob: Blob, round_state: RoundState) -> bool:
 
 
 class ShardCache:
-    """Holds verified shards that are also durable. The oldest is evicted first."""
+    """Holds whole shards that are durable. The oldest is evicted first."""
 
     def __init__(self) -> None:
-        self._shards: dict[tuple[Blob, int], CachedShard] = {}
+        self._shards: dict[tuple[Blob, int], VerifiedShard] = {}
         # Updates' shards that are being received or written; None if the upload fails. Readers verify them.
-        self.arriving: dict[tuple[Blob, int], asyncio.Future[CachedShard | None]] = {}
+        self.arriving: dict[tuple[Blob, int], asyncio.Future[ShardImage | None]] = {}
 
     @property
     def byte_count(self) -> int:
         return sum(len(shard.data) for shard in self._shards.values())
 
-    def get(self, blob: Blob, shard_index: int) -> CachedShard | None:
+    def get(self, blob: Blob, shard_index: int) -> VerifiedShard | None:
         return self._shards.get((blob, shard_index))
 
-    def put(self, blob: Blob, shard_index: int, shard: CachedShard) -> None:
-        self._shards[blob, shard_index] = shard
+    def put(self, shard: VerifiedShard) -> None:
+        self._shards[shard.table.blob, shard.index] = shard
         while len(self._shards) > MAX_CACHE_SHARDS or self.byte_count > MAX_CACHE_BYTES:
             del self._shards[next(iter(self._shards))]
 

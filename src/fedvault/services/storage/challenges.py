@@ -38,8 +38,8 @@ async def verify_copy(node: NodeContext, entry: BlobEntry, key: ShardKey) -> boo
     try:
         digest = await send_challenge(node.pool, node.consortium_id, holder, request)
         with suppress(DamagedShardError):
-            _, data = await node.read_shard(entry.blob, key, stripes)
-            return digest == compute_challenge_digest(request.nonce, holder.node_id, data)
+            shard = await node.read_shard(entry.blob, key, stripes)
+            return digest == compute_challenge_digest(request.nonce, holder.node_id, shard.data)
     except FedvaultError:
         return False
     return True

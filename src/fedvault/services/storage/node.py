@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from fedvault.errors import DurabilityError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
@@ -26,6 +26,9 @@ from fedvault.services.storage.quota import DiskQuota
 from fedvault.services.storage.read_window import WindowBuffers
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
+from fedvault.shards.hashes import VerifiedShard
+
+T = TypeVar("T")
 
 QUERY_TIMEOUT_SECONDS = 30.0
 
@@ -109,12 +112,12 @@ class NodeContext:
             self.counters["damaged_shards"] += 1
             self.repair_needed.set()
 
-    async def write_shard(self, image: ShardImage, generation: int) -> None:
+    async def write_shard(self, image: ShardImage, generation: int) -> VerifiedShard:
         """Verify and store `image` durably. A cancellation waits for the write to end."""
 
-        def write() -> None:
+        def write() -> VerifiedShard:
             try:
-                self.files.write(image, generation)
+                return self.files.write(image, generation)
             except DurabilityError as error:
                 stop_process(error)
 
@@ -122,23 +125,26 @@ class NodeContext:
         # Retrieve the exception even if the caller is cancelled.
         future.add_done_callback(asyncio.Future.exception)
         await wait_uninterrupted(future)
-        future.result()
+        shard = future.result()
         key = ShardKey.from_blob(image.blob, image.shard_index, generation)
         self.replica.set_damaged(get_position(image.blob.header), key, False)
         self.counters["written_bytes"] += len(image.data)
+        return shard
 
-    async def read_shard(
-        self, blob: Blob, key: ShardKey, stripes: range, verify: bool = True
-    ) -> tuple[bytes, memoryview]:
-        """Return the table and the chunks from disk. A damaged shard is queued for repair.
-
-        Without `verify` the table is empty, and only a missing or truncated file is detected.
-        """
+    async def _read_file(self, blob: Blob, key: ShardKey, read: Callable[[], T]) -> T:
         try:
-            if not verify:
-                read = self.files.read_unverified
-                return b"", await asyncio.to_thread(read, blob, key, stripes, self.window_buffers)
-            return await asyncio.to_thread(self.files.read, blob, key, stripes)
+            return await asyncio.to_thread(read)
         except DamagedShardError as error:
             self.mark_damaged(get_position(blob.header), key, str(error))
             raise
+
+    async def read_shard(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
+        """Return the chunks from disk. A damaged shard is queued for repair."""
+        return await self._read_file(blob, key, lambda: self.files.read(blob, key, stripes))
+
+    async def read_unverified_shard(self, blob: Blob, key: ShardKey, stripes: range) -> memoryview:
+        """Like `read_shard`, but only a missing or truncated file is detected."""
+        buffers = self.window_buffers
+        return await self._read_file(
+            blob, key, lambda: self.files.read_unverified(blob, key, stripes, buffers)
+        )

@@ -12,11 +12,12 @@ from fedvault.network.server import Reply
 from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.storage.access import authorize_read
 from fedvault.services.storage.assignments import get_position
-from fedvault.services.storage.cache import MAX_CACHE_BYTES, CachedShard, is_in_use
+from fedvault.services.storage.cache import MAX_CACHE_BYTES, is_in_use
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import VerifiedShard
 
 # For each role, so that a member's repairs do not delay its other reads.
 MAX_DISK_READS_PER_ORGANIZATION = 8
@@ -63,12 +64,12 @@ class Reads:
             raise RefusedError(f"the node has no shard {shard_index} of {describe_blob(header)}", "not_found")
         return key
 
-    async def _load_model_shard(self, blob: Blob, key: ShardKey) -> CachedShard:
+    async def _load_model_shard(self, blob: Blob, key: ShardKey) -> VerifiedShard:
         """Every member reads the current model, so after a restart it is loaded once for all of them."""
         async with self._model_lock:
             if (shard := self._node.cache.get(blob, key.shard_index)) is None:
-                shard = CachedShard(*await self._node.read_shard(blob, key, Geometry(blob.header).stripes))
-                self._node.cache.put(blob, key.shard_index, shard)
+                shard = await self._node.read_shard(blob, key, Geometry(blob.header).stripes)
+                self._node.cache.put(shard)
             return shard
 
     async def _read_from_disk(
@@ -78,15 +79,16 @@ class Reads:
         # that is not assigned, only the verification ties the reader's header to the shard root.
         assignment = self._node.database.find_assignment(get_position(blob.header))
         is_assigned = assignment is not None and (assignment.entry.blob, assignment.key) == (blob, key)
-        verify = include_table or peer.role != "storage" or not is_assigned
         slots = self._disk_slots[peer.organization, peer.role]
         await slots.acquire()
         try:
-            table, data = await self._node.read_shard(blob, key, stripes, verify)
+            if peer.role == "storage" and is_assigned and not include_table:
+                return Reply(b"", await self._node.read_unverified_shard(blob, key, stripes), slots.release)
+            shard = await self._node.read_shard(blob, key, stripes)
         except BaseException:
             slots.release()
             raise
-        return Reply(table if include_table else b"", data, slots.release)
+        return Reply(shard.table.hashes if include_table else b"", shard.data, slots.release)
 
     async def read_shard(
         self, peer: Identity, request: ReadShard, report: DamageReport | None = None
@@ -96,9 +98,9 @@ class Reads:
         await authorize_read(node, peer, blob, report)
         start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
         arrival = node.cache.arriving.get((blob, request.shard_index)) if peer.role == "aggregator" else None
-        if arrival and (shard := await asyncio.shield(arrival)):
+        if arrival and (image := await asyncio.shield(arrival)):
             node.counters["read_bytes"] += end - start
-            return Reply(shard.table if request.include_table else b"", shard.data[start:end])
+            return Reply(image.table.hashes if request.include_table else b"", image.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
         # Another node reads the current model as a mirror, and its whole region waits for that. It may also
         # be a repairer, so the read is not delayed but does not pause this node's repairs either.
@@ -117,7 +119,7 @@ class Reads:
             shard = await self._load_model_shard(blob, key)
         if shard is None:
             return await self._read_from_disk(peer, blob, key, stripes, request.include_table)
-        return Reply(shard.table if request.include_table else b"", shard.data[start:end])
+        return Reply(shard.table.hashes if request.include_table else b"", shard.data[start:end])
 
     async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> ChallengeAnswer:
         node, blob = self._node, request.blob
@@ -129,5 +131,6 @@ class Reads:
         if assignment and assignment.key == key and assignment.is_damaged:
             raise DamagedShardError(f"{key.file_name} is damaged")
         async with self._disk_slots[peer.organization, peer.role]:
-            table, data = await node.read_shard(blob, key, stripes)
-        return ChallengeAnswer(table, compute_challenge_digest(request.nonce, node.node_id, data))
+            shard = await node.read_shard(blob, key, stripes)
+        digest = compute_challenge_digest(request.nonce, node.node_id, shard.data)
+        return ChallengeAnswer(shard.table.hashes, digest)

@@ -2,9 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Collection
+from collections.abc import Awaitable, Collection
 from contextlib import suppress
-from dataclasses import replace
+from typing import TypeVar
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
@@ -12,15 +12,16 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
 from fedvault.remote.hedging import NodeHealth, compute_transfer_timeout
-from fedvault.remote.shard_reader import BlobSource, ShardReader
-from fedvault.services.storage.assignments import Assignment
+from fedvault.remote.shard_reader import BlobSource, ReadCandidate, ShardReader
+from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.read_window import ReadWindow
-from fedvault.services.storage.shard_files import ShardImage
-from fedvault.shards.codec import rebuild_stripes
-from fedvault.shards.errors import InvalidBlobError
+from fedvault.services.storage.shard_files import ShardImage, ShardKey
+from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_chunks
+from fedvault.shards.hashes import VerifiedShard, verify_table
+
+T = TypeVar("T")
 
 
 class _SourceReader(ShardReader):
@@ -35,18 +36,30 @@ class _SourceReader(ShardReader):
     def route_request(self, holder: Endpoint, request: ReadShard) -> tuple[Endpoint, object]:
         return holder, ReadForRebuild(request, self._report) if self._report else request
 
-    async def _read_shard(
-        self, source: BlobSource, holder: Endpoint, shard_index: int, stripes: range, data: memoryview
-    ) -> bytes:
-        node, blob = self._node, source.blob
-        assignment = node.database.find_assignment((blob.header.round_number, blob.header.member))
-        if holder.public_key != node.key.public_key or assignment is None:
-            start_time = time.monotonic()
-            table = await super()._read_shard(source, holder, shard_index, stripes, data)
-            self._window.record_read(time.monotonic() - start_time)
-        else:
-            table, data[:] = await node.read_shard(blob, assignment.key, stripes, source.verify_chunks)
-        return table
+    def _find_local_file(self, candidate: ReadCandidate) -> ShardKey | None:
+        if candidate.endpoint.public_key != self._node.key.public_key:
+            return None
+        assignment = self._node.database.find_assignment(get_position(candidate.request.blob.header))
+        return assignment.key if assignment else None
+
+    async def _measure_read(self, read: Awaitable[T]) -> T:
+        start_time = time.monotonic()
+        result = await read
+        self._window.record_read(time.monotonic() - start_time)
+        return result
+
+    async def _read_shard(self, candidate: ReadCandidate, stripes: range, data: memoryview) -> VerifiedShard:
+        if key := self._find_local_file(candidate):
+            return await self._node.read_shard(candidate.request.blob, key, stripes)
+        return await self._measure_read(super()._read_shard(candidate, stripes, data))
+
+    async def _read_unverified_shard(
+        self, candidate: ReadCandidate, stripes: range, data: memoryview
+    ) -> memoryview:
+        if key := self._find_local_file(candidate):
+            data[:] = await self._node.read_unverified_shard(candidate.request.blob, key, stripes)
+            return data
+        return await self._measure_read(super()._read_unverified_shard(candidate, stripes, data))
 
 
 class Rebuilder:
@@ -61,10 +74,10 @@ class Rebuilder:
         timeout = compute_transfer_timeout(geometry.shard_bytes)
         await node.pacer.wait_for_budget(geometry.shard_bytes)
         table = await node.pool.call(holder, ReadShard(blob, shard_index, 0, 0, True), bytes, timeout=timeout)
-        image = node.files.create_image(blob, shard_index, table)
+        image = node.files.create_image(verify_table(node.consortium_id, blob, table), shard_index)
         request = ReadShard(blob, shard_index, 0, geometry.stripe_count, True)
         await node.pool.call(holder, request, bytes, into=image.data, timeout=timeout)
-        await asyncio.to_thread(verify_chunks, blob.header, table, shard_index, geometry.stripes, image.data)
+        await asyncio.to_thread(image.verify_data)
         return image
 
     async def _rebuild_shards(
@@ -83,33 +96,34 @@ class Rebuilder:
             )
         source = BlobSource(blob, holders, first_shard=assignment.shard_index)
         reader = _SourceReader(node, self._window, self.health, report)
-        images: dict[int, ShardImage] = {}
 
-        async def rebuild_window(stripes: range, verify_sources: bool) -> None:
-            table, shards = await reader.read_stripes(replace(source, verify_chunks=verify_sources), stripes)
-            if not images:
-                images.update({index: node.files.create_image(blob, index, table) for index in indexes})
-            table = next(iter(images.values())).table
+        def get_outputs(stripes: range) -> dict[int, memoryview]:
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
-            outputs = {index: image.data[start:end] for index, image in images.items()}
-            await asyncio.to_thread(rebuild_stripes, blob.header, table, stripes, shards, outputs)
+            return {index: image.data[start:end] for index, image in images.items()}
+
+        async def try_rebuild_window(stripes: range) -> bool:
+            sources = await reader.read_unverified_stripes(source, stripes)
+            return await asyncio.to_thread(try_rebuild_stripes, table, stripes, sources, get_outputs(stripes))
 
         # The first window is one stripe, and verified: it yields the table. Every rebuilt chunk is compared
         # with the table, so later sources are hashed only to find the one at fault (journal/28).
         stripes, is_source_wrong = range(1), False
         await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
-        await rebuild_window(stripes, verify_sources=True)
+        shards = await reader.read_stripes(source, stripes)
+        table = shards[0].table
+        images = {index: node.files.create_image(table, index) for index in indexes}
+        await asyncio.to_thread(rebuild_stripes, shards, get_outputs(stripes))
+        # The next window reuses the buffer.
+        del shards
         while remaining := geometry.stripes[stripes.stop :]:
             await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
             stripe_count = 1 if node.pacer.is_busy else self._window.get_chunk_count(geometry.chunk_bytes)
             stripes = remaining[:stripe_count]
-            if not is_source_wrong:
-                try:
-                    await rebuild_window(stripes, verify_sources=False)
-                except InvalidBlobError:
-                    is_source_wrong = True
+            is_source_wrong = is_source_wrong or not await try_rebuild_window(stripes)
             if is_source_wrong:
-                await rebuild_window(stripes, verify_sources=True)
+                await asyncio.to_thread(
+                    rebuild_stripes, await reader.read_stripes(source, stripes), get_outputs(stripes)
+                )
         return images
 
     async def obtain_shards(

@@ -63,7 +63,7 @@ class Relocator:
         node = self._node
         claim = repair.create_move_claim(node.replica.config, entry, image.shard_index)
         endpoint = node.replica.config.nodes[node_id].endpoint
-        request = StoreRepairedShard(claim, image.table, node.replica.header.height)
+        request = StoreRepairedShard(claim, image.table.hashes, node.replica.header.height)
         timeout = compute_transfer_timeout(len(image.data))
         try:
             reply = await node.pool.call(endpoint, request, Receipt, body=image.data, timeout=timeout)

@@ -22,7 +22,7 @@ from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.shard_files import ShardImage
 from fedvault.shards.errors import InvalidBlobError, ShardHashError, describe_blob
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_chunks
+from fedvault.shards.hashes import verify_shard, verify_table
 
 
 class Restorer:
@@ -47,15 +47,16 @@ class Restorer:
         # A request in progress counts with its whole timeout, so concurrent repairs ask other members.
         self._waited_seconds[member] += timeout
         try:
-            table = await node.pool.call(endpoint, request, bytes, into=data, timeout=timeout)
+            hashes = await node.pool.call(endpoint, request, bytes, into=data, timeout=timeout)
         finally:
             self._waited_seconds[member] += time.monotonic() - start_time - timeout
         try:
-            image = node.files.create_image(blob, shard_index, table)
-            await asyncio.to_thread(verify_chunks, blob.header, table, shard_index, geometry.stripes, data)
+            table = verify_table(node.consortium_id, blob, hashes)
+            shard = await asyncio.to_thread(verify_shard, table, shard_index, geometry.stripes, data)
         except ShardHashError as error:
             raise UnavailableError(f"a node of {member!r} rebuilt wrong bytes: {error}") from None
-        image.data[:] = data
+        image = node.files.create_image(table, shard_index)
+        image.data[:] = shard.data
         return image
 
     async def obtain_own_shard(self, assignment: Assignment) -> ShardImage:
@@ -105,4 +106,4 @@ class Restorer:
             lock.release()
             raise
         node.counters["shards_rebuilt_for_peers"] += 1
-        return Reply(image.table, image.data, lock.release)
+        return Reply(image.table.hashes, image.data, lock.release)

@@ -26,7 +26,7 @@ from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.files import create_directory, inherit_owner, sync_descriptor, sync_directory
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_chunks, verify_table
+from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
 
 MAGIC = b"FVSHARD\0"
 FORMAT_VERSION = 1
@@ -83,13 +83,19 @@ def _encode_head(consortium_id: bytes, blob: Blob, shard_index: int, table: Buff
 
 @dataclass(frozen=True, slots=True)
 class ShardImage:
-    """A shard file's bytes in an aligned buffer. `data` is the part that holds the chunks."""
+    """A shard file's bytes in an aligned buffer. `data` is the part that holds the chunks, unverified."""
 
-    blob: Blob
+    table: VerifiedTable
     shard_index: int
-    table: bytes
     contents: memoryview
     data: memoryview
+
+    @property
+    def blob(self) -> Blob:
+        return self.table.blob
+
+    def verify_data(self) -> VerifiedShard:
+        return verify_shard(self.table, self.shard_index, Geometry(self.blob.header).stripes, self.data)
 
 
 class ShardFiles:
@@ -140,23 +146,22 @@ class ShardFiles:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, fcntl.fcntl(descriptor, fcntl.F_GETFL) & ~os.O_DIRECT)
         return operation(descriptor, *arguments)
 
-    def create_image(self, blob: Blob, shard_index: int, table: bytes) -> ShardImage:
-        """Return an image whose `data` the caller fills. Raise ShardHashError for a wrong `table`."""
-        verify_table(self._consortium_id, blob, table)
-        head = _encode_head(self._consortium_id, blob, shard_index, table)
+    def create_image(self, table: VerifiedTable, shard_index: int) -> ShardImage:
+        """Return an image whose `data` the caller fills."""
+        blob = table.blob
+        head = _encode_head(self._consortium_id, blob, shard_index, table.hashes)
         contents = self.buffers.allocate(compute_file_size(blob.header))
         data_end = len(head) + Geometry(blob.header).shard_bytes
         contents[: len(head)] = head
         contents[data_end:] = bytes(len(contents) - data_end)
-        return ShardImage(blob, shard_index, table, contents, contents[len(head) : data_end])
+        return ShardImage(table, shard_index, contents, contents[len(head) : data_end])
 
-    def write(self, image: ShardImage, generation: int) -> None:
+    def write(self, image: ShardImage, generation: int) -> VerifiedShard:
         """Verify `image`, and make its file and directory entry durable. A failure leaves no partial file.
 
         Raise ShardHashError, UnavailableError (`no_capacity` for a full disk) or DurabilityError.
         """
-        header = image.blob.header
-        verify_chunks(header, image.table, image.shard_index, Geometry(header).stripes, image.data)
+        shard = image.verify_data()
         path = self.get_path(ShardKey.from_blob(image.blob, image.shard_index, generation))
         temporary = path.with_name(secrets.token_hex(8) + self._temporary_suffix)
         try:
@@ -177,6 +182,7 @@ class ShardFiles:
                 temporary.unlink()
             code = "no_capacity" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unavailable"
             raise UnavailableError(f"cannot write {path.name}: {error.strerror}", code) from None
+        return shard
 
     def _read_ranges(
         self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int]
@@ -219,8 +225,8 @@ class ShardFiles:
                 return consortium_id, blob
         raise DamagedShardError(f"{key.file_name} has a corrupt header")
 
-    def read(self, blob: Blob, key: ShardKey, stripes: range) -> tuple[bytes, memoryview]:
-        """Return the hash table and the chunks of `stripes`, verified against `blob`.
+    def read(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
+        """Return the chunks of `stripes`, verified against `blob`.
 
         A read that includes the last stripe also checks the padding. Raise DamagedShardError.
         """
@@ -237,11 +243,10 @@ class ShardFiles:
         ):
             raise DamagedShardError(f"{key.file_name} has a wrong size, header or padding")
         try:
-            verify_table(self._consortium_id, blob, table)
-            verify_chunks(blob.header, table, key.shard_index, stripes, data[:data_bytes])
+            verified_table = verify_table(self._consortium_id, blob, table)
+            return verify_shard(verified_table, key.shard_index, stripes, data[:data_bytes])
         except ShardHashError as error:
             raise DamagedShardError(f"{key.file_name} is corrupt: {error}") from None
-        return table, data[:data_bytes]
 
     def read_unverified(self, blob: Blob, key: ShardKey, stripes: range, buffers: BufferPool) -> memoryview:
         """Return the chunks of `stripes` for a reader that checks them. Raise DamagedShardError."""

@@ -17,13 +17,13 @@ from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import authorization
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
 from fedvault.services.storage.assignments import get_position
-from fedvault.services.storage.cache import CachedShard
 from fedvault.services.storage.move_admission import MoveAdmission
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.quota import Purpose
 from fedvault.services.storage.shard_files import ShardImage, ShardKey, compute_file_size
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_table
 
 # For each purpose, so that a member's repairs never hold up its update. Its four nodes repair 12 blobs.
 MAX_UPLOADS_PER_MEMBER = 12
@@ -150,7 +150,8 @@ class Uploads:
         account = _get_account(peer, purpose)
         self._check_sender_limit(account, key, size, purpose)
         try:
-            image = node.files.create_image(blob, claim.shard_index, request.table)
+            table = verify_table(node.consortium_id, blob, request.table)
+            image = node.files.create_image(table, claim.shard_index)
             if not self._replica.is_assigned(get_position(blob.header), key):
                 delay = RELOCATION_CHECK_SECONDS if purpose == "repair" else COLLECTION_DELAY_SECONDS
                 node.database.add_unassigned(key, size, account, time.time() + delay)
@@ -191,7 +192,7 @@ class Uploads:
         key, image = upload.key, upload.image
         arrival = node.cache.arriving.get((image.blob, key.shard_index))
         if arrival and not arrival.done():
-            arrival.set_result(CachedShard(image.table, image.data))
+            arrival.set_result(image)
         try:
             while key in self._writing:
                 await self._writing[key].wait()
@@ -199,13 +200,13 @@ class Uploads:
             if not is_cached or node.files.get_size(key) != len(image.contents):
                 self._writing[key] = asyncio.Event()
                 try:
-                    await node.write_shard(image, key.generation)
+                    shard = await node.write_shard(image, key.generation)
                 except ShardHashError as error:
                     raise InvalidInputError(str(error)) from None
                 finally:
                     self._writing.pop(key).set()
                 if upload.purpose != "repair":
-                    node.cache.put(image.blob, key.shard_index, CachedShard(image.table, image.data))
+                    node.cache.put(shard)
             if upload.purpose == "update" and self._upload_counts.total() == 1:
                 # The model's shard may come next, and every trainer would wait for its page faults.
                 size = len(image.contents)
