@@ -148,7 +148,7 @@ def test_interrupted_rotations_lock_nobody_out(cluster):
         edits = [
             SetKey(key_name, *own_keys.create_key(home, key_name)) for key_name in get_public_keys(entry)
         ]
-        client.run(own_keys._submit_edits(client.session, entry, edits), TIMEOUT)
+        client.run(own_keys.submit_edits(client.session, entry, edits), TIMEOUT)
     cluster.run_round()
     # Without caches, these processes know only the genesis, in which every key is now outdated.
     cluster.stop()

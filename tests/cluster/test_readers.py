@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.home.directory import Home
-from fedvault.home.identity import _write_public_file, create_member_home
+from fedvault.home.identity import create_member_home, write_public_file
 from fedvault.local_cluster.creation import list_processes
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import Keyring
@@ -81,7 +81,7 @@ def test_member_that_joined_without_an_aggregator_registers_one(cluster):
     member = create_member_home(home, "member-04", "region-e", validator, aggregator, nodes)
     # The format of a public file permits this, although `found member` always creates the keys.
     member = replace(member, aggregator=None)
-    _write_public_file(Home(home), member)
+    write_public_file(Home(home), member)
     for key_name in ("aggregator", "aggregator-decryption"):
         (home / "keys" / f"{key_name}.key").unlink()
     shutil.copy(cluster.genesis_path, home)

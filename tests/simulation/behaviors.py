@@ -51,7 +51,7 @@ class Behavior:
         return [key for key in recipients if self.generator.random() < 0.5]
 
     def get_parent(self, proposal):
-        return self.node.replica._simplex.tree.execute_chain(proposal.block.header.parent)
+        return self.node.replica.block_tree.execute_chain(proposal.block.header.parent)
 
 
 class Equivocating(Behavior):
@@ -92,12 +92,15 @@ class Censoring(Behavior):
     """Votes to close every round at once, and proposes and forwards nothing but close records."""
 
     def attach_replica(self):
-        replica, get_candidates = self.node.replica, self.node.replica._get_candidates
-        replica._get_candidates = lambda digests: [
-            record
-            for record in get_candidates(digests)
-            if isinstance(record, CloseRecord) or not self.node.behavior
-        ]
+        ledger = self.node.replica.ledger
+        build_block = ledger.build_block
+
+        def build_censored_block(parent, epoch, view, candidates):
+            if self.node.behavior:
+                candidates = [record for record in candidates if isinstance(record, CloseRecord)]
+            return build_block(parent, epoch, view, candidates)
+
+        ledger.build_block = build_censored_block
 
     def send_message(self, recipients, message):
         if isinstance(message, messages.Heartbeat):
@@ -167,7 +170,7 @@ class Hoarding(Behavior):
 
     def _is_hoarding(self):
         replica = self.node.replica
-        headers = [node.block.header for node in replica._simplex.tree.nodes.values()]
+        headers = [node.block.header for node in replica.block_tree.nodes.values()]
         is_epoch_ending = replica.validators.epoch or any(header.next_validators for header in headers)
         return is_epoch_ending or not self.simulation.has_validator_changes
 
@@ -196,7 +199,7 @@ class Flooding(Behavior):
                     self.transmit_vote(recipients, kind, epoch, view + offset, self.generator.randbytes(32))
                 record = self.simulation.workload.forge_record(self.node.replica.ledger.head)
                 self.transmit_message(recipients, messages.PendingRecords(height + offset, (record,)))
-                for certificate in self.node.replica._simplex.tree.get_highest_certificates():
+                for certificate in self.node.replica.block_tree.get_highest_certificates():
                     forged = replace(certificate.quorum, view=view + offset)
                     self.transmit_message(recipients, replace(certificate, quorum=forged))
                 message = replace(message, view=view + offset, height=height + offset)
@@ -220,7 +223,7 @@ class Padding(Behavior):
             epoch, view = replica.validators.epoch, replica.view
             if replica.validators.get_leader(view) != self.node.key.public_key:
                 self.transmit_vote(recipients, VoteKind.NULLIFY, epoch, view, ZERO_DIGEST)
-            elif parent := replica._simplex.tree.find_parent():
+            elif parent := replica.block_tree.find_parent():
                 snapshot = replica.ledger.build_block(parent, epoch, view, ())
                 self.transmit_proposal(recipients, BlockProposal(snapshot.block, ()), snapshot)
         self.transmit_message(recipients, message)

@@ -85,11 +85,14 @@ class Node:
         member = ledger.head.config.members_by_name.get(self.member)
         return self.keys[member.validator.public_key] if member else [*self.keys.values()][-1]
 
+    def stop_process(self):
+        self.replica = self._timer_ms = None
+
     def crash(self):
         """Carry out `pending_crash`, if it is still pending."""
         fault, self.pending_crash = self.pending_crash, None
         if fault and self.replica:
-            self.replica = self._timer_ms = None
+            self.stop_process()
             self.simulation.handle_crash(self, fault)
 
     def damage_disk(self, disk_fault):

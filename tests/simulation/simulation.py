@@ -31,14 +31,14 @@ def use_hash_signatures():
     """Replace Ed25519 by a hash of the public key and the message. No simulated party exploits that."""
 
     def sign_value(key, tag, consortium_id, value):
-        return blake2b(key.public_key + signatures._build_message(tag, consortium_id, value)).digest()
+        return blake2b(key.public_key + signatures.build_message(tag, consortium_id, value)).digest()
 
     def verify_message(public_key, message, signature):
         return blake2b(public_key + message).digest() == signature
 
     with (
         mock.patch.object(signatures.SigningKey, "sign", sign_value),
-        mock.patch.object(signatures, "_verify_message", verify_message),
+        mock.patch.object(signatures, "verify_message", verify_message),
     ):
         yield
 
@@ -161,7 +161,7 @@ class Simulation:
             for nodes in self.network.nodes_by_key.values():
                 nodes.sort(key=lambda node: not node.is_ready)
                 for twin in nodes[1:]:
-                    twin.replica = twin._timer_ms = None
+                    twin.stop_process()
                     self.nodes.remove(twin)
                 nodes[0].behavior = None
         for node in self.nodes:

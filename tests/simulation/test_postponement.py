@@ -5,6 +5,7 @@ from typing import get_args
 import pytest
 
 from fedvault.consensus import pool
+from fedvault.consensus.round_activity import RoundActivity
 from fedvault.formats.records import Record
 from tests.simulation.__main__ import summarize_seed
 
@@ -21,6 +22,6 @@ def test_postponed_records_commit_under_faults(validator_count, seed_count):
 
 
 def test_records_that_never_resume_are_caught(monkeypatch):
-    monkeypatch.setattr(pool.RecordPool, "_is_postponing", lambda self: True)
+    monkeypatch.setattr(RoundActivity, "get_resume_time_ms", lambda self, now_ms: now_ms + 1)
     monkeypatch.setattr(pool.RecordPool, "update_postponed_records", lambda self: None)
     assert any("no progress" in (summarize_seed(4, seed)[1] or "") for seed in range(100))

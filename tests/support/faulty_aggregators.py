@@ -1,18 +1,20 @@
 """Behaviors of faulty aggregators, for `faulty_servers`."""
 
 import asyncio
+from contextlib import ExitStack, nullcontext
 
 from msgspec.structs import replace
 
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.state import RoundState
-from fedvault.services.aggregator import loader
+from fedvault.network.pool import ConnectionPool
+from fedvault.services.aggregator import loader, publication
 from fedvault.services.aggregator.accumulator import Accumulator
 from fedvault.services.aggregator.attestations import Attestations
+from fedvault.services.aggregator.messages import AggregatorHeartbeat
 from fedvault.services.aggregator.publication import Publisher
-from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.standby_policy import StandbyPolicy
-from tests.support.faulty_servers import record_fault, wrap_method
+from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 
 def _record_attestations():
@@ -24,11 +26,12 @@ def _record_attestations():
 
 def attest_wrong_model():
     _record_attestations()
+    accumulator_arguments = capture_arguments(Accumulator, "__init__")
 
     @wrap_method(Accumulator, "write_model")
     async def write_model(original, accumulator, outcome, updates, offset):
         await original(accumulator, outcome, updates, offset)
-        workers = accumulator._workers
+        workers = accumulator_arguments["workers"]
         workers.memory[offset + workers.model_layout.length - 4] ^= 1
 
 
@@ -44,13 +47,19 @@ def include_revoked_input():
 
 def stay_busy():
     """Report work for ever, and attest nothing."""
-    RoundRunner._publish_outcome = lambda *arguments: asyncio.sleep(0)
+    Publisher.publish = lambda *arguments: asyncio.sleep(0)
+    unfinished_jobs = ExitStack()
 
-    @wrap_method(StandbyPolicy, "_send_reports")
-    def send_reports(original, standby_policy):
-        record_fault()
-        standby_policy._job_count += 1
-        original(standby_policy)
+    @wrap_method(StandbyPolicy, "report_busy")
+    def report_busy(original, standby_policy):
+        unfinished_jobs.enter_context(original(standby_policy))
+        return nullcontext()
+
+    @wrap_method(ConnectionPool, "notify")
+    def record_heartbeat(original, pool, endpoint, message):
+        if message == AggregatorHeartbeat(True):
+            record_fault()
+        return original(pool, endpoint, message)
 
 
 def lose_storage_links(closed_address):
@@ -81,8 +90,8 @@ def forge_receipts():
 def stall_publication():
     """Attest the right model, and report an upload that never ends."""
 
-    async def certify(*arguments):
+    async def certify_blob(*arguments):
         record_fault()
         await asyncio.Event().wait()
 
-    Publisher._certify = certify
+    publication.certify_blob = certify_blob

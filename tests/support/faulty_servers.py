@@ -1,16 +1,18 @@
 """Replaces servers of a local cluster with faulty ones, which the harness then controls like any other.
 
-A behavior is a function that patches the product's code in the server's process. It calls `record_fault`
-whenever the patch takes effect, so that a test can assert that the fault occurred.
+A behavior is a function that wraps public handlers or methods in the server's process. It calls
+`record_fault` whenever it takes effect, so that a test can assert that the fault occurred.
 """
 
 import fcntl
 import importlib
+import inspect
 import logging
 import os
 import subprocess
 import sys
 from contextlib import contextmanager
+from functools import wraps
 from pathlib import Path
 
 FAULT_MESSAGE = "injected a fault"
@@ -29,7 +31,12 @@ def wrap_method(owner, name):
 
     def install(wrapper):
         original = getattr(owner, name)
-        setattr(owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options))
+
+        @wraps(original)
+        def call_wrapper(*arguments, **options):
+            return wrapper(original, *arguments, **options)
+
+        setattr(owner, name, call_wrapper)
 
     return install
 
@@ -50,6 +57,19 @@ def spawn_faulty(cluster, behavior, names, arguments, environment=None):
             start_new_session=True,
             pass_fds=[lock],
         )
+
+
+def capture_arguments(owner, name):
+    """Return a dict that always has the arguments of the latest call of `owner.name`, by parameter name."""
+    signature, captured = inspect.signature(getattr(owner, name)), {}
+
+    @wrap_method(owner, name)
+    def capture_call(original, *arguments, **options):
+        captured.clear()
+        captured.update(signature.bind(*arguments, **options).arguments)
+        return original(*arguments, **options)
+
+    return captured
 
 
 def start_faulty(cluster, behavior, names, *arguments):

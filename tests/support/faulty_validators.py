@@ -4,40 +4,58 @@ import asyncio
 import itertools
 import random
 import secrets
+from functools import partial
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from fedvault.consensus.effects import Send
 from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, PendingRecords, Vote, VoteKind
+from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.encoding import encode
 from fedvault.ledger import prover
 from fedvault.ledger.restarts import create_restart_record
-from fedvault.services.validator.service import Validator
-from tests.support.faulty_servers import record_fault, wrap_method
+from fedvault.network.server import Call, Server
+from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 
 def _replace_answers(create_answer):
-    """`create_answer(validator, request, answer)` may await `answer(request)` for the correct reply."""
+    """`create_answer(ledger, request, answer)` may await `answer(request)` for the correct reply."""
+    replica_arguments = capture_arguments(Replica, "__init__")
 
-    @wrap_method(Validator, "_answer_request")
-    async def answer_request(original, validator, sender, request):
+    async def answer_call(handler, call):
         record_fault()
-        return await create_answer(validator, request, lambda request: original(validator, sender, request))
+        ledger = replica_arguments["ledger"]
+        return await create_answer(
+            ledger, call.request, lambda request: handler(Call(call.peer_key, request))
+        )
+
+    def handle_call(handler, call):
+        result = handler(call)
+        # Only a client's request has a deferred result. Consensus messages and GetStatus are unchanged.
+        if not asyncio.iscoroutine(result):
+            return result
+        result.close()
+        return answer_call(handler, call)
+
+    @wrap_method(Server, "start")
+    def start_server(original, server, address):
+        server.handler = partial(handle_call, server.handler)
+        return original(server, address)
 
 
 def stay_silent():
-    _replace_answers(lambda validator, request, answer: asyncio.Future())
+    _replace_answers(lambda ledger, request, answer: asyncio.Future())
 
 
 def refuse_everything():
     codes = itertools.cycle(RefusedError.codes)
 
     @_replace_answers
-    async def refuse(validator, request, answer):
+    async def refuse(ledger, request, answer):
         raise RefusedError("a false refusal", next(codes))
 
 
@@ -45,7 +63,7 @@ def refuse_records():
     """Answer everything else correctly, so that a client still asks this validator first."""
 
     @_replace_answers
-    async def refuse(validator, request, answer):
+    async def refuse(ledger, request, answer):
         if isinstance(request, requests.SubmitRecord):
             raise RefusedError("a false conflict", "conflict")
         return await answer(request)
@@ -53,7 +71,7 @@ def refuse_records():
 
 def report_not_found():
     @_replace_answers
-    async def find_nothing(validator, request, answer):
+    async def find_nothing(ledger, request, answer):
         if isinstance(request, requests.RunQuery) and isinstance(request.query, requests.EvidenceQuery):
             return []
         return await answer(request) if isinstance(request, requests.ReadBarrier) else None
@@ -64,8 +82,8 @@ def serve_stale_head():
     heads = []
 
     @_replace_answers
-    async def repeat_head(validator, request, answer):
-        heads[:] = heads or [prover.create_head_proof(validator._ledger, 0)]
+    async def repeat_head(ledger, request, answer):
+        heads[:] = heads or [prover.create_head_proof(ledger, 0)]
         return heads[0] if isinstance(request, requests.GetHead | requests.ReadBarrier) else None
 
 
@@ -73,8 +91,8 @@ def prove_another_record():
     """Reply with valid proofs of the first record, and commit nothing that a client submits."""
 
     @_replace_answers
-    async def substitute(validator, request, answer):
-        proof = prover.create_record_proof(validator._ledger, 0, 0)
+    async def substitute(ledger, request, answer):
+        proof = prover.create_record_proof(ledger, 0, 0)
         match request:
             case requests.SubmitRecord() | requests.GetRecord():
                 return proof
@@ -87,15 +105,15 @@ def forge_proofs():
     """Claim that every submitted record is committed, with the proof of another."""
 
     @_replace_answers
-    async def forge(validator, request, answer):
+    async def forge(ledger, request, answer):
         if isinstance(request, requests.SubmitRecord):
-            return replace(prover.create_record_proof(validator._ledger, 0, 0), record=request.record)
+            return replace(prover.create_record_proof(ledger, 0, 0), record=request.record)
         return await answer(request)
 
 
 def forge_state():
     @_replace_answers
-    async def forge(validator, request, answer):
+    async def forge(ledger, request, answer):
         reply = await answer(request)
         if isinstance(reply, requests.HeadProof):
             return replace(reply, state=replace(reply.state, round=replace(reply.state.round, number=999)))
@@ -104,7 +122,7 @@ def forge_state():
 
 def name_wrong_holders():
     @_replace_answers
-    async def rotate_holders(validator, request, answer):
+    async def rotate_holders(ledger, request, answer):
         reply = await answer(request)
         if isinstance(reply, requests.LocatedRecord):
             return replace(reply, holders=(*reply.holders[1:], 10**6))
@@ -132,7 +150,7 @@ def mutate_replies():
     generator = random.Random(0)
 
     @_replace_answers
-    async def mutate(validator, request, answer):
+    async def mutate(ledger, request, answer):
         reply = msgpack.decode(encode(await answer(request)))
         return mutate_value(reply, generator) if generator.random() < 0.5 else reply
 
@@ -153,37 +171,32 @@ def censor_records():
     """Accept records and drop them. As the leader, propose none."""
 
     @_replace_answers
-    async def drop_record(validator, request, answer):
+    async def drop_record(ledger, request, answer):
         return await (asyncio.Future() if isinstance(request, requests.SubmitRecord) else answer(request))
 
-    Replica._get_candidates = lambda replica, digests: []
+    RecordPool.select_candidates = lambda *arguments: []
     _replace_sends(lambda replica, send: [] if isinstance(send.message, PendingRecords) else [send])
 
 
 def equivocate(member):
     """Propose a different valid block to each validator, and vote for each."""
-    keys = []
-
-    @wrap_method(Validator, "run")
-    def remember_key(original, validator):
-        keys.append(validator.identity.key)
-        return original(validator)
+    replica_arguments = capture_arguments(Replica, "__init__")
 
     @_replace_sends
     def split_proposal(replica, send):
         if not isinstance(send.message, BlockProposal) or not replica.is_ready:
             return [send]
         record_fault()
-        ledger, header = replica.ledger, send.message.block.header
-        parent, sends = replica._simplex.tree.execute_chain(header.parent), []
+        ledger, key, header = replica.ledger, replica_arguments["signing_key"], send.message.block.header
+        parent, sends = replica.block_tree.execute_chain(header.parent), []
         for recipient in send.recipients:
             nonce, consortium_id = secrets.token_bytes(32), ledger.genesis.consortium_id
             tables = ledger.open_tables(parent)
-            record = create_restart_record(consortium_id, tables, member, keys[-1], nonce)
+            record = create_restart_record(consortium_id, tables, member, key, nonce)
             snapshot = ledger.build_block(parent, header.epoch, header.view, [record])
             sends.append(Send((recipient,), replace(send.message, block=snapshot.block)))
             for kind in (VoteKind.NOTARIZE, VoteKind.FINALIZE):
                 value = (header.epoch, header.view, snapshot.digest)
-                signature = keys[-1].sign(VOTE_TAGS[kind], consortium_id, value)
+                signature = key.sign(VOTE_TAGS[kind], consortium_id, value)
                 sends.append(Send((recipient,), Vote(kind, *value, signature)))
         return sends

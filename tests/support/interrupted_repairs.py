@@ -8,15 +8,17 @@ import sys
 from pathlib import Path
 
 from fedvault.errors import UnavailableError
+from fedvault.formats.encoding import decode_typed
 from fedvault.formats.repair import RelocationRecord
-from fedvault.formats.storage_requests import StoreRepairedShard
+from fedvault.formats.storage_requests import StorageRequest, StoreRepairedShard
 from fedvault.home.directory import read_genesis
 from fedvault.local_cluster import control
 from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.network.dispatch import ServerConnection
+from fedvault.network.server import Server
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import collector, uploads
-from tests.support.faulty_servers import record_fault, wrap_method
+from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 
 def kill_in_first_transfer(victim_role, report_path):
@@ -26,16 +28,23 @@ def kill_in_first_transfer(victim_role, report_path):
     """
     cluster = ClusterDirectory(Path(sys.argv[1]))
     nodes = read_genesis(cluster.genesis_path).config.nodes.values()
+    start_arguments, requests = capture_arguments(Server, "start"), {}
+
+    @wrap_method(ServerConnection, "handle_frame")
+    def handle_frame(original, connection, kind, call_id, payload, body_length):
+        if body_length:
+            requests[connection, call_id] = decode_typed(payload, StorageRequest)
+        return original(connection, kind, call_id, payload, body_length)
 
     @wrap_method(ServerConnection, "handle_body_progress")
     def handle_body_progress(original, connection, body, length):
-        request = connection._uploads[body.call_id].request
+        request = requests[connection, body.call_id]
         if not isinstance(request, StoreRepairedShard) or not 0 < body.offset < body.length:
             return original(connection, body, length)
         report = {
             "repairer": next(item.name for item in nodes if item.endpoint.public_key == connection.peer_key),
             "new_holder": next(
-                item.name for item in nodes if item.endpoint.address == connection._server.address
+                item.name for item in nodes if item.endpoint.address == start_arguments["address"]
             ),
             "received_bytes": body.offset,
             "shard_bytes": body.length,

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
+from fedvault.consensus.block_tree import BlockTree
 from fedvault.consensus.closing import RoundCloser
 from fedvault.consensus.context import ReplicaContext, ValidatorSet
 from fedvault.consensus.effects import BarrierReached, BlocksCommitted, Effect
@@ -105,8 +106,13 @@ class Replica:
         return self._context.validators
 
     @property
+    def block_tree(self) -> BlockTree:
+        """The current epoch's uncommitted blocks and certificates."""
+        return self._simplex.tree
+
+    @property
     def view(self) -> int:
-        return self._simplex.tree.view
+        return self.block_tree.view
 
     @property
     def deadline_ms(self) -> int | None:
@@ -159,7 +165,7 @@ class Replica:
     def _apply_rules(self) -> None:
         context, voter = self._context, self._voter
         while True:
-            tree = self._simplex.tree
+            tree = self.block_tree
             tree.missing_digests, tree.missing_view = {}, 0
             if not (snapshots := tree.commit_finalized()):
                 break
@@ -216,7 +222,7 @@ class Replica:
                 self._receive_message(sender, message)
 
     def _create_heartbeat(self) -> Heartbeat:
-        tree, height = self._simplex.tree, self.ledger.head.header.height
+        tree, height = self.block_tree, self.ledger.head.header.height
         return Heartbeat(
             tree.epoch, tree.view, tree.notarized_view, tree.finalized_view, height, self.is_voting
         )
@@ -233,7 +239,7 @@ class Replica:
             self._closer.resend_votes()
 
     def _begin_barrier(self, barrier_id: int) -> None:
-        tree = self._simplex.tree
+        tree = self.block_tree
         position = (tree.epoch, tree.notarized_view)
         if tree.notarized_view > tree.finalized_view and position not in self._barriers:
             # Validators that lack this notarization would not start the block that commits it.
@@ -241,7 +247,7 @@ class Replica:
         self._barriers[position] = barrier_id
 
     def _finish_barriers(self) -> None:
-        tree = self._simplex.tree
+        tree = self.block_tree
         for position in [key for key in self._barriers if key <= (tree.epoch, tree.committed_view)]:
             self._context.effects.append(BarrierReached(self._barriers.pop(position)))
 
@@ -320,7 +326,7 @@ class Replica:
         if response.batch:
             self._apply_batch(response.batch)
         self._simplex.receive_certificates(response.certificates)
-        tree = self._simplex.tree
+        tree = self.block_tree
         for block in response.blocks:
             header = block.header
             if header.compute_digest() in tree.missing_digests and (

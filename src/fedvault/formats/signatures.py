@@ -10,7 +10,7 @@ from fedvault.formats.encoding import Tag, encode
 VERIFICATION_CACHE_SIZE = 4096
 
 
-def _build_message(tag: Tag, consortium_id: bytes, value: object) -> bytes:
+def build_message(tag: Tag, consortium_id: bytes, value: object) -> bytes:
     return tag.value + consortium_id + encode(value)
 
 
@@ -23,11 +23,11 @@ class SigningKey:
 
     def sign(self, tag: Tag, consortium_id: bytes, value: object) -> bytes:
         """Return the signature of tag || consortium_id || encode(value)."""
-        return bindings.crypto_sign(_build_message(tag, consortium_id, value), self._secret_key)[:64]
+        return bindings.crypto_sign(build_message(tag, consortium_id, value), self._secret_key)[:64]
 
 
 @lru_cache(maxsize=VERIFICATION_CACHE_SIZE)
-def _verify_message(public_key: bytes, message: bytes, signature: bytes) -> bool:
+def verify_message(public_key: bytes, message: bytes, signature: bytes) -> bool:
     if len(public_key) != 32 or len(signature) != 64:
         return False
     try:
@@ -41,7 +41,7 @@ def is_signature_valid(
     public_key: bytes, tag: Tag, consortium_id: bytes, value: object, signature: bytes
 ) -> bool:
     """Verify a signature from `SigningKey.sign`. Recent results are cached, so a repeated check is cheap."""
-    return _verify_message(public_key, _build_message(tag, consortium_id, value), signature)
+    return verify_message(public_key, build_message(tag, consortium_id, value), signature)
 
 
 def is_public_key_valid(public_key: bytes) -> bool:

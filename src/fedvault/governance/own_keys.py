@@ -121,7 +121,7 @@ async def _read_own_entry(session: Session) -> Organization:
     return get_organization(config, session.home.name)
 
 
-async def _submit_edits(session: Session, entry: Organization, edits: Sequence[formats.Edit]) -> int:
+async def submit_edits(session: Session, entry: Organization, edits: Sequence[formats.Edit]) -> int:
     value = (entry.name, entry.sequence, decode_typed(encode(edits), formats.Edits))
     key = session.home.load_signing_key("admin", entry.admin_key)
     record = formats.EditRecord(*value, key.sign(Tag.EDIT, session.genesis.consortium_id, value))
@@ -160,7 +160,7 @@ async def rotate_keys(session: Session, public_keys: Mapping[str, NewKey | None]
                 "uses the key, and pass its output as --public-key"
             )
     edits = [formats.SetKey(name, *(key or create_key(home, name))) for name, key in public_keys.items()]
-    ledger_index = await _submit_edits(session, entry, edits)
+    ledger_index = await submit_edits(session, entry, edits)
     for edit in edits:
         _promote_key(home, edit.key_name, edit.public_key)
     return ledger_index
@@ -171,7 +171,7 @@ async def disable_submit_key(session: Session) -> int | None:
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member):
         raise InvalidInputError(f"{entry.name!r} is an auditor, and only a member has a submit key")
-    return None if entry.submit_key is None else await _submit_edits(session, entry, DISABLE_SUBMIT_KEY)
+    return None if entry.submit_key is None else await submit_edits(session, entry, DISABLE_SUBMIT_KEY)
 
 
 async def set_address(session: Session, process: str, address: str) -> int:
@@ -180,7 +180,7 @@ async def set_address(session: Session, process: str, address: str) -> int:
     entry = await _read_own_entry(session)
     if process not in get_endpoints(entry):
         process = process.removeprefix(f"{entry.name}-")
-    return await _submit_edits(session, entry, [formats.SetAddress(process, address)])
+    return await submit_edits(session, entry, [formats.SetAddress(process, address)])
 
 
 async def add_storage_node(
@@ -197,7 +197,7 @@ async def add_storage_node(
         raise InvalidInputError(f"the storage node {entry.name}-{key_name} already exists")
     public_key, proof = new_key or create_key(session.home, key_name)
     edit = formats.AddStorageNode(index, Endpoint(address, public_key), proof)
-    ledger_index = await _submit_edits(session, entry, [edit])
+    ledger_index = await submit_edits(session, entry, [edit])
     _promote_key(session.home, key_name, public_key)
     return key_name, ledger_index
 
@@ -211,7 +211,7 @@ async def register_aggregator(session: Session, address: str) -> int:
     keys = {name: create_key(session.home, name) for name in ("aggregator", AGGREGATOR_DECRYPTION_KEY_NAME)}
     public_key, proof = keys["aggregator"]
     aggregator = Aggregator(Endpoint(address, public_key), keys[AGGREGATOR_DECRYPTION_KEY_NAME].public_key)
-    ledger_index = await _submit_edits(session, entry, [formats.RegisterAggregator(aggregator, proof)])
+    ledger_index = await submit_edits(session, entry, [formats.RegisterAggregator(aggregator, proof)])
     for key_name, key in keys.items():
         _promote_key(session.home, key_name, key.public_key)
     return ledger_index

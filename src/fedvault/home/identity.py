@@ -76,7 +76,7 @@ def _create_decryption_key(home: Home, key_name: str) -> bytes:
     return derive_encryption_public_key(home.create_secret(key_name))
 
 
-def _write_public_file(home: Home, organization: Member | Auditor) -> None:
+def write_public_file(home: Home, organization: Member | Auditor) -> None:
     proofs = {
         key_name: home.load_signing_key(key_name).sign(Tag.POSSESSION, ZERO_DIGEST, organization)
         for key_name in list_signing_keys(organization)
@@ -125,7 +125,7 @@ def create_member_home(
                 _create_decryption_key(home, "aggregator-decryption"),
             ),
         )
-        _write_public_file(home, member)
+        write_public_file(home, member)
     return member
 
 
@@ -141,7 +141,7 @@ def create_auditor_home(directory: Path, name: str) -> Auditor:
             client_key=_create_signing_key(home, "client"),
             decryption_key=_create_decryption_key(home, "decryption"),
         )
-        _write_public_file(home, auditor)
+        write_public_file(home, auditor)
     return auditor
 
 

@@ -64,7 +64,8 @@ class ConnectionPool:
     def signing_key(self) -> SigningKey:
         return self._key
 
-    def _get_peer(self, endpoint: EndpointLike) -> Peer:
+    def get_peer(self, endpoint: EndpointLike) -> Peer:
+        """Return the pool's entry for `endpoint`, which has its connection, if there is one."""
         identity = (endpoint.address, endpoint.public_key)
         peer = self._peers.get(identity)
         if peer is None:
@@ -177,7 +178,7 @@ class ConnectionPool:
         deadline: float | None,
         on_sent: Callable[[], object] | None,
     ) -> bytes:
-        connection = self._get_connection(self._get_peer(endpoint))
+        connection = self._get_connection(self.get_peer(endpoint))
         if connection.call_slots.locked():
             try:
                 async with asyncio.timeout_at(deadline):
@@ -207,7 +208,7 @@ class ConnectionPool:
         """
         payload = message if isinstance(message, bytes) else frames.encode_message(message)
         frames.check_message_length(len(payload))
-        peer = self._get_peer(endpoint)
+        peer = self.get_peer(endpoint)
         connection = peer.connection or self._reconnect_after_backoff(peer)
         if connection is not None and connection.queued_bytes <= self._limits.max_queued_notification_bytes:
             connection.send_frame(frames.NOTIFICATION, 0, payload)
@@ -218,13 +219,13 @@ class ConnectionPool:
         If so, and the backoff has passed, reconnect in the background: a caller that avoids the peer
         still learns when it is back.
         """
-        peer = self._get_peer(endpoint)
+        peer = self.get_peer(endpoint)
         if peer.is_down:
             self._reconnect_after_backoff(peer)
         return peer.is_down
 
     async def _wait_for_handshake(self, endpoint: EndpointLike) -> ClientConnection:
-        connection = self._get_connection(self._get_peer(endpoint))
+        connection = self._get_connection(self.get_peer(endpoint))
         await connection.handshake_ended.wait()
         if connection.is_closed:
             raise connection.create_close_error()

@@ -28,7 +28,7 @@ async def test_cancellation_at_the_end_of_a_round_is_not_lost(monkeypatch):
     monkeypatch.setattr(service, "RoundRunner", create_runner)
     ledger = SimpleNamespace(head=create_head(1), wait_for_head=fetch_head)
     aggregator = service.AggregatorService(SimpleNamespace(ledger=ledger))
-    task = asyncio.create_task(aggregator._run_round(None, {}))
+    task = asyncio.create_task(aggregator.run_round(None, {}))
     await aggregator.wait_for_change()
     assert task.cancel()
     await asyncio.wait([task])

@@ -1,5 +1,7 @@
 """Recomputation of rounds: honest ones verify, and each lie of the aggregators fails its own check."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -193,15 +195,18 @@ def test_payload_that_changes_between_hashing_and_arithmetic_fails(tmp_path, mon
     consortium.certify(consortium.set_model(manifest, fingerprint))
     substitute_path = tmp_path / "substitute"
     substitute_path.write_bytes(consortium.payloads[substitute.fingerprint])
-    read_range = payloads._read_range
+    compute_range, substituted_starts = payloads.compute_range, []
 
-    def read_substitute(payload, *arguments):
-        if payload.path.match(bundle.get_payload_name(first.fingerprint)):
-            payload = payloads.PayloadFile(substitute_path, payload.dtype, payload.data_offset)
-        return read_range(payload, *arguments)
+    def compute_from_substitute(computation, start, buffers):
+        payload, *others = computation.inputs
+        assert payload.path.match(bundle.get_payload_name(first.fingerprint))
+        substituted_starts.append(start)
+        inputs = [dataclasses.replace(payload, path=substitute_path), *others]
+        return compute_range(dataclasses.replace(computation, inputs=inputs), start, buffers)
 
-    monkeypatch.setattr(payloads, "_read_range", read_substitute)
+    monkeypatch.setattr(payloads, "compute_range", compute_from_substitute)
     assert get_failed_check(consortium, tmp_path) == Check.FINGERPRINTS
+    assert substituted_starts
 
 
 @pytest.mark.parametrize("first_round", [0, 1, 2])

@@ -17,7 +17,7 @@ from fedvault.remote.ledger_client import MAX_CACHED_CONFIGS, LedgerClient
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import create_key_rotation
 from tests.support.repair import create_state_record
-from tests.unit.consensus.test_service import run_scenario
+from tests.support.validator_cluster import run_scenario
 
 
 @pytest.fixture(autouse=True)

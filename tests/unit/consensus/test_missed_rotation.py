@@ -1,10 +1,11 @@
 """The real service's side of the halts that the simulator found around a validator's own key rotation."""
 
+from fedvault.consensus.events import MessageReceived
 from fedvault.consensus.replica import Replica
 from fedvault.services.validator import bootstrap
 from tests.support.consortium import get_key
 from tests.support.governance import create_key_rotation
-from tests.unit.consensus.test_service import run_scenario
+from tests.support.validator_cluster import run_scenario
 
 OLD_KEY, NEW_KEY = get_key("member-01", "validator"), get_key("member-01", "validator/0")
 
@@ -17,14 +18,23 @@ async def rotate_key(cluster):
 
 
 def test_ready_validator_that_misses_its_own_rotation_rejoins(tmp_path, monkeypatch):
-    receive_message = Replica._receive_message
+    initialize, handle_events, old_replicas = Replica.__init__, Replica.handle_events, []
 
-    def drop_messages_to_old_key(replica, sender, message):
-        if replica._context.own_key != OLD_KEY.public_key:
-            receive_message(replica, sender, message)
+    def record_start(replica, ledger, signing_key, *arguments):
+        if signing_key.public_key == OLD_KEY.public_key:
+            old_replicas.append(replica)
+        initialize(replica, ledger, signing_key, *arguments)
+
+    def drop_messages_to_old_key(replica, events, now_ms):
+        if replica in old_replicas:
+            events = [event for event in events if not isinstance(event, MessageReceived)]
+        return handle_events(replica, events, now_ms)
+
+    monkeypatch.setattr(Replica, "__init__", record_start)
 
     async def scenario(cluster):
-        monkeypatch.setattr(Replica, "_receive_message", drop_messages_to_old_key)
+        assert old_replicas
+        monkeypatch.setattr(Replica, "handle_events", drop_messages_to_old_key)
         await rotate_key(cluster)
         await cluster.wait_until_ready(1)
         await cluster.stop(0)

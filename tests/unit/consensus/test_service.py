@@ -2,8 +2,6 @@
 
 import asyncio
 import shutil
-from contextlib import ExitStack, suppress
-from itertools import cycle
 
 import pytest
 from msgspec.structs import replace
@@ -13,63 +11,12 @@ from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.governance import AddMember, SetState
 from fedvault.formats.round_records import EvidenceRecord
-from fedvault.runtime.loop import run_event_loop
 from fedvault.services.validator.data_directory import DATABASE_NAME, write_recovery_request
 from fedvault.services.validator.service import run_validator
 from tests.support.consortium import create_member, get_key
 from tests.support.governance import create_approved_proposal, create_key_rotation
-from tests.support.validator_client import ValidatorClient
-from tests.support.validator_homes import create_validator_home, create_validator_homes, reserve_address
-
-
-class Cluster(ValidatorClient):
-    def __init__(self, stack, directory, settings):
-        consortium, options = create_validator_homes(stack, directory, 4)
-        self.stack, self.directory = stack, directory
-        super().__init__(consortium)
-        self.options, self.settings, self.tasks = options, settings, {}
-
-    def start(self, *indexes):
-        for index in indexes:
-            self.tasks[index] = asyncio.create_task(run_validator(self.options[index], self.settings))
-
-    async def stop(self, *indexes):
-        tasks = [self.tasks.pop(index) for index in indexes]
-        for task in tasks:
-            task.cancel()
-        for task in tasks:
-            with suppress(asyncio.CancelledError):
-                await task
-
-    async def is_ready(self, index):
-        for task in self.tasks.values():
-            assert not task.done(), task.result()
-        return await super().is_ready(index)
-
-    async def run_round(self, *indexes):
-        head = self.ledger.head
-        updates = [self.consortium.create_update(head, name) for name in head.round_config.active_members]
-        await asyncio.gather(*map(self.request_commit, cycle(indexes), updates))
-        await self.wait_for_close(indexes[0])
-        assert len(self.ledger.head.state.round.get_input_set()) == len(updates)
-        await self.submit_record(indexes[-1], self.consortium.create_model(self.ledger.head))
-        assert self.ledger.head.state.round.number == head.state.round.number + 1
-
-
-def run_scenario(directory, scenario, settings=None):
-    async def run(cluster):
-        try:
-            async with asyncio.timeout(240):
-                cluster.start(0, 1, 2, 3)
-                await cluster.wait_until_ready(0, 1, 2, 3)
-                await cluster.submit_record(0, cluster.consortium.create_model(cluster.ledger.head))
-                await scenario(cluster)
-        finally:
-            await cluster.pool.close()
-            await cluster.stop(*cluster.tasks)
-
-    with ExitStack() as stack:
-        run_event_loop(run(Cluster(stack, directory, settings)))
+from tests.support.validator_cluster import run_scenario
+from tests.support.validator_homes import create_validator_home, reserve_address
 
 
 @pytest.mark.parametrize("votes_through_leader", [False, True])

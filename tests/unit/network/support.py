@@ -98,7 +98,7 @@ async def start_pair(handler=handle_echo, client_limits=DEFAULT_LIMITS, **option
 async def get_raw_connection(pool, endpoint):
     """Return the pool's connection, on which a test may send frames that the pool never would."""
     await pool.connect(endpoint)
-    return pool._get_peer(endpoint).connection
+    return pool.get_peer(endpoint).connection
 
 
 async def open_stream(address, **options):

@@ -2,7 +2,7 @@ import asyncio
 import datetime
 import socket
 import ssl
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -23,7 +23,6 @@ from tests.unit.network.support import (
     SERVER_KEY,
     Echo,
     Relay,
-    allocate_bytearray,
     create_endpoint,
     expect_error,
     get_raw_connection,
@@ -225,13 +224,13 @@ async def test_refused_connections_are_few_and_short_lived():
 @run_async
 async def test_incomplete_messages_are_bounded_per_key():
     limits = Limits(max_buffered_bytes_per_organization=2_500_000)
-    async with start_pair(limits=limits, allocate_body=allocate_bytearray) as (_, endpoint, _):
-        connections = [await get_raw_connection(ConnectionPool(CLIENT_KEY), endpoint) for _ in range(3)]
-        data = frames.HEADER.pack(frames.NOTIFICATION, 0, MAX_MESSAGE_BYTES, 0) + bytes(1_000_000)
-        for connection in connections:
-            connection._queue.append(data)
-            connection.queued_bytes += len(data)
-            connection.flush()
+    async with start_pair(limits=limits) as (_, endpoint, _), AsyncExitStack() as relays:
+        connections = []
+        for _ in range(3):
+            relay = await relays.enter_async_context(Relay(endpoint.address))
+            connections.append(await get_raw_connection(ConnectionPool(CLIENT_KEY), relay.endpoint))
+            relay.budgets["request"] = 950_000
+            connections[-1].send_frame(frames.NOTIFICATION, 0, bytes(MAX_MESSAGE_BYTES))
         await wait_until(lambda: any(connection.is_closed for connection in connections))
         assert sum(connection.is_closed for connection in connections) == 1
 

@@ -10,6 +10,7 @@ from fedvault.formats.encoding import encode
 from fedvault.network import frames
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
 from fedvault.network.server import Reply
+from tests.unit.network.body_service import DATA, Service
 from tests.unit.network.support import (
     Echo,
     Relay,
@@ -21,45 +22,6 @@ from tests.unit.network.support import (
     start_pair,
     wait_until,
 )
-
-DATA = random.Random(0).randbytes(1_000_003) * 24
-
-
-class Service:
-    """Echoes a request body, or serves a prefix of DATA, and counts the buffers that the transport holds."""
-
-    def __init__(self, allocation_delay=None):
-        self.allocation_delay = allocation_delay
-        self.held_count = self.abandoned_count = 0
-        self.options = {"allocate_body": self.allocate_body, "on_body_abandoned": self.abandon_body}
-
-    def allocate_body(self, peer_key, request, length):
-        return self.take_buffer(length) if self.allocation_delay is None else self.take_buffer_later(length)
-
-    def take_buffer(self, length):
-        self.held_count += 1
-        return memoryview(bytearray(length))
-
-    async def take_buffer_later(self, length):
-        await asyncio.sleep(self.allocation_delay)
-        return self.take_buffer(length)
-
-    def release_buffer(self):
-        self.held_count -= 1
-        assert self.held_count >= 0
-
-    def abandon_body(self, peer_key, request, buffer):
-        self.abandoned_count += 1
-        self.release_buffer()
-
-    def __call__(self, call):
-        if isinstance(call.request, Echo):
-            if call.body:
-                self.release_buffer()
-            return call.request.value
-        if not call.body:
-            self.held_count += 1
-        return Reply(None, call.body or memoryview(DATA)[: call.request.length], self.release_buffer)
 
 
 @pytest.mark.parametrize("allocation_delay", [None, 0, 0.02])
@@ -234,13 +196,14 @@ async def test_failed_call_frees_its_buffer_without_garbage_collection():
 
 @run_async
 async def test_client_that_exceeds_the_window_is_disconnected():
-    service = Service(allocation_delay=999)
-    async with start_pair(service, **service.options) as (pool, endpoint, _):
+    service, calls = Service(allocation_delay=999), []
+    async with start_pair(calls.append, **service.options) as (pool, endpoint, _):
         connection = await get_raw_connection(pool, endpoint)
         connection.send_frame(frames.REQUEST, 1, encode(Transfer()), len(DATA))
         connection.send_frame(frames.DATA, 1, DATA[:BODY_WINDOW_BYTES])
-        connection._last_call_id = 1
-        assert await pool.call(endpoint, Echo(b"a"), bytes) == b"a"
+        connection.send_frame(frames.NOTIFICATION, 0, encode(Echo()))
+        await wait_until(lambda: calls)
+        assert not connection.is_closed
         connection.send_frame(frames.DATA, 1, b"x")
         await wait_until(lambda: connection.is_closed)
 

@@ -10,8 +10,8 @@ from fedvault.formats.encoding import encode
 from fedvault.network import frames
 from fedvault.network.frames import HEADER, FrameParser, IncomingBody
 from fedvault.network.limits import MAX_MESSAGE_BYTES
+from tests.unit.network.body_service import Service
 from tests.unit.network.support import Echo, Transfer, get_raw_connection, run_async, start_pair, wait_until
-from tests.unit.network.test_bodies import Service
 
 BODY_BYTES = 300
 

@@ -116,7 +116,8 @@ class AggregatorService:
         """Return with the next result of `wait_for_head`."""
         await self._head_changed.wait()
 
-    async def _run_round(self, workers: WorkerPool, models: dict[int, bytes]) -> None:
+    async def run_round(self, workers: WorkerPool, models: dict[int, bytes]) -> None:
+        """Work on the current round, and return when it has ended."""
         context, head = self._context, self._context.ledger.head
         while head.round_config.awaits_keys:
             head = await self.wait_for_head(head.header.height + 1)
@@ -145,7 +146,7 @@ class AggregatorService:
             for worker in workers.workers:
                 tasks.create_task(worker.call(commands.Connect(endpoints)))
             while True:
-                await self._run_round(workers, models)
+                await self.run_round(workers, models)
 
     async def run(self) -> None:
         while True:
