@@ -10,6 +10,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import MIN_PROBE_INTERVAL_SECONDS
 from fedvault.runtime.loop import run_event_loop
 from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.restoration import Restorer
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_servers import record_fault, start_faulty, wrap_method
 from tests.support.storage import (
@@ -26,9 +27,15 @@ SENDER = "member-00"
 REPORT_COUNT = 12
 
 
+def run_round_until_uncached(cluster):
+    """Until a node has seen the round end, a repair can read a deleted shard from that node's memory."""
+    next_round, names = cluster.run_round().next_round, cluster.list_names("storage")
+    wait_until(lambda: all(cluster.get_status(name).round_number == next_round for name in names))
+
+
 def create_store(create_cluster):
     cluster = create_cluster(6, storage=SMALL_CODE | {"lost_after_seconds": 2})
-    cluster.run_round()
+    run_round_until_uncached(cluster)
     return cluster
 
 
@@ -72,6 +79,7 @@ def test_unreadable_blob_is_no_evidence_against_its_holders_and_hides_no_real_lo
     delete_shards(cluster, holders)
     cluster.resume(*holders)
     report_repeatedly(cluster, holders)
+    assert get_storage_status(cluster).unreadable_count == 1
     assert list_lost_nodes(cluster) == []
 
     name = max(holders, key=lambda name: get_gauge(cluster, name, "shard_count"))
@@ -81,24 +89,26 @@ def test_unreadable_blob_is_no_evidence_against_its_holders_and_hides_no_real_lo
     assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
 
 
-def refuse_requests(method_name):
-    """Refuse the reads or the challenges of SENDER's updates."""
+def refuse_requests(*method_names):
+    """Make these request handlers refuse SENDER's updates."""
 
-    @wrap_method(Reads, method_name)
-    async def refuse(original, reads, peer, request):
+    async def refuse(original, handler, peer, request, *arguments):
         if request.blob.header.member == SENDER:
             record_fault()
             raise UnavailableError("a false refusal")
-        return await original(reads, peer, request)
+        return await original(handler, peer, request, *arguments)
+
+    for name in method_names:
+        wrap_method(Reads if hasattr(Reads, name) else Restorer, name)(refuse)
 
 
-def start_refusing_nodes(cluster, names, method_name):
+def start_refusing_nodes(cluster, names, *method_names):
     """The validators are paused, so that they do not count the restart as an outage."""
     validators = cluster.list_names("validator")
     cluster.pause(*validators)
     with ThreadPoolExecutor() as executor:
         previous_pids = {*map(cluster.get_pid, names), None}
-        start = executor.submit(start_faulty, cluster, refuse_requests, names, method_name)
+        start = executor.submit(start_faulty, cluster, refuse_requests, names, *method_names)
         wait_until(lambda: previous_pids.isdisjoint(map(cluster.get_pid, names)))
         cluster.resume(*validators)
         start.result()
@@ -115,9 +125,9 @@ def test_sender_that_confirms_its_shards_but_blocks_the_repair_gets_no_node_decl
     """The sender holds 2 of the 6 + 2 shards, so a holder that loses a third cannot rebuild it."""
     storage = {"data_shards": 6, "parity_shards": 2, "lost_after_seconds": 2}
     cluster = create_cluster(storage_nodes=3, storage=storage)
-    cluster.run_round()
+    run_round_until_uncached(cluster)
     name = next(name for name in locate_shards(cluster, 1, SENDER) if get_owner(name) != SENDER)
-    start_refusing_nodes(cluster, cluster.list_names("storage", SENDER), "read_shard")
+    start_refusing_nodes(cluster, cluster.list_names("storage", SENDER), "read_shard", "answer_request")
     delete_shards(cluster, [name])
     report_repeatedly(cluster, [name])
     assert get_gauge(cluster, name, "damaged_shard_count") == 1
