@@ -1,7 +1,7 @@
 """A scenario is data: the validators, their misbehavior and a schedule of faults. A seed generates one."""
 
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.formats.config import compute_fault_limit
@@ -30,8 +30,10 @@ SMALL_LIMITS = {
     "fedvault.consensus.block_tree.MAX_CERTIFICATES_PER_MESSAGE": 5,
     "fedvault.ledger.chain.MAX_BLOCK_RECORDS": 2,
     "fedvault.consensus.pool.BACKGROUND_BYTES_PER_BLOCK": 200,
-    "fedvault.ledger.prover.MAX_EPOCH_PAGE_BYTES": 1,
 }
+SMALL_EPOCH_PAGES = {"fedvault.ledger.prover.MAX_EPOCH_PAGE_BYTES": 1}
+# Every second block of this many seeds also draws maintenance, small epoch pages and the ledger version.
+MAINTENANCE_SEED_BLOCK = 10_000
 
 
 @dataclass(frozen=True)
@@ -118,7 +120,7 @@ class Scenario:
     version: int = 2
 
 
-def generate_scenario(validator_count, seed):
+def _generate_faults(validator_count, seed):
     """Each seed enables a random subset of the fault types, so rare combinations occur undiluted."""
     generator = random.Random(f"scenario/{validator_count}/{seed}")
     indexes, fault_limit = range(validator_count), compute_fault_limit(validator_count)
@@ -167,21 +169,11 @@ def generate_scenario(validator_count, seed):
         ]
     byzantine_count = generator.choice((0, fault_limit, fault_limit, generator.randint(0, fault_limit)))
     names = generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))
-    behaviors = {index: generator.choice(names) for index in generator.sample(indexes, byzantine_count)}
-    if generator.random() < 0.25:
-        honest_indexes = [index for index in indexes if index not in behaviors]
-        faults += [
-            Maintenance(generator.randrange(duration_ms), action, generator.choice(honest_indexes))
-            for action in generator.sample(MAINTENANCE_ACTIONS, generator.randint(1, 3))
-        ]
-        behaviors = {
-            index: generator.choice((name, *MAINTENANCE_BEHAVIOR_NAMES)) for index, name in behaviors.items()
-        }
     return Scenario(
         validator_count,
         duration_ms,
         tuple(sorted(faults, key=lambda fault: fault.time_ms)),
-        behaviors,
+        {index: generator.choice(names) for index in generator.sample(indexes, byzantine_count)},
         clock_rates={index: generator.choice((50, 90, 100, 100, 110, 200)) for index in select_subset()},
         settings=ReplicaSettings(
             votes_through_leader=generator.random() < 0.3, min_view_timeout_ms=generator.choice((100, 500))
@@ -189,5 +181,34 @@ def generate_scenario(validator_count, seed):
         limits={name: value for name, value in SMALL_LIMITS.items() if generator.random() < 0.3},
         deadline_ms=generator.choice((300, 700, 1500)),
         tick_ms=generator.choice((5, 10, 20, 20) if validator_count < 20 else (10, 20)),
-        version=1 if generator.random() < 0.15 else 2,
     )
+
+
+def _add_maintenance(scenario, generator):
+    faults, behaviors = list(scenario.faults), scenario.behaviors
+    if generator.random() < 0.5:
+        honest_indexes = [index for index in range(scenario.validator_count) if index not in behaviors]
+        faults += [
+            Maintenance(
+                generator.randrange(scenario.fault_duration_ms), action, generator.choice(honest_indexes)
+            )
+            for action in generator.sample(MAINTENANCE_ACTIONS, generator.randint(1, 3))
+        ]
+        behaviors = {
+            index: generator.choice((name, *MAINTENANCE_BEHAVIOR_NAMES)) for index, name in behaviors.items()
+        }
+    return replace(
+        scenario,
+        faults=tuple(sorted(faults, key=lambda fault: fault.time_ms)),
+        behaviors=behaviors,
+        limits=scenario.limits | (SMALL_EPOCH_PAGES if generator.random() < 0.6 else {}),
+        version=1 if generator.random() < 0.3 else 2,
+    )
+
+
+def generate_scenario(validator_count, seed):
+    """A new kind of draw gets its own generator and seeds, so that the other seeds keep their scenarios."""
+    scenario = _generate_faults(validator_count, seed)
+    if seed // MAINTENANCE_SEED_BLOCK % 2 == 0:
+        return scenario
+    return _add_maintenance(scenario, random.Random(f"maintenance/{validator_count}/{seed}"))

@@ -20,6 +20,11 @@ SAMPLE = [
     (5, 0, 50),
     (6, 0, 50),
     (40, 2, 3),
+    # With maintenance and upgrades.
+    *((4, first, first + 100) for first in range(10_000, 10_300, 100)),
+    (5, 10_000, 10_025),
+    (6, 10_000, 10_025),
+    (7, 10_000, 10_075),
     # These once failed. Their schedules change with the code, so each bug also has a test of its own.
     (4, 217, 218),
     (4, 2062, 2063),

@@ -74,8 +74,8 @@ class AuditedConsortium(Consortium):
         return replace(blob, header=replace(blob.header, length=len(self.payloads[fingerprint])))
 
     def submit(self, member_index, payload=None):
-        self.rotate_due_keys(self.ledger)
         """Commit an update in a block of its own, and return its record."""
+        self.rotate_due_keys(self.ledger)
         member, head = f"member-{member_index:02}", self.head
         fingerprint = self.add_payload(payload or self.create_payload())
         blob = self.create_sized_blob(member, fingerprint)

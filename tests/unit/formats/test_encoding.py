@@ -3,7 +3,6 @@
 import importlib
 import pkgutil
 import random
-import re
 from itertools import permutations
 
 import msgspec
@@ -28,12 +27,14 @@ ENCODED_TYPES = [
     for value in vars(importlib.import_module(module.name)).values()
     if isinstance(value, type) and issubclass(value, Struct | Document) and value.__module__ == module.name
 ]
+VERSION_1_TAG_COUNT = 36
 
 
 def test_tags_are_versioned_distinct_and_prefix_free():
     assert len(Tag.__members__) == len(Tag)
-    for tag in Tag:
-        assert re.fullmatch(f"fedvault/[12]/{tag.name.lower().replace('_', '-')}\0".encode(), tag.value)
+    for index, tag in enumerate(Tag):
+        version = 1 if index < VERSION_1_TAG_COUNT else 2
+        assert tag.value == f"fedvault/{version}/{tag.name.lower().replace('_', '-')}\0".encode()
     assert not any(left.value.startswith(right.value) for left, right in permutations(Tag, 2))
 
 
