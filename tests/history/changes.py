@@ -19,6 +19,7 @@ CHANGE_KINDS = (
     "drain_node",
     "rotate_group_keys",
     "reappoint_honest_aggregator",
+    "roll_back",
 )
 KEY_NAMES = ("admin", "client", "decryption", "validator", "storage-0", "aggregator", "aggregator-decryption")
 
@@ -73,9 +74,11 @@ class Changes:
         ledger = self.auditor.session.ledger
         self.auditor.run(ledger.wait_for_head(min_round=round_number), RECOVERY_TIMEOUT_SECONDS)
 
-    def _exclude_reader(self, member, groups, exclusion, *readmissions):
+    def _exclude_reader(self, member, groups, exclusions, readmissions):
         """Exclude `member` until a later round has ended, and record which later rounds its keys open."""
-        first_round = self._execute_proposal(exclusion).state.round.number + 1
+        state = self._execute_proposal(*exclusions).state
+        is_rollback = isinstance(exclusions[-1], formats.RollBack)
+        first_round = (state.rollbacks[-1].ended_round if is_rollback else state.round.number) + 1
         self._wait_for_round(first_round + 1)
         keys, ledger = self.lying_keys[member], self.auditor.session.ledger
         listing = list_opened_rounds(ledger, keys.client.home, groups, first_round, keys.chosen_keys)
@@ -87,14 +90,23 @@ class Changes:
     def _remove_lying_aggregator(self):
         member = self.generator.choice(sorted(self.lying_keys.keys() & self._read_head().config.aggregators))
         removal, addition = formats.SetAggregators(removed=(member,)), formats.SetAggregators((member,))
-        return self._exclude_reader(member, ["updates"], removal, addition)
+        return self._exclude_reader(member, ["updates"], [removal], [addition])
 
-    def _suspend_lying_member(self):
+    def _suspend_lying_member(self, *other_changes):
         member = self.generator.choice(sorted(self.lying_keys))
-        changes = [formats.SetState(member, "suspended"), formats.SetState(member, "active")]
+        changes = [formats.SetState(member, "active")]
         if member in self._read_head().config.aggregators:
             changes.append(formats.SetAggregators((member,)))
-        return self._exclude_reader(member, GROUPS, *changes)
+        exclusions = [formats.SetState(member, "suspended"), *other_changes]
+        return self._exclude_reader(member, GROUPS, exclusions, changes)
+
+    def _roll_back(self):
+        """Suspend a lying member and restore a random earlier model, as after a poisoned update."""
+        manifest, round_count = None, self._read_head().state.round.number
+        while manifest is None:
+            number = self.generator.randrange(round_count)
+            manifest = self.auditor.get_round(number, timeout=RECOVERY_TIMEOUT_SECONDS).model
+        return self._suspend_lying_member(formats.RollBack(number, bytes.fromhex(manifest.fingerprint)))
 
     def _reappoint_honest_aggregator(self):
         """In between, the lying aggregators can stall rounds and rotations, but stay under the threshold."""

@@ -31,7 +31,7 @@ def _split_refusal_facts(reference, event):
     number, member = event.arguments.get("round"), event.arguments.get("member")
     match event.operation, event.error:
         case "submit", "round_closed":
-            return [reference.get_index("close", number)], []
+            return [min(reference.get_index(kind, number) for kind in ("close", "model"))], []
         case "submit", "conflict" if event.arguments["skip_checks"]:
             return [reference.get_index("evidence", number, member)], []
         case ("submit", "round_not_open") | ("get_round", "not_found") if number:

@@ -181,7 +181,8 @@ def check_models(reference):
     """A model is the clipped mean of exactly the round's certified, unrevoked and valid updates."""
     genesis = reference.select("genesis")[-1].arguments
     for number, state in sorted(reference.rounds.items()):
-        if number and state["state"] == "ended":
+        is_rolled_back = number in reference.restored_rounds and state["model"] is None
+        if number and state["state"] == "ended" and not is_rolled_back:
             yield from (f"round {number}: {text}" for text in _check_model(reference, number, state, genesis))
 
 

@@ -3,6 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from msgspec.structs import asdict
+
 from fedvault import Client
 from tests.history.payloads import PayloadStore, encode_payload, list_markers
 from tests.history.recorder import Recorder
@@ -43,7 +45,10 @@ def read_back(auditor_home, history_directory, lying_members=()):
         writer = HistoryWriter(history_directory, "readback")
         recorder = Recorder(client, writer, READ_TIMEOUT_SECONDS, is_final=True)
         config = client.home.genesis.config
-        final_config = client.run(client.session.ledger.read_barrier(), READ_TIMEOUT_SECONDS).config
+        head = client.run(client.session.ledger.read_barrier(), READ_TIMEOUT_SECONDS)
+        final_config = head.config
+        for rollback in head.state.rollbacks:
+            writer.record_event("rollback", asdict(rollback))
         # The run may have added members, but has changed no weight.
         weights = {member.name: member.weight for member in (*final_config.members, *config.members)}
         assert config.rule == "clipped_mean", f"rule={config.rule} has no reference computation"

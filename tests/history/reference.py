@@ -28,6 +28,11 @@ class Reference:
         self.indexes = defaultdict(list)
         for entry in self.log:
             self.indexes[entry["kind"], entry["round"], entry["member"]].append(entry["index"])
+        # A rollback ends its round as a record without a model does.
+        self.restored_rounds = {}
+        for rollback in (event.arguments for event in self.select("rollback")):
+            self.indexes["model", rollback["ended_round"], None].append(rollback["ledger_index"])
+            self.restored_rounds[rollback["ended_round"]] = rollback["restored_round"]
         self.lying_members = {event.arguments["member"] for event in self.select("start_lying")}
         self.submissions = defaultdict(list)
         for event in self.select("submit"):
@@ -47,8 +52,9 @@ class Reference:
         return self.rounds.get(round_number, {}).get("model")
 
     def get_parent(self, round_number):
-        """Return the manifest of the last model before that round."""
-        return next(filter(None, map(self.get_manifest, range(round_number - 1, -1, -1))), None)
+        """Return the manifest of the last model that was certified or restored before that round."""
+        numbers = (self.restored_rounds.get(number, number) for number in range(round_number - 1, -1, -1))
+        return next(filter(None, map(self.get_manifest, numbers)), None)
 
     def get_fingerprint(self, round_number, member):
         return self.updates.get((round_number, member), {}).get("fingerprint")
