@@ -84,6 +84,23 @@ def test_lying_aggregator_gets_only_a_generation_confirmed_that_every_reader_ope
     assert cluster.get_client().list_evidence() == []
 
 
+def test_round_ends_after_a_rollback_to_a_model_whose_key_no_aggregator_has(create_cluster):
+    cluster = create_cluster(rounds={"key_rotation_rounds": 1})
+    first, *_ = (cluster.run_round() for _ in range(4))
+    for name in cluster.genesis.config.aggregators:
+        cluster.run_cli("keys", "rotate", "aggregator-decryption", home=name)
+    cluster.run_round()
+    # Like aggregators that were appointed after round 1, they have none of its generations.
+    for name in cluster.genesis.config.aggregators:
+        home = Home(cluster.get_home(name))
+        home.save_secrets("aggregator-decryption", home.load_secrets("aggregator-decryption")[-1:])
+    cluster.restart(*cluster.list_names("aggregator"))
+    execute_proposal(cluster, "--rollback", 1)
+    for name in cluster.members:
+        cluster.get_client(name).get_model()
+    assert cluster.run_round().manifest.parent == first.fingerprint
+
+
 def test_new_auditor_reads_despite_invalid_shares(cluster):
     model, aggregators = cluster.run_round(), cluster.list_names("aggregator")
     cluster.stop(*aggregators)
@@ -98,6 +115,10 @@ def test_new_auditor_reads_despite_invalid_shares(cluster):
     cluster.start(*aggregators)
     assert newcomer.get_model(1).fingerprint == model.fingerprint
     assert newcomer.get_update(1, "member-00").fingerprint == model.manifest.inputs[0].fingerprint
+    execute_proposal(cluster, "--rotate-group-key", "updates")
+    for _ in range(2):
+        cluster.run_round()
+    assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3, home="auditor-1")["matches"]
 
 
 def test_round_after_a_rollback_waits_for_keys_that_the_former_aggregator_lacks(cluster):

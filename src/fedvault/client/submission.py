@@ -27,6 +27,7 @@ from fedvault.ledger import authorization
 from fedvault.ledger.retractions import find_revocation_index
 from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
+from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.remote.send_queue import SendQueue
 from fedvault.remote.shard_writer import Upload
@@ -255,6 +256,10 @@ class _Submission:
             while head.round_config.awaits_keys and head.state.round.number == self.round_number:
                 head = await self.ledger.wait_for_head(head.header.height + 1)
             return await self.run()
+        load_signing_keys = partial(self.session.home.load_signing_keys, "client")
+        # Every sender has the parent's key, so one whose shares are refused leaves them to the others.
+        with suppress(RefusedError):
+            await KeySharer(self.ledger, self.session.keyring, load_signing_keys).share_restored_key(head)
         upload = await self._prepare_upload(head)
         signed = self.signed
         assert signed is not None

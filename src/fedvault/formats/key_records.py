@@ -12,8 +12,9 @@ MAX_SHARE_COUNT = 1000
 
 
 class KeyGenerationRecord(Struct, frozen=True, tag="key_generation"):
-    """A group key's next generation. Aggregators sign (key, the readers' names) with tag KEY_GENERATION.
+    """A group key's next generation.
 
+    Aggregators sign (key, the readers' names, the aggregators' signing keys) with tag KEY_GENERATION.
     A signer has unwrapped the secret, and computed from it every reader's wrapped secret again.
     """
 

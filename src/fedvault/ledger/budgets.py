@@ -49,8 +49,10 @@ class Budget:
 
 # Each change stores a whole config. The largest member can declare every node lost and reinstate it.
 CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
-# A validator key starts an epoch, which every client verifies. A decryption key starts a generation.
-KEY_ROTATIONS = Budget("rotations of validator and decryption keys", capacity=16, refill=1, refill_rounds=144)
+# A validator key starts an epoch, which every client verifies. The other keys start a generation.
+KEY_ROTATIONS = Budget(
+    "rotations of validator, aggregator and decryption keys", capacity=16, refill=1, refill_rounds=144
+)
 GOVERNANCE_BYTES = Budget("bytes of governance records", capacity=2**20, refill=2**13)
 SHARE_BYTES = Budget("bytes of shared secrets", capacity=2**20, refill=2**13)
 # The account is a validator key.

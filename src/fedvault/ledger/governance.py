@@ -194,7 +194,7 @@ def _list_budgeted_keys(organization: Organization) -> list[bytes | None]:
     return [
         key
         for name, key in get_public_keys(organization).items()
-        if name.endswith(("validator", "decryption"))
+        if name.endswith(("validator", "aggregator", "decryption"))
     ]
 
 

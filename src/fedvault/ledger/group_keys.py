@@ -9,7 +9,7 @@ from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import compute_record_digest
 from fedvault.ledger.authorization import check_aggregator_signatures
 from fedvault.ledger.budgets import SHARE_BYTES, measure_record
-from fedvault.ledger.readers import list_entitled_readers, list_reader_keys, list_readers
+from fedvault.ledger.readers import list_entitled_readers, list_proposer_keys, list_reader_keys, list_readers
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition, find_config
 
@@ -42,9 +42,9 @@ def check_next_generation(config: Config, key: GroupKey) -> None:
         raise RefusedError(f"the new {key.group} key is not wrapped to exactly its readers", "replay")
 
 
-def build_confirmation(config: Config, key: GroupKey) -> tuple[GroupKey, list[str]]:
-    """Return what aggregators sign. With the readers' names, it is void once its proposer has left."""
-    return key, [reader.name for reader in list_readers(config, key.group)]
+def build_confirmation(config: Config, key: GroupKey) -> tuple[GroupKey, list[str], list[bytes]]:
+    """Return what aggregators sign. It is void once a reader, or the key that proposed it, has left."""
+    return key, [reader.name for reader in list_readers(config, key.group)], list_proposer_keys(config)
 
 
 def apply_key_generation(transition: Transition, record: KeyGenerationRecord) -> None:

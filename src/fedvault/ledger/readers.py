@@ -30,6 +30,11 @@ def list_reader_keys(config: Config, group: Group) -> list[bytes]:
     return list(dict.fromkeys(reader.key for reader in list_readers(config, group)))
 
 
+def list_proposer_keys(config: Config) -> list[bytes]:
+    """Return the signing keys whose holders can choose, and so know, the secret of a new generation."""
+    return [item.endpoint.public_key for item in config.active_aggregators.values()]
+
+
 def list_entitled_readers(
     config: Config, round_config: Config, key_id: KeyId, is_parent_key: bool
 ) -> list[Reader]:
@@ -49,9 +54,11 @@ def list_entitled_readers(
 def request_due_rotations(previous: Config, config: Config) -> Config:
     """Return `config`, which replaces `previous`, with the rotations that its readers require.
 
-    A group rotates when a reader or its key leaves. `updates` also rotates for a new reader other than an
-    auditor, because the generation in force opens earlier rounds.
+    A group rotates when a reader, its key or a proposer's key leaves. `updates` also rotates for a new reader
+    other than an auditor, because the generation in force opens earlier rounds.
     """
+    if config.version > 1 and set(list_proposer_keys(previous)).difference(list_proposer_keys(config)):
+        return config.request_rotation(*GROUPS)
     auditor_keys = {auditor.decryption_key for auditor in config.auditors}
     for group in GROUPS:
         before, after = set(list_readers(previous, group)), set(list_readers(config, group))

@@ -114,6 +114,12 @@ class KeySharer:
                     raise
         return head
 
+    async def share_restored_key(self, head: Head) -> None:
+        """Share the generations in use if a rollback chose the parent, which may predate every aggregator."""
+        parent, rollbacks = head.state.round.parent, head.state.rollbacks
+        if parent and rollbacks and rollbacks[-1].restored_round == parent.round_number:
+            await self._submit_shares(partial(self.list_current_shares, is_stalled=False))
+
     async def share_current_keys(self) -> None:
         """Share what rounds need. A closed round whose key an aggregator lacks must first end or stall."""
         head = await self._submit_shares(partial(self.list_current_shares, is_stalled=False))

@@ -23,7 +23,7 @@ from fedvault.ledger import proofs
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.remote.head_cache import HeadCache
 from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorPool
-from fedvault.runtime.tasks import set_stage
+from fedvault.runtime.tasks import ConditionWaiters, set_stage
 
 T = TypeVar("T")
 
@@ -97,6 +97,7 @@ class LedgerClient:
         # The least recently used config is first.
         self._configs = OrderedDict({config.digest: config})
         self._stored_config_digest = config.digest
+        self._head_waiters = ConditionWaiters()
         if self._cache:
             with suppress(OSError, FedvaultError):
                 self._load_head(self._cache)
@@ -120,6 +121,7 @@ class LedgerClient:
     def _set_head(self, proof: requests.HeadProof, configs: list[Config]) -> None:
         self.head = Head(proof.anchor.commit.header, proof.state, *map(self._remember_config, configs))
         self.validators.set_config(self.head.config)
+        self._head_waiters.notify()
 
     def _remember_config(self, config: Config) -> Config:
         self._configs[config.digest] = config
@@ -206,6 +208,10 @@ class LedgerClient:
             # A concurrent request can advance the epoch, which outdates this proof.
             with suppress(IntegrityError):
                 return await self._adopt_head(proof)
+
+    async def wait_for_known_height(self, min_height: int, timeout: float) -> None:
+        """Wait for another task to fetch such a head. A peer may choose `min_height`: nothing is sent."""
+        await self._head_waiters.wait_until(lambda: self.head.header.height >= min_height, timeout)
 
     async def read_barrier(self) -> Head:
         """Return a head that includes everything committed before this call. Needs a quorum."""

@@ -194,7 +194,9 @@ def test_edit_rotates_exactly_one_key_and_is_not_replayable(scenario, name, key_
     expected = before | {key_name: edit.edits[0].public_key}
     assert get_public_keys(get_organization(scenario.config, name)) == expected != before
     assert scenario.state.epoch == (key_name == "validator")
-    assert scenario.config.get_group_key("models").needs_rotation == key_name.endswith("decryption")
+    assert scenario.config.get_group_key("models").needs_rotation == key_name.endswith(
+        ("decryption", "aggregator")
+    )
     scenario.assert_refused(edit, DuplicateRecordError)
     scenario.assert_refused(concurrent_edit, FedvaultError)
     scenario.run_round()

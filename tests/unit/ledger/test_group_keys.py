@@ -84,6 +84,23 @@ def test_generation_is_void_once_a_reader_leaves(scenario):
     scenario.assert_refused(record, match="readers")
 
 
+def test_replaced_aggregator_key_voids_and_ends_the_generations_that_it_could_propose(scenario):
+    """A thief of the signing key chooses a generation's secret without any decryption key."""
+    scenario.commit_changes(*map(formats.RotateGroupKey, GROUPS))
+    scenario.commit(create_generation(scenario, "updates"))
+    withheld = create_generation(scenario, "models", signers=["member-00", "member-01"])
+    scenario.ledger.check_record(withheld)
+    scenario.commit(scenario.create_key_rotation("member-02", "aggregator"))
+    assert list_due_groups(scenario) == list(GROUPS)
+    scenario.assert_refused(withheld, match="signature")
+
+
+@pytest.mark.parametrize("key_name", ["decryption", "aggregator-decryption"])
+def test_reader_cannot_register_a_key_to_which_nothing_can_be_wrapped(scenario, key_name):
+    edit = scenario.create_edit("member-02", formats.SetKey(key_name, bytes(32)))
+    scenario.assert_refused(edit, InvalidInputError, "large order")
+
+
 def test_registering_a_generations_public_key_does_not_block_it(scenario):
     scenario.commit_changes(REPLACE_AGGREGATOR)
     public_key = create_member(9).decryption_key
@@ -127,7 +144,7 @@ def test_rotations_of_a_decryption_key_are_limited_and_do_not_grow_the_config(sc
         sizes.add(len(encode(scenario.config)))
     assert len(sizes) == 1
     scenario.run_round()
-    for key_name in ("decryption", "aggregator-decryption", "validator"):
+    for key_name in ("decryption", "aggregator-decryption", "aggregator", "validator"):
         scenario.assert_refused(scenario.create_key_rotation("member-06", key_name), match="in round 144")
 
 

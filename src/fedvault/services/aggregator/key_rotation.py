@@ -15,7 +15,7 @@ from fedvault.formats.statements import MemberSignature
 from fedvault.ledger.group_keys import build_confirmation, check_next_generation
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.remote.ledger_client import Head
-from fedvault.runtime.tasks import start_tasks, wait_at_most
+from fedvault.runtime.tasks import start_tasks
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import KEY_BYTES, build_group_key
@@ -28,8 +28,7 @@ logger = logging.getLogger(__name__)
 async def confirm_group_key(context: AggregatorContext, proposer: str, request: ConfirmGroupKey) -> bytes:
     """Sign a generation that is due, if every reader's wrapped secret is the one that the secret gives."""
     ledger, key = context.ledger, request.key
-    if ledger.head.header.height < request.height:
-        await wait_at_most(ledger.wait_for_head(request.height), CONFIRMATION_TIMEOUT_SECONDS)
+    await ledger.wait_for_known_height(request.height, CONFIRMATION_TIMEOUT_SECONDS)
     config = ledger.head.config
     # The proposer knows the secret, so it must be among the very readers for which this signature is valid.
     if proposer not in config.active_aggregators:
