@@ -1,0 +1,47 @@
+# A test network on one machine
+
+## Problem
+
+Users run over WAN links. CI and the headline figure ran on loopback, where a burst takes 3 s, against 25 s on separate
+machines (journal 80). Work on the aggregators' links needs a network that starts in seconds.
+
+## Decision
+
+Each member gets an anonymous network namespace, a veth pair to a router namespace, and a `tbf` in each direction. Only
+descriptors and processes hold the namespaces, so the kernel removes them after SIGKILL; `ip netns add` would leave mounts.
+The benchmark calls `unshare` and `setns` itself, so the launcher still forks all servers of a role from one import, and a
+server that a fault script restarts returns to its member's namespace.
+
+Delay and loss come from one Python relay for each sender, on a TUN device. The development kernel has no `netem`. A second
+implementation that most users' kernels would select, and that no test here could run, was left out.
+
+| Relay, in a burst of 7 members on a busy machine; one run each | Relays' CPU time | Round trips between regions |
+| --- | --- | --- |
+| Wakes for each packet | 8.1 s in 8.7 s | 1.3 to 1.6 ms too long |
+| Wakes at most once a millisecond (chosen) | 5.4 s in 7.6 s | 0.3 to 0.6 ms too long |
+
+At 40 members the relays use 2 to 3 cores, or 6 to 7 with 1,500-byte packets. The default of 15,000 bytes at scale 4 gives
+the packet counts of the separate machines' 60,000 bytes.
+
+## The network against its profile
+
+`python benchmarks/network.py`, 40 hosts at scale 4, on a 32-core virtual machine that ran nothing else; one run each:
+
+| | `equal` | `--mtu 1500 --loss-percent 0.1` |
+| --- | --- | --- |
+| Start | 0.9 s | 1.1 s |
+| Round trips for 20, 37.5, 55, 72.5, 90 and 2 ms | 19.6, 37.2, 54.9, 72.5, 89.9, 1.1 | 20.1, 37.6, 55.2, 72.7, 90.1, 1.1 |
+| Lost of 200,000 datagrams | 18, expected 20 | 215, expected 200 |
+| One TCP flow over 90 ms, share of the limit | 98.3% | 66.2% |
+| One host to all; all to one | 100.1%; 98.3% | 99.9%; 104.3% |
+| All 40 links full in both directions | 99.0%; 8 of 589,000 packets over 5 ms late | 69.6%; 12% of the packets late |
+
+The script counts bytes as the receiver reads them in a 3 s window, so bytes that waited for a retransmission can lift a share
+over 100%. Its first version ran all flows as threads of one process, and reached 83% in the last row on a busy machine.
+
+## Limits
+
+- The relays do not carry 40 full links of 1,500-byte packets at scale 4. The report counts late packets and warns above 5%.
+- A namespace's default congestion control must be in the machine's `tcp_allowed_congestion_control`. That had only Reno and
+  BBR here, and the test network changes no setting of the machine, so CUBIC was not measured.
+- The scale does not apply to limits in bytes: an aggregator of 0.1 reads 8 updates of 15 MB at a time, but 2 of 60 MB.
