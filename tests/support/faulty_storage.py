@@ -54,7 +54,7 @@ def rebuild_wrong_bytes():
 
 def skip_repairs_and_admit_one_largest_shard():
     """Leave every due move to the test, and reduce a member's quota so that a few blobs fill it."""
-    RepairerElection.is_own_turn = lambda turns, entry: False
+    RepairerElection.is_elected = lambda election, entry: False
     uploads_module.MAX_UNCOMMITTED_SHARDS_PER_MEMBER = 1
 
 

@@ -15,7 +15,7 @@ def is_former_reader(config: Config, member: str, header: BlobHeader) -> bool:
 
 
 def select_repairers(config: Config, entry: BlobEntry, shard_indexes: Iterable[int]) -> list[int]:
-    """Return the ids of the holders that may rebuild `shard_indexes`, in the order of their turns.
+    """Return the ids of the holders that may rebuild `shard_indexes`, by priority.
 
     A member can make a repair of its own shards due at will, and a former reader could decrypt the blob. So
     their nodes are added, a former reader's last, only while the blob would survive the failure of every

@@ -35,14 +35,14 @@ def setup(tmp_path):
     repairer = repairer_module.Repairer(
         node, lambda: time.monotonic() + state.offset, lambda: 1e9 + state.offset
     )
-    state = SimpleNamespace(repairer=repairer, node=node, is_own_turn=True, offset=0.0)
+    state = SimpleNamespace(repairer=repairer, node=node, is_elected=True, offset=0.0)
 
     async def obtain_shards(assignment, indexes):
         raise UnavailableError("too few sources")
 
     repairer.rebuilder.obtain_shards = obtain_shards
     repairer.relocator.plan_moves = lambda entry: {1: 3}
-    repairer.election.is_own_turn = lambda entry: state.is_own_turn
+    repairer.election.is_elected = lambda entry: state.is_elected
     database.put_assignment(ASSIGNMENT)
     with asyncio.Runner() as state.runner:
         yield state
@@ -66,9 +66,9 @@ def run_job(setup, job=None):
     return max(0.0, setup.node.database.find_assignment(ASSIGNMENT.position).retry_at - 1e9 - setup.offset)
 
 
-def test_turn_that_ends_before_the_job_starts_causes_no_backoff(setup):
+def test_term_that_ends_before_the_job_starts_causes_no_backoff(setup):
     job = create_job(setup)
-    setup.is_own_turn = False
+    setup.is_elected = False
     assert run_job(setup, job) == 0
 
 
@@ -102,14 +102,14 @@ def test_process_pause_during_a_scan_does_not_delay_the_next_pass(setup):
         setup.offset += 3600.0
         return False
 
-    setup.repairer.election.is_own_turn = pause_process
+    setup.repairer.election.is_elected = pause_process
     setup.runner.run(asyncio.wait_for(setup.repairer.run_pass(), 20))
     assert setup.offset == 3600
 
 
 def test_new_config_ends_the_sleep_after_a_long_scan(setup, monkeypatch):
     monkeypatch.setattr(repairer_module, "MAX_SCAN_CPU_FRACTION", 1e-12)
-    setup.is_own_turn = False
+    setup.is_elected = False
 
     async def change_config_after_scan():
         run_pass = asyncio.create_task(setup.repairer.run_pass())

@@ -81,7 +81,7 @@ def test_former_reader_repairs_only_if_the_blob_would_otherwise_depend_on_faulty
         assert all(repairers.intersection(correct) for correct in combinations(current | former, 3))
 
 
-def test_only_member_with_a_free_slot_has_the_last_turn():
+def test_only_member_with_a_free_slot_has_the_lowest_priority():
     config = create_config(lost=(3, 5, 7, 8, 9, 10, 11))
     config = replace(config, storage=replace(config.storage, member_cap=2, region_cap=2))
     assert order_repairers(config, ENTRY) == [2, 4, 6, 0]

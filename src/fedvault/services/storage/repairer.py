@@ -17,14 +17,14 @@ from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.read_window import MAX_CONCURRENT_READERS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
-from fedvault.services.storage.repairer_election import MAX_TURN_SECONDS, RepairerElection
+from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS, RepairerElection
 from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.errors import InvalidBlobError
 
 # One more than may read, so that the upload of one blob overlaps with the reads of the next.
 CONCURRENT_REPAIRS = MAX_CONCURRENT_READERS + 1
-# A pass starts again after this long, because a more urgent blob may have become this node's turn.
+# A pass starts again after this long, because this node may have been elected for a more urgent blob.
 MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
 MAX_SCAN_CPU_FRACTION = 0.05
@@ -37,7 +37,7 @@ RATE_WINDOW_SECONDS = 30.0
 DECLARATION_GAP_SECONDS = 10.0
 # A member's changes to its nodes count for the first of these times, once in each period of the second.
 CHANGE_BURST_SECONDS = 30.0
-REPEATED_CHANGE_SECONDS = 2 * MAX_TURN_SECONDS
+REPEATED_CHANGE_SECONDS = 2 * MAX_TERM_SECONDS
 HOLDER_POLL_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
@@ -170,12 +170,12 @@ class Repairer:
     async def _repair_blob(self, assignment: Assignment) -> None:
         node, entry, start_time = self._node, assignment.entry, self._read_clock()
         await self._wait_for_declarations(entry)
-        is_own_turn = self.election.is_own_turn(entry)
-        movable = list(self.relocator.plan_moves(entry)) if is_own_turn else []
+        is_elected = self.election.is_elected(entry)
+        movable = list(self.relocator.plan_moves(entry)) if is_elected else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
         if not movable and not in_place:
-            # A turn that ended while the job waited for a slot can return at any time, so it has no backoff.
-            if is_own_turn:
+            # A node whose term ended while the job was queued can be elected again, so it has no backoff.
+            if is_elected:
                 # No node can take the shard within the caps. A new config ends this backoff.
                 self._postpone(assignment.position, self._read_wall_clock() + UNPLACEABLE_RETRY_SECONDS)
             return
@@ -220,7 +220,7 @@ class Repairer:
             or assignment.retry_at > self._read_wall_clock()
         ):
             return False
-        is_responsible = self._is_repairable_in_place(assignment) or self.election.is_own_turn(
+        is_responsible = self._is_repairable_in_place(assignment) or self.election.is_elected(
             assignment.entry
         )
         # Unreadable blobs are first in the queue, so attempts at them would starve the others.

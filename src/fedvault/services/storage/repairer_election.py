@@ -1,6 +1,6 @@
 """Which holder repairs a blob, decided by each holder alone.
 
-The holders that `select_repairers` names take turns. A holder's turn comes when each earlier one is
+`select_repairers` orders the holders by priority. A holder is elected when each earlier one is
 unreachable or has stopped committing relocations. Two repairers only waste work: the ledger takes one.
 """
 
@@ -20,8 +20,8 @@ from fedvault.services.storage.pacer import CYCLE_SECONDS
 
 # A correct repairer commits at least once in each of the pacer's cycles.
 TAKEOVER_SECONDS = CYCLE_SECONDS + 5
-# A holder that commits just often enough cannot keep its turn for longer than this.
-MAX_TURN_SECONDS = 7200.0
+# A holder that commits just often enough cannot stay elected for longer than this.
+MAX_TERM_SECONDS = 7200.0
 FIRST_PROBE_SECONDS = 1.0
 PROBE_STAGGER_SECONDS = 3.0
 PROBE_INTERVAL_SECONDS = 5.0
@@ -47,7 +47,7 @@ def _find_sole_recipient(config: Config, entry: BlobEntry, shard_index: int) -> 
 
 
 def order_repairers(config: Config, entry: BlobEntry) -> list[int]:
-    """Return the repairers in turn order. None can move a shard to its own member, so that may come last."""
+    """Return the repairers by priority. None can move a shard to its own member, so that may come last."""
     if not (shard_indexes := repair.find_movable_shards(config, entry)):
         return []
     recipient = _find_sole_recipient(config, entry, shard_indexes[0])
@@ -91,7 +91,7 @@ class RepairerElection:
     def _is_reachable(self, node_id: int, now: float, distance: int) -> bool:
         """Return the result of the last probe, and start another if it is due.
 
-        The node is `distance` turns ahead. Distant successors probe later: each first probe is a handshake.
+        The node is `distance` ranks higher. Distant successors probe later: a first probe is a handshake.
         """
         if now < self._progress_times.get(node_id, -PROBE_INTERVAL_SECONDS) + PROBE_INTERVAL_SECONDS:
             return True
@@ -101,7 +101,7 @@ class RepairerElection:
             self._node.start_task(self._probe_node(node_id))
         return node_id not in self._unreachable
 
-    def is_own_turn(self, entry: BlobEntry) -> bool:
+    def is_elected(self, entry: BlobEntry) -> bool:
         order, now = order_repairers(self._node.replica.config, entry), time.monotonic()
         if self._node.node_id not in order:
             return False
@@ -114,7 +114,7 @@ class RepairerElection:
             idle_seconds = min(idle_seconds, now - self._progress_times.get(node_id, self._start_time))
             if (
                 idle_seconds < skipped_count * TAKEOVER_SECONDS
-                and now - self._start_time < skipped_count * MAX_TURN_SECONDS
+                and now - self._start_time < skipped_count * MAX_TERM_SECONDS
             ):
                 return False
         return True
