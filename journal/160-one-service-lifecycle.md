@@ -15,6 +15,8 @@ service took the directory's lock, and `serving.py` took it for the other two, w
 | The same restart condition for all three | Rejected. A storage node that lacks its new key would stay ready, and sign invalid receipts. |
 | `claim_directory`, `ServerIdentity`, `run_server` and `run_with_restarts`, composed by each service | Chosen. |
 
+We expected less code. The source grew by 92 lines: the roles and `serving.py` lost 37, and `lifecycle.py` gained 126.
+
 ## What still differs
 
 | | Validator | Storage node | Aggregator |

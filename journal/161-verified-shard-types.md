@@ -26,5 +26,6 @@ source for a second constructor call.
 
 ## Cost and limits
 
+The source grew by 119 lines, with the split of `fetch_model`, because each boolean became two functions.
 No path hashes or copies more than before; times were not measured. A `VerifiedShard` shares its buffer, so no type prevents
 a later write to it. `read_plaintext` still leaves the fingerprint check to its caller.
