@@ -90,6 +90,7 @@ def test_requests_need_their_role(ended):
         (holder, read, {"auditor"}),
         (model_holder, model_read, {"member", "auditor", "storage", "aggregator"}),
         (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32)), {"validator", "storage"}),
+        (holder, storage_requests.ChallengeParity(blob, bytes(32), ()), {"validator", "storage"}),
         (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),
         (aggregator, messages.RelayShard(model_holder.public_key, model_read), {"aggregator"}),
         (aggregator, messages.ShareAttestation(manifest, signature), {"aggregator"}),
@@ -116,6 +117,25 @@ def test_challenge_returns_a_keyed_hash_and_no_ciphertext(ended, key_name):
     challenge = storage_requests.ChallengeShard(blob, 0, 0, 1, nonce)
     answer = call_node(cluster, (COMPETITOR, key_name), challenge, object, holder.name)
     assert answer == [table, compute_challenge_digest(nonce, holder.node_id, shard)]
+
+
+def test_parity_terms_need_a_whole_group_and_differ_between_challengers(ended):
+    cluster, located = ended.cluster, find_record(ended, SENDER)
+    blob, holder = (
+        located.proof.record.signed.statement.blob,
+        cluster.genesis.config.nodes[located.holders[0]],
+    )
+    group = bytes(range(blob.header.code.data_shards + 1))
+
+    def request_terms(key_name, group):
+        request = storage_requests.ChallengeParity(blob, bytes(32), (group,))
+        return call_node(cluster, (COMPETITOR, key_name), request, storage_requests.ParityTerms, holder.name)
+
+    assert request_terms("validator", group) != request_terms("storage-0", group)
+    # A repeated index would cancel its mask.
+    for invalid in (b"", b"\0", bytes(len(group)), group + group[1:], group[:-1] + b"\xff"):
+        with pytest.raises(FedvaultError, match="a group must be"):
+            request_terms("validator", invalid)
 
 
 def test_member_cannot_read_the_update_of_another(ended):

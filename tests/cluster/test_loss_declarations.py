@@ -2,6 +2,9 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
@@ -11,8 +14,9 @@ from fedvault.remote.node_probes import MIN_PROBE_INTERVAL_SECONDS
 from fedvault.runtime.loop import run_event_loop
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.shard_files import ShardFiles
 from tests.cluster.harness import TIMEOUT, wait_until
-from tests.support.faulty_servers import record_fault, start_faulty, wrap_method
+from tests.support.faulty_servers import count_faults, record_fault, start_faulty, wrap_method
 from tests.support.storage import (
     SMALL_CODE,
     get_gauge,
@@ -102,13 +106,13 @@ def refuse_requests(*method_names):
         wrap_method(Reads if hasattr(Reads, name) else Restorer, name)(refuse)
 
 
-def start_refusing_nodes(cluster, names, *method_names):
+def start_faulty_nodes(cluster, behavior, names, *arguments):
     """The validators are paused, so that they do not count the restart as an outage."""
     validators = cluster.list_names("validator")
     cluster.pause(*validators)
     with ThreadPoolExecutor() as executor:
         previous_pids = {*map(cluster.get_pid, names), None}
-        start = executor.submit(start_faulty, cluster, refuse_requests, names, *method_names)
+        start = executor.submit(start_faulty, cluster, behavior, names, *arguments)
         wait_until(lambda: previous_pids.isdisjoint(map(cluster.get_pid, names)))
         cluster.resume(*validators)
         start.result()
@@ -117,7 +121,7 @@ def start_refusing_nodes(cluster, names, *method_names):
 def test_node_that_withholds_one_repairable_blob_is_declared_lost(create_cluster):
     cluster = create_store(create_cluster)
     name = locate_shards(cluster, 1, SENDER)[0]
-    start_refusing_nodes(cluster, [name], "answer_challenge")
+    start_faulty_nodes(cluster, refuse_requests, [name], "answer_challenge")
     assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
 
 
@@ -127,8 +131,56 @@ def test_sender_that_confirms_its_shards_but_blocks_the_repair_gets_no_node_decl
     cluster = create_cluster(storage_nodes=3, storage=storage)
     run_round_until_uncached(cluster)
     name = next(name for name in locate_shards(cluster, 1, SENDER) if get_owner(name) != SENDER)
-    start_refusing_nodes(cluster, cluster.list_names("storage", SENDER), "read_shard", "answer_request")
+    sender_nodes = cluster.list_names("storage", SENDER)
+    start_faulty_nodes(cluster, refuse_requests, sender_nodes, "read_shard", "answer_request")
     delete_shards(cluster, [name])
     report_repeatedly(cluster, [name])
     assert get_gauge(cluster, name, "damaged_shard_count") == 1
     assert list_lost_nodes(cluster) == []
+
+
+def discard_chunks():
+    """Keep the hash tables, and take zeros for every chunk, so that the node never reports damage."""
+
+    @wrap_method(ShardFiles, "read")
+    def read_zeros(original, *arguments):
+        shard = original(*arguments)
+        return replace(shard, data=memoryview(bytes(len(shard.data))))
+
+
+@pytest.mark.parametrize(
+    ("member_count", "code", "round_count"),
+    # Of 4 members, one can falsify any single blob's parity checks, so that case needs several blobs.
+    [(6, SMALL_CODE, 1), (4, {}, 5)],
+)
+def test_node_that_keeps_only_the_hash_tables_is_declared_lost(
+    create_cluster, member_count, code, round_count
+):
+    cluster = create_cluster(member_count, storage=code | {"lost_after_seconds": 2})
+    for _ in range(round_count):
+        cluster.run_round()
+    name = locate_shards(cluster, 1, SENDER)[0]
+    start_faulty_nodes(cluster, discard_chunks, [name])
+    assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
+
+
+def falsify_parity_terms(shard_index):
+    """Answer wrongly for exactly the groups that have `shard_index`."""
+
+    @wrap_method(Reads, "answer_parity_challenge")
+    async def falsify(original, reads, peer, request):
+        record_fault()
+        terms = zip(request.groups, await original(reads, peer, request), strict=True)
+        return tuple(term[::-1] if int(shard_index) in group else term for group, term in terms)
+
+
+def test_member_that_falsifies_every_parity_check_of_a_shard_gets_no_node_declared_lost(create_cluster):
+    """The sender holds 2 of the 6 + 2 shards, so it is in every group of 7."""
+    storage = {"data_shards": 6, "parity_shards": 2, "lost_after_seconds": 2}
+    cluster = create_cluster(storage_nodes=3, storage=storage)
+    run_round_until_uncached(cluster)
+    holders, sender_nodes = locate_shards(cluster, 1, SENDER), cluster.list_names("storage", SENDER)
+    name = next(name for name in holders if name not in sender_nodes)
+    start_faulty_nodes(cluster, falsify_parity_terms, sender_nodes, holders.index(name))
+    report_repeatedly(cluster, [name])
+    assert count_faults(cluster, *sender_nodes) and list_lost_nodes(cluster) == []

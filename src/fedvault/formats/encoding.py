@@ -79,6 +79,8 @@ class Tag(Enum):
     SECRET_WRAP = b"fedvault/2/secret-wrap\0"
     KEY_POSSESSION = b"fedvault/2/key-possession\0"
     DAMAGE = b"fedvault/2/damage\0"
+    PARITY_SEED = b"fedvault/2/parity-seed\0"
+    PARITY_MASK = b"fedvault/2/parity-mask\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -25,6 +25,13 @@ class SigningKey:
         """Return the signature of tag || consortium_id || encode(value)."""
         return bindings.crypto_sign(build_message(tag, consortium_id, value), self._secret_key)[:64]
 
+    def derive_shared_secret(self, public_key: bytes) -> bytes:
+        """Return the X25519 secret shared with `public_key`, which must satisfy `is_public_key_valid`."""
+        return bindings.crypto_scalarmult(
+            bindings.crypto_sign_ed25519_sk_to_curve25519(self._secret_key),
+            bindings.crypto_sign_ed25519_pk_to_curve25519(public_key),
+        )
+
 
 @lru_cache(maxsize=VERIFICATION_CACHE_SIZE)
 def verify_message(public_key: bytes, message: bytes, signature: bytes) -> bool:

@@ -10,6 +10,7 @@ from fedvault.formats.repair import LossClaim
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
 
 MAX_LISTED_SHARDS = 20_000
+MAX_PARITY_GROUPS = 512
 
 
 class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
@@ -70,6 +71,20 @@ class ChallengeAnswer(Struct, frozen=True):
 
     table: bytes
     digest: Digest
+
+
+class ChallengeParity(Struct, frozen=True, tag="challenge_parity"):
+    """From a validator or a storage node to a holder. Reply: ParityTerms, one for each of `groups`.
+
+    A group's bytes are `data_shards + 1` distinct shard indexes, of which one is the holder's.
+    """
+
+    blob: Blob
+    nonce: Digest
+    groups: Annotated[tuple[bytes, ...], Meta(max_length=MAX_PARITY_GROUPS)]
+
+
+ParityTerms: TypeAlias = tuple[Annotated[bytes, Meta(min_length=64, max_length=64)], ...]
 
 
 class PauseRepair(Struct, frozen=True, tag="pause_repair"):
@@ -135,6 +150,7 @@ StorageRequest: TypeAlias = (
     | ReadForRebuild
     | StoreRepairedShard
     | ChallengeShard
+    | ChallengeParity
     | GetNodeReport
     | RunScrub
 )

@@ -1,5 +1,6 @@
 """Matrices of the systematic Cauchy Reed-Solomon code over GF(2^8), as tuples of `bytes` rows."""
 
+from collections.abc import Iterable, Sequence
 from functools import cache, lru_cache
 from typing import TypeAlias
 
@@ -33,6 +34,23 @@ def get_generator_row(data_shards: int, shard_index: int) -> bytes:
     if shard_index < data_shards:
         return bytes(column == shard_index for column in range(data_shards))
     return bytes(_invert_element(shard_index ^ column) for column in range(data_shards))
+
+
+def compute_check_coefficient(group: Sequence[int], shard_index: int) -> int:
+    """Return the factor of a shard in the sum over `group`, of `data_shards + 1` shard indexes, that is zero.
+
+    Shard i times the product of its differences to the data shards' indexes is the value at i of one
+    polynomial of degree below `data_shards`, whose divided difference over `group` vanishes.
+    """
+
+    def multiply_differences(indexes: Iterable[int]) -> int:
+        product = 1
+        for index in indexes:
+            if index != shard_index:
+                product = get_product_table(product)[index ^ shard_index]
+        return product
+
+    return get_product_table(multiply_differences(group)).index(multiply_differences(range(len(group) - 1)))
 
 
 def _invert_matrix(matrix: Matrix) -> Matrix:

@@ -15,12 +15,16 @@ from fedvault.remote.node_probes import (
     probe_node,
     send_challenge,
 )
+from fedvault.remote.parity_checks import find_unproven_holders
 from fedvault.services.storage.assignments import FIRST_POSITION, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
+from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 
 REPORTED_VALIDATOR_COUNT = 2
+# One parity check challenges every holder of a blob.
+PROBE_INTERVALS_PER_PARITY_CHECK = 10
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +66,18 @@ class Challenger:
         ]
         return secrets.choice(entries) if entries else None
 
+    async def _report_node(self, node_id: int, entry: BlobEntry | None) -> None:
+        validators = self._node.ledger.validators
+        name = BlobName(*get_position(entry.blob.header)) if entry else None
+        for validator in validators.endpoints[:REPORTED_VALIDATOR_COUNT]:
+            with suppress(FedvaultError):
+                await validators.call(validator, ReportNode(node_id, name), LossVote | None)
+
+    async def _wait_intervals(self, interval_count: int) -> None:
+        interval = compute_probe_interval(self._node.replica.config)
+        await asyncio.sleep(interval_count * interval * secrets.SystemRandom().uniform(0.5, 1.5))
+        await self._node.pacer.wait_for_budget(2**20, interval)
+
     async def _probe(self, pool: ConnectionPool, node_id: int, entry: BlobEntry | None) -> None:
         node = self._node
         try:
@@ -71,19 +87,14 @@ class Challenger:
                 logger.warning("%s failed a probe: %s", node.replica.config.nodes[node_id].name, error)
             node.counters["failed_probes"] += 1
             self.suspects[node_id] = entry
-            name = BlobName(*get_position(entry.blob.header)) if entry else None
-            for validator in node.ledger.validators.endpoints[:REPORTED_VALIDATOR_COUNT]:
-                with suppress(FedvaultError):
-                    await node.ledger.validators.call(validator, ReportNode(node_id, name), LossVote | None)
+            await self._report_node(node_id, entry)
         else:
             self.suspects.pop(node_id, None)
 
     async def challenge_nodes(self) -> None:
         """Pause, then probe one random node, and one suspect again with the blob that it failed."""
         node = self._node
-        interval = compute_probe_interval(node.replica.config)
-        await asyncio.sleep(interval * secrets.SystemRandom().uniform(0.5, 1.5))
-        await node.pacer.wait_for_budget(2**20, interval)
+        await self._wait_intervals(1)
         config = node.replica.config
         candidates = [
             node_id
@@ -102,3 +113,24 @@ class Challenger:
             await asyncio.gather(*(self._probe(pool, node_id, entry) for node_id, entry in probes.items()))
         finally:
             await pool.close()
+
+    async def check_parity(self) -> None:
+        """Pause, then report the holders of one random blob that cannot prove their chunks.
+
+        They do not become suspects: the blob's sender or another holder may be the cause.
+        """
+        node = self._node
+        await self._wait_intervals(PROBE_INTERVALS_PER_PARITY_CHECK)
+        if (entry := self._select_shared_blob(node.node_id)) is None:
+            return
+        config, pool = node.replica.config, ConnectionPool(node.key)
+        try:
+            node_ids = await find_unproven_holders(pool, config, entry)
+        finally:
+            await pool.close()
+        for holder in (config.nodes[node_id] for node_id in node_ids):
+            if holder.state != "lost":
+                logger.warning(
+                    "%s failed a parity check of %s", holder.name, describe_blob(entry.blob.header)
+                )
+                await self._report_node(holder.node_id, entry)

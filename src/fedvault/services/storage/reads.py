@@ -7,7 +7,13 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
 from fedvault.formats.requests import ReadShard
-from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard, DamageReport
+from fedvault.formats.storage_requests import (
+    ChallengeAnswer,
+    ChallengeParity,
+    ChallengeShard,
+    DamageReport,
+    ParityTerms,
+)
 from fedvault.network.server import Reply
 from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.storage.access import authorize_read
@@ -18,6 +24,7 @@ from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, c
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard
+from fedvault.shards.parity_terms import compute_terms, derive_seed
 
 # For each role, so that a member's repairs do not delay its other reads.
 MAX_DISK_READS_PER_ORGANIZATION = 8
@@ -31,6 +38,11 @@ def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
     if not Geometry(blob.header).is_valid_range(stripes):
         raise InvalidInputError(f"{describe_blob(blob.header)} has no stripes={stripes}")
     return stripes
+
+
+def _authorize_challenge(peer: Identity) -> None:
+    if peer.role not in ("validator", "storage"):
+        raise RefusedError(f"{peer.name} may not challenge a storage node")
 
 
 class Reads:
@@ -123,8 +135,7 @@ class Reads:
 
     async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> ChallengeAnswer:
         node, blob = self._node, request.blob
-        if peer.role not in ("validator", "storage"):
-            raise RefusedError(f"{peer.name} may not challenge a storage node")
+        _authorize_challenge(peer)
         stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
         key = await self._get_shard_key(blob, request.shard_index)
         assignment = node.database.find_assignment(get_position(blob.header))
@@ -134,3 +145,31 @@ class Reads:
             shard = await node.read_shard(blob, key, stripes)
         digest = compute_challenge_digest(request.nonce, node.node_id, shard.data)
         return ChallengeAnswer(shard.table.hashes, digest)
+
+    async def answer_parity_challenge(self, peer: Identity, request: ChallengeParity) -> ParityTerms:
+        node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)
+        _authorize_challenge(peer)
+        assignment = node.database.find_assignment(get_position(blob.header))
+        if assignment is None or assignment.entry.blob != blob:
+            raise RefusedError(f"the node is no holder of {describe_blob(blob.header)}", "not_found")
+        shard_index, size = assignment.shard_index, geometry.data_shards + 1
+        for group in request.groups:
+            if not (
+                len(group) == len(set(group)) == size
+                and shard_index in group
+                and max(group) < geometry.shard_count
+            ):
+                raise InvalidInputError(f"a group must be {size} shard indexes that include {shard_index}")
+        seed = derive_seed(blob, peer.name, request.nonce)
+        stripe = int.from_bytes(seed) % geometry.stripe_count
+        keys = [
+            node.replica.config.nodes[node_id].endpoint.public_key for node_id in assignment.entry.holders
+        ]
+
+        def compute_answer(chunk: bytes) -> ParityTerms:
+            shared_secrets = list(map(node.key.derive_shared_secret, keys))
+            return compute_terms(seed, shard_index, chunk, request.groups, shared_secrets)
+
+        async with self._disk_slots[peer.organization, peer.role]:
+            shard = await node.read_shard(blob, assignment.key, range(stripe, stripe + 1))
+            return await asyncio.to_thread(compute_answer, bytes(shard.data))

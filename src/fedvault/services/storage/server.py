@@ -79,6 +79,7 @@ class StorageServer:
             self._collector.collect_garbage,
             self._collector.purge_trash,
             self._challenger.challenge_nodes,
+            self._challenger.check_parity,
             self._trim_buffers,
         ):
             self._node.start_task(repeat_step(step))
@@ -151,6 +152,8 @@ class StorageServer:
                 return await self._mirror.read_piece(peer, request)
             case storage.ChallengeShard():
                 return await self._reads.answer_challenge(peer, request)
+            case storage.ChallengeParity():
+                return await self._reads.answer_parity_challenge(peer, request)
             case storage.GetNodeReport():
                 return await self._create_report(request)
             case storage.RunScrub():

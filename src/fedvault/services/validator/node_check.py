@@ -13,13 +13,16 @@ from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import find_confirming_holders, probe_node
+from fedvault.remote.parity_checks import find_unproven_holders
 
 # Blobs whose repair one member can block count only if they have this many different senders.
 REQUIRED_SENDER_COUNT = 2
+# With 4 members, one blob shows a failure, and up to 3 more exclude the other members as its cause.
+MAX_REPORTS_PER_ORGANIZATION = 4
 
 
 class NodeCheck:
-    """A validator's repeated check of one node. `missing_blobs` counted against it in the latest one.
+    """A validator's repeated check of one node.
 
     Only each organization's latest reports are kept, so false ones displace no others and cost bounded work.
     """
@@ -28,14 +31,22 @@ class NodeCheck:
         self._ledger, self._pool, self._node_id = ledger, pool, node_id
         self._consortium_id = ledger.genesis.consortium_id
         self._reported_blobs: dict[str, deque[BlobName]] = {}
-        self.missing_blobs: list[BlobName] = []
+        self._missing_blobs: list[BlobName] = []
+        # Each of `_possible_liars` could have falsified the parity checks of all `_unproven_blobs`.
+        self._unproven_blobs: list[BlobName] = []
+        self._possible_liars: set[str] = set()
 
     @property
-    def has_unchecked_reports(self) -> bool:
-        return bool(self._reported_blobs)
+    def failed_blobs(self) -> list[BlobName]:
+        """The blobs that counted against the node in the latest check."""
+        return self._missing_blobs + self._unproven_blobs
+
+    @property
+    def is_undecided(self) -> bool:
+        return bool(self._reported_blobs or self._unproven_blobs)
 
     def add_report(self, organization: str, name: BlobName | None) -> None:
-        names = self._reported_blobs.setdefault(organization, deque(maxlen=REQUIRED_SENDER_COUNT))
+        names = self._reported_blobs.setdefault(organization, deque(maxlen=MAX_REPORTS_PER_ORGANIZATION))
         if name and name not in names:
             names.append(name)
 
@@ -70,28 +81,45 @@ class NodeCheck:
         del counts[config.node_owners[self._node_id].name]
         return len(sources), max(counts.values(), default=0)
 
+    async def _check_missing_shard(self, name: BlobName, entry: BlobEntry) -> bool:
+        """Record a blob whose challenge the node failed, and return whether the node is now at fault."""
+        if any(other.member == name.member for other in self._missing_blobs):
+            return False
+        source_count, max_member_count = await self._count_sources(entry)
+        spare_count = source_count - entry.blob.header.code.data_shards
+        if spare_count < 0:
+            return False
+        self._missing_blobs.append(name)
+        # A member can confirm its shards here, and still refuse them to the repair.
+        return spare_count >= max_member_count or len(self._missing_blobs) == REQUIRED_SENDER_COUNT
+
+    async def _check_confirmed_shard(self, name: BlobName, entry: BlobEntry) -> bool:
+        """Check the blob's parity, and return whether no one other member explains the node's failures."""
+        failures = await find_unproven_holders(self._pool, self._ledger.head.config, entry)
+        if (members := failures.get(self._node_id)) is None:
+            return False
+        if self._unproven_blobs:
+            if members >= self._possible_liars:
+                return False
+            members &= self._possible_liars
+        self._unproven_blobs.append(name)
+        self._possible_liars = members
+        return not members
+
     async def is_at_fault(self) -> bool:
         if not await self._passes_probe(None):
             return True
         candidates = [
-            *self.missing_blobs,
+            *self.failed_blobs,
             *(name for names in self._reported_blobs.values() for name in names),
         ]
-        self.missing_blobs, self._reported_blobs = [], {}
+        self._missing_blobs, self._unproven_blobs, self._reported_blobs = [], [], {}
         for name in dict.fromkeys(candidates):
             entry = self._find_consistent_blob(name)
-            if (
-                entry is None
-                or self._node_id not in entry.holders
-                or any(other.member == name.member for other in self.missing_blobs)
-                or await self._passes_probe(entry)
-            ):
+            if entry is None or self._node_id not in entry.holders:
                 continue
-            source_count, max_member_count = await self._count_sources(entry)
-            spare_count = source_count - entry.blob.header.code.data_shards
-            if spare_count >= 0:
-                self.missing_blobs.append(name)
-                # A member can confirm its shards here, and still refuse them to the repair.
-                if spare_count >= max_member_count or len(self.missing_blobs) == REQUIRED_SENDER_COUNT:
-                    return True
+            is_confirmed = await self._passes_probe(entry)
+            check_shard = self._check_confirmed_shard if is_confirmed else self._check_missing_shard
+            if await check_shard(name, entry):
+                return True
         return False

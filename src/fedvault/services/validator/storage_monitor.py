@@ -101,7 +101,7 @@ class StorageMonitor:
             failed_seconds += min(now - (last_failure_time or now), interval + PROBE_TIMEOUT_SECONDS)
             last_failure_time = now
             watch.is_overdue = failed_seconds >= config.storage.lost_after_seconds
-            names = watch.check.missing_blobs
+            names = watch.check.failed_blobs
             reports = [ReportNode(node_id, name) for name in names] or [ReportNode(node_id, None)]
             if watch.is_collector and (watch.is_overdue or reports != announced_reports):
                 announced_reports = reports
@@ -117,7 +117,7 @@ class StorageMonitor:
                 while True:
                     await self._probe_while_at_fault(node_id, watch)
                     await asyncio.sleep(compute_probe_interval(self._ledger.head.config))
-                    if not watch.check.has_unchecked_reports:
+                    if not watch.check.is_undecided:
                         return
         finally:
             del self._watches[node_id]
