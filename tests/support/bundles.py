@@ -13,10 +13,12 @@ from fedvault.audit.rounds import list_payloads
 from fedvault.audit.verify import derive_rounds
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
+from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.round_records import ExclusionRecord
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.formats.state import State
 from fedvault.formats.statements import Exclusion, ManifestInput, StoredModel
+from fedvault.home.directory import write_json_file
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.retractions import iterate_revocations
@@ -229,3 +231,8 @@ def read_ledger_files(directory):
     path = directory / bundle.PROOF_FILE_NAME
     proof = bundle.read_versioned_file(path, bundle.BUNDLE_MAGIC, bundle.BundleProof)
     return proof, list(bundle.read_blocks(directory))
+
+
+def export_bundle(consortium, tmp_path, first_round, last_round):
+    write_json_file(tmp_path / "genesis.json", GenesisFile(consortium.genesis, {}))
+    return consortium.export_rounds(tmp_path / "bundle", first_round, last_round), tmp_path / "genesis.json"

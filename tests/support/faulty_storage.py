@@ -16,7 +16,7 @@ from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer_election import RepairerElection
 from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.uploads import Uploads
-from tests.support.faulty_servers import record_fault, wrap_method
+from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 
 def _replace_replies(create_reply):
@@ -85,15 +85,22 @@ def stall_reads(member, trigger_path):
 
 def discard_shards(member=None):
     """Sign a receipt and keep nothing, for every blob or only for the updates of `member`."""
+    uploads_arguments, claims = capture_arguments(Uploads, "__init__"), {}
+
+    @wrap_method(Uploads, "admit")
+    async def admit(original, uploads, peer, request, length):
+        body = await original(uploads, peer, request, length)
+        claims[id(body)], _ = uploads_module.get_claim(request)
+        return body
 
     @wrap_method(Uploads, "store")
     async def store(original, uploads, body):
-        claim = uploads._uploads[id(body)].claim
+        claim = claims.pop(id(body))
         if member not in (None, claim.blob.header.member):
             return await original(uploads, body)
         record_fault()
         uploads.end_upload(body)
-        return uploads._node.sign_receipt(claim)
+        return uploads_arguments["node"].sign_receipt(claim)
 
 
 def sign_invalid_receipts():

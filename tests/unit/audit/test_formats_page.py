@@ -17,7 +17,7 @@ from fedvault.formats.governance import AddMember
 from fedvault.home.directory import write_json_file
 from fedvault.ledger.proofs import create_genesis_state
 from tests.support import independent_verifier
-from tests.support.bundles import AuditedConsortium, create_spec
+from tests.support.bundles import AuditedConsortium, create_spec, export_bundle
 from tests.support.consortium import create_genesis, create_member
 from tests.support.governance import commit_changes
 
@@ -86,11 +86,6 @@ def test_independent_verifier_imports_nothing_from_the_project():
     modules |= {item.name for node in ast.walk(tree) if isinstance(node, ast.Import) for item in node.names}
     assert "blake3" in modules
     assert not {name.split(".")[0] for name in modules} & {"fedvault", "tests"}
-
-
-def export_bundle(consortium, tmp_path, first_round, last_round):
-    write_json_file(tmp_path / "genesis.json", GenesisFile(consortium.genesis, {}))
-    return consortium.export_rounds(tmp_path / "bundle", first_round, last_round), tmp_path / "genesis.json"
 
 
 @pytest.mark.parametrize(

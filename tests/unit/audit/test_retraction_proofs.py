@@ -7,9 +7,8 @@ from fedvault.audit.checks import CheckError
 from fedvault.audit.verify import verify_export
 from fedvault.formats.governance import RevokeUpdate, RollBack
 from tests.support import independent_verifier
-from tests.support.bundles import AuditedConsortium, read_ledger_files, write_ledger_files
+from tests.support.bundles import AuditedConsortium, export_bundle, read_ledger_files, write_ledger_files
 from tests.support.governance import commit_changes
-from tests.unit.audit.test_formats_page import export_bundle
 
 
 @pytest.fixture(scope="module")

@@ -11,7 +11,7 @@ from fedvault.ledger.chain import Ledger
 from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation
 from tests.support.memory_store import MemoryStore
-from tests.unit.ledger.test_rules import MEMBER, MEMBERS, commit_updates, get_outcome
+from tests.unit.ledger.support import MEMBER, MEMBERS, commit_updates, get_outcome
 
 
 def close_full_round(consortium, ledger):

@@ -221,6 +221,18 @@ async def test_refused_connections_are_few_and_short_lived():
         await wait_until(lambda: server.connection_count == 0)
 
 
+def create_truncation(byte_count):
+    """Return a relay transform that discards all but the first `byte_count` bytes, without stalling TCP."""
+
+    def truncate_stream(data):
+        nonlocal byte_count
+        data = data[:byte_count]
+        byte_count -= len(data)
+        return data
+
+    return truncate_stream
+
+
 @run_async
 async def test_incomplete_messages_are_bounded_per_key():
     limits = Limits(max_buffered_bytes_per_organization=2_500_000)
@@ -229,7 +241,7 @@ async def test_incomplete_messages_are_bounded_per_key():
         for _ in range(3):
             relay = await relays.enter_async_context(Relay(endpoint.address))
             connections.append(await get_raw_connection(ConnectionPool(CLIENT_KEY), relay.endpoint))
-            relay.budgets["request"] = 950_000
+            relay.transform = create_truncation(1_000_000)
             connections[-1].send_frame(frames.NOTIFICATION, 0, bytes(MAX_MESSAGE_BYTES))
         await wait_until(lambda: any(connection.is_closed for connection in connections))
         assert sum(connection.is_closed for connection in connections) == 1

@@ -44,7 +44,8 @@ class _Upload:
     purpose: Purpose
 
 
-def _get_claim(request: StoreShard | StoreRepairedShard) -> tuple[ReceiptClaim, Purpose]:
+def get_claim(request: StoreShard | StoreRepairedShard) -> tuple[ReceiptClaim, Purpose]:
+    """Return what the receipt for `request` states, and the purpose whose quota the upload uses."""
     if isinstance(request, StoreRepairedShard):
         return request.claim, "repair"
     if isinstance(request.authorization, SignedStatement):
@@ -97,7 +98,7 @@ class Uploads:
                 case StoreShard(AttestedManifest() as attested):
                     self._check_manifest(peer, attested)
         except FedvaultError as error:
-            is_repeated = self._replica.is_assigned(get_position(_get_claim(request)[0].blob.header), key)
+            is_repeated = self._replica.is_assigned(get_position(get_claim(request)[0].blob.header), key)
             return None if is_repeated and error.code == "round_closed" else error
         if (state := self._replica.config.nodes[self._node.node_id].state) != "active":
             return UnavailableError(f"the node is {state}, and takes no new shards")
@@ -122,7 +123,7 @@ class Uploads:
         self, peer: Identity, request: StoreShard | StoreRepairedShard, length: int
     ) -> memoryview:
         """Return the buffer for the shard's `length` bytes, or raise FedvaultError."""
-        node, (claim, purpose) = self._node, _get_claim(request)
+        node, (claim, purpose) = self._node, get_claim(request)
         blob, key = claim.blob, ShardKey.from_blob(claim.blob, claim.shard_index, claim.generation)
         geometry, size = Geometry(blob.header), compute_file_size(blob.header)
         if claim.shard_index >= geometry.shard_count or length != geometry.shard_bytes:

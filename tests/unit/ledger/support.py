@@ -1,0 +1,30 @@
+"""Members and record helpers that the tests of the ledger's rules share."""
+
+from fedvault.errors import FedvaultError
+from fedvault.ledger.rules import apply_record
+from fedvault.ledger.tables import Tables
+from fedvault.ledger.transition import DuplicateRecordError, Transition
+
+MEMBERS = [f"member-{index:02}" for index in range(4)]
+MEMBER = MEMBERS[0]
+
+
+def get_outcome(ledger, record):
+    """Return "valid", "duplicate" or the error code; a refused record must leave no trace."""
+    head = ledger.head
+    tables = Tables(ledger.store.read_value)
+    transition = Transition(
+        ledger.genesis, head.header.height + 1, head.state, head.config, head.round_config, tables
+    )
+    try:
+        apply_record(transition, record)
+    except FedvaultError as error:
+        assert (transition.state, tables.writes) == (head.state, {})
+        return "duplicate" if isinstance(error, DuplicateRecordError) else error.code
+    return "valid"
+
+
+def commit_updates(consortium, ledger, members):
+    updates = [consortium.create_update(ledger.head, member) for member in members]
+    consortium.commit(ledger, *updates)
+    return updates
