@@ -1,0 +1,219 @@
+# Design journal
+
+Each entry records a problem, the options with their measurements, and the decision, as they were when it was written. Entries are
+not updated, so module names in them may be outdated. [The docs](../README.md) describe the current product.
+
+- The numbers are not chronological. Entries below 100 belong to release 0.1, and the others to release 0.2.
+- **Holds:** the decision is in force. **Revised:** a later entry changes a part of it. **Superseded:** a later entry replaces it.
+- Figures apply to the commit that was measured, also in an entry that holds.
+- `baseline`, or "the baseline", in entries 04 to 06 is commit a835ea9, the first complete version. Clones do not have that tag.
+
+## Ledger
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [01 State in headers](01-state-in-headers.md) | Each header commits to a small state. History is in tables, and an answer from it needs f + 1 validators. | Revised by [134](134-retractions-in-exports.md) (retractions are in the state) |
+| [101 Ledger version 2](101-ledger-version-2.md) | One set of types and a second rule table execute 0.1's blocks. Rate limits are token buckets. | Holds |
+| [56 Ledger bugs](56-ledger-bugs.md) | A known header's proof is verified too, and a revocation also applies to the current round. | Holds |
+| [145 Epoch pages](145-epoch-pages.md) | A reply has at most 256 KiB of epoch proofs, and the cached ones have a MAC. | Holds |
+| [132 Signed holders](132-signed-holders.md) | The sender signs an update's holders, and one aggregator signs a model's. | Holds |
+| [133 Evidence against honest parties](133-evidence-and-restored-homes.md) | A client reserves the round during its upload. Only certification requests under current keys are evidence. | Holds |
+| [120 Damaged database keys](120-damaged-database-keys.md) | A lookup that finds no row verifies the rows on both sides. | Holds |
+
+## Consensus
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [10 Replica](10-replica-design.md) | The replica is a pure state machine that takes a batch of events, with one `fdatasync` per call. | Revised by [14](14-bursts-on-the-ledger.md) (bursts), [143](143-fair-record-pool.md) (the order of records) |
+| [11 Vote dissemination](11-vote-dissemination.md) | Votes go to all validators. Sending them through the leader is a switch. | Holds |
+| [12 Failure detection](12-failure-detection.md) | The view timeout grows only on evidence, and with the lateness of the validator's own timers. | Holds |
+| [13 Vote log](13-vote-log.md) | A checksum in each 512-byte sector distinguishes a torn write from corruption. | Revised by [123](123-nothing-is-discarded-on-a-doubt.md) (read errors), [120](120-damaged-database-keys.md) (database keys) |
+| [14 Bursts](14-bursts-on-the-ledger.md) | Updates go to all validators, and the leader collects a burst and its close in one block. | Holds |
+| [15 Relocations and rounds](15-relocations-and-rounds.md) | Validators postpone relocations while a round advances. | Holds |
+| [57 Halts at epoch changes](57-halts-at-epoch-changes.md) | Catch-up accepts anchors from the ledger's own epoch, and a validator adopts its new key at once. | Holds |
+| [143 Fair record pool](143-fair-record-pool.md) | Background records take turns by authenticated sender, and failed checks drain a token bucket. | Holds |
+| [144 Restart budget](144-restart-budget.md) | Each validator key has 64 restart records, and one more per round. | Holds |
+
+## Keys
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [02 Keys](02-keys.md) | The first group keys are in the genesis, a peer is its Ed25519 key, and the current config decides signatures. | Revised by [100](100-verifiable-group-keys.md) (later generations), [133](133-evidence-and-restored-homes.md) (evidence) |
+| [66 Group key rotation](66-group-key-rotation.md) | Readers confirm or reject pending generations, all of which stay in the config. | Superseded by [100](100-verifiable-group-keys.md) (`needs_rotation` remains) |
+| [86 Readers that change](86-readers-that-change.md) | Rotation needs no auditor, and a new aggregator gets the old generation only in a stalled round. | Revised by [100](100-verifiable-group-keys.md) (the protocol), [128](128-who-may-repair.md) (storage keys) |
+| [100 Verifiable group keys](100-verifiable-group-keys.md) | A generation is a pure function of its secret and readers, so every holder can verify all wraps. | Holds |
+| [67 Rotation without a lockout](67-rotation-without-lockout.md) | The connection pool tries each of the home's keys, per server. | Holds |
+| [47 Lagging servers](47-lagging-servers-after-a-rotation.md) | The pool repeats a refused call with the next key, and a revocation selects its key again. | Holds |
+| [142 Admin key](142-admin-key-authenticates.md) | The admin key authenticates to validators, with a role that has no access to blobs. | Holds |
+
+## Founding and governance
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [48 Founding](48-founding.md) | Every member signs the genesis, and an auditor generates the group secrets. | Revised by [65](65-config-check.md) (the count of slots) |
+| [84 Founding on separate machines](84-founding-on-separate-machines.md) | The documented steps worked on four machines without a change. | Holds for release 0.1 |
+| [64 Proposals without history](64-proposals-without-history.md) | Each approval repeats the proposal, and the state keeps only its digest. | Revised by [101](101-ledger-version-2.md) (limits), [100](100-verifiable-group-keys.md) (no pending keys) |
+| [65 Config check](65-config-check.md) | The check counts active nodes, and tolerates the previous config's shortage. | Revised by [139](139-redundancy-of-stored-blobs.md) (stored codes), [141](141-vetoes-by-one-member.md) (addresses) |
+| [68 Leaving during a request](68-leaving-in-mid-request.md) | A submission ends as `unavailable` if its sender loses access after sending the record. | Holds |
+| [138 Rounds that cannot finish](138-rounds-that-cannot-finish.md) | A proposal ends the open round only if that round can no longer finish. | Holds |
+| [139 Redundancy of stored blobs](139-redundancy-of-stored-blobs.md) | A proposal states the redundancy that it leaves, and the ledger checks the statement. | Holds |
+| [140 Exposed updates](140-exposed-updates.md) | Weights and values of `min_updates` that reveal an update need explicit acceptance. | Holds |
+| [141 Vetoes by one member](141-vetoes-by-one-member.md) | A new signing key needs a proof of possession. After the genesis, members may share an address or an X25519 key. | Holds |
+
+## Aggregation
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [03 Aggregator](03-aggregator.md) | Workers share payloads through memory, and each owns the sums of one range. | Revised by [136](136-invalid-receipts-and-false-reports.md) (reports of unreadable inputs) |
+| [05 Standby aggregators](05-standby-aggregators.md) | A standby does all the work, but yields while every active aggregator is busy. | Revised by [08](08-paused-aggregator.md) |
+| [08 Paused aggregator](08-paused-aggregator.md) | A standby replaces an aggregator whose busy reports stop without an idle report. | Holds |
+| [40 Segmented arithmetic](40-segmented-arithmetic.md) | Norms per segment and int64 sums give equal bits for any division into ranges. | Holds |
+| [42 Scaled update](42-scaled-update.md) | `clipped_mean` stays the default. Governance handles a member that negates its update. | Holds |
+| [88 Scaled update at 10 members](88-scaled-update-at-ten-members.md) | A negated update still misses the 5% target; the docs state that limit. | Holds |
+| [44 Splitting an aggregator](44-splitting-an-aggregator.md) | An aggregator stays on one machine. Splitting gains only in bursts and very large rounds. | Holds |
+| [45 Threads and chunk size](45-threads-and-chunk-size.md) | Workers are processes, and chunks have at most 256 KiB. | Holds |
+| [75 Stale attestation](75-stale-attestation.md) | The step that handles a new head cancels the outdated publication. | Holds |
+
+## Transport
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [20 TLS library](20-tls-library.md) | TLS uses the OpenSSL binding of `cryptography`, with memory BIOs. | Revised by [119](119-private-openssl-names.md) (certificates and callbacks) |
+| [119 Private OpenSSL names](119-private-openssl-names.md) | The certificate is built from fixed bytes, and callbacks use `ctypes`. | Holds |
+| [21 Multiplexing](21-multiplexing.md) | Bodies travel in 256 KiB fragments, with a 2 MiB window before acceptance and synchronous cancellation. | Holds |
+| [22 Socket options](22-socket-options.md) | Sockets have watermarks and a 10 s user timeout, and loopback uses Reno. | Revised by [118](118-sockets-on-ordinary-hosts.md) (no loopback case), [38](38-uploads-between-hosts.md) (receive window) |
+| [118 Sockets on ordinary hosts](118-sockets-on-ordinary-hosts.md) | Every address gets the same options, with BBR if allowed. Each address of a name is used. | Holds |
+| [23 Event loop](23-event-loop.md) | Processes use uvloop. | Holds |
+| [24 Transport bugs](24-transport-bugs.md) | Buffers have a budget per key, and a connection closes after 256 GiB. | Revised by [117](117-limits-per-organization.md) |
+| [115 Lost exceptions](115-lost-exceptions.md) | A background task logs its failure, and a connection closes on any exception. | Holds |
+| [116 Name lookups](116-name-lookups.md) | Each name in progress has its own daemon thread. | Holds |
+| [117 Limits per organization](117-limits-per-organization.md) | A server's limits count organizations, and the largest user loses a connection. | Holds |
+
+## Transfers in a round
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [06 Overlapping phases](06-burst-round.md) | Aggregators read an announced update before it is certified. | Revised by [08](08-paused-aggregator.md), [14](14-bursts-on-the-ledger.md), [44](44-splitting-an-aggregator.md), [47](47-lagging-servers-after-a-rotation.md) (its guesses) |
+| [07 Hedging](07-hedging.md) | A transfer is duplicated when it is late relative to the others of its blob. | Revised by [37](37-silent-region.md) |
+| [76 Refusals and stalls](76-refusals-and-stalls.md) | A refusal marks a node as suspect, and the subtraction of an uncertified update has a timeout. | Holds |
+| [81 Sharing a link](81-sharing-a-link.md) | An aggregator limits its reads in flight, and the signers share the model's upload. | Revised by [36](36-model-mirrors.md) (relays), [38](38-uploads-between-hosts.md) (host avoidance), [151](151-one-code-path.md) (no loopback case) |
+| [36 Model mirrors](36-model-mirrors.md) | The storage nodes of a region mirror the certified model in pieces. | Holds |
+| [37 Silent region](37-silent-region.md) | Replacement uploads go to regions that have answered, and a silent region is avoided for 30 s. | Holds |
+| [38 Uploads between hosts](38-uploads-between-hosts.md) | A client sends five shards at a time, and avoids the active aggregators' hosts. | Holds |
+| [136 Invalid receipts and false reports](136-invalid-receipts-and-false-reports.md) | A sender follows heads while its record is pending, and reads after a report back off. | Holds |
+| [151 One code path](151-one-code-path.md) | No transfer decision depends on whether an address is loopback. | Holds |
+
+## Storage and disks
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [25 Shard encoding](25-shard-encoding.md) | Each chunk is sealed by itself, and a flat table of hashes commits to all chunks. | Holds |
+| [26 Shard writes](26-shard-writes.md) | A shard is written to a temporary file from a huge-page buffer, and renamed. | Holds |
+| [27 Collection](27-collection.md) | A node deletes a shard only for a reason that stays true in every later state. | Revised by [46](46-voided-relocations.md), [124](124-spare-copies.md) |
+| [46 Voided relocations](46-voided-relocations.md) | A reinstatement skips a generation, so that a voided move's shard can be collected. | Revised by [124](124-spare-copies.md), [130](130-admitting-repaired-shards.md) |
+| [124 Spare copies](124-spare-copies.md) | A spare copy stays until the holder proves its own, up to 64 files per sender. | Holds |
+| [122 Data directory owner](122-data-directory-owner.md) | A marker names a data directory's owner. Without one, the contents decide. | Holds |
+| [123 Unreadable files](123-nothing-is-discarded-on-a-doubt.md) | A server discards only bytes that it has read and found wrong. | Holds |
+| [126 File owners](126-file-owners-and-unreadable-keys.md) | A new file gets its directory's owner, and a server outlives an unreadable key file. | Holds |
+
+## Repair
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [28 Repair without a coordinator](28-repair.md) | Holders take turns, and a repairer keeps its turn while the ledger shows its progress. | Revised by [128](128-who-may-repair.md) (who repairs), [32](32-yielding-to-rounds.md) (pacing), [34](34-blobs-repaired-twice.md) (the wait) |
+| [29 Declaring nodes lost](29-declaring-nodes-lost.md) | Storage nodes challenge each other, and validators vote after their own probes fail. | Revised by [125](125-loss-needs-a-repairable-blob.md), [127](127-challenges-without-ciphertext.md), [129](129-rules-for-relocations.md) |
+| [30 Backoffs](30-repair-backoffs.md) | A failed repair is retried within 30 s. | Holds |
+| [31 Repair at full size](31-repair-at-full-size.md) | The first measurement at 40 members missed all three speed goals. | Superseded by [32](32-yielding-to-rounds.md), [33](33-repair-rate-and-memory.md), [34](34-blobs-repaired-twice.md) |
+| [32 Yielding to rounds](32-yielding-to-rounds.md) | Read windows follow latency, and a member's announcement pauses repair. | Revised by [98](98-final-figures.md) (the figures) |
+| [33 Rate and memory](33-repair-rate-and-memory.md) | A node runs three repairs, of which two read, from a separate buffer pool. | Holds |
+| [34 Blobs repaired twice](34-blobs-repaired-twice.md) | A blob with an unreachable holder waits up to 10 s after the latest declaration. | Holds |
+| [82 Repair on separate machines](82-repair-on-separate-machines.md) | The rate grew with the links, and missed the goal of 2 hours. | Superseded by [39](39-final-figures-on-separate-machines.md) |
+| [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Holds |
+| [127 Challenges](127-challenges-without-ciphertext.md) | A holder answers with a hash keyed by a nonce, and sends no ciphertext. | Holds |
+| [128 Who may repair](128-who-may-repair.md) | The config and the blob's entry select who may read a blob for a repair. | Holds |
+| [129 Rules for relocations](129-rules-for-relocations.md) | A selected repairer signs a move to another member, and each member's moves of a blob are bounded. | Holds |
+| [130 Admitting repaired shards](130-admitting-repaired-shards.md) | A new holder confirms the move with a validator, and quotas count organizations. | Holds |
+
+## Audit
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [60 Audit bundle](60-audit-bundle.md) | A bundle has the state at a round's opening and every block up to its end. | Revised by [134](134-retractions-in-exports.md) (later retractions), [102](102-layers-and-one-executor.md) (the executor) |
+| [61 Canonical exports](61-canonical-exports.md) | Each file of an export must equal the canonical encoding of its value. | Holds |
+| [62 Replay speed](62-replay-speed.md) | Threads hash whole files while processes compute ranges, in one pass. | Revised by [87](87-live-replay.md) (live replays) |
+| [87 Live replay](87-live-replay.md) | Each worker reads whole updates from the cluster and adds them to shared sums. | Holds |
+| [63 Ledger audit and impact](63-ledger-audit-and-impact.md) | A ledger audit keeps its tables in a temporary SQLite file, and `audit impact` reads only each round's last record. | Holds |
+| [134 Retractions in exports](134-retractions-in-exports.md) | The state has a hash chain of revocations and the list of rollbacks. | Holds |
+
+## Adapters and training
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [41 Reading adapters](41-reading-adapters.md) | An adapter is copied once into the payload, and the copy is checked. | Holds |
+| [43 Training integrations](43-training-integrations.md) | The payload is written to the home before it is signed, so a restart resends the same bytes. | Revised by [110](110-copies-of-the-weights.md) (optimizers), [112](112-resuming-within-a-round.md) (checkpoints) |
+| [110 Copies of the weights](110-copies-of-the-weights.md) | Three checks by value detect an optimizer that would write old weights back. | Holds |
+| [111 Untrained rounds](111-untrained-rounds.md) | A round extends until a step has a usable gradient and the weights have changed. | Holds |
+| [112 Resuming within a round](112-resuming-within-a-round.md) | A checkpoint's adapter is kept if its round and parent are current. | Holds |
+| [113 Flower clients that ignore the model](113-flower-clients-that-ignore-the-model.md) | A suspect client trains once more, from an offset parent. | Holds |
+| [114 Initializers of model 0](114-initializers-of-model-0.md) | Founding accepts only the initializers on an allow-list. | Holds |
+| [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Holds |
+
+## Commands and operation
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [49 Local cluster](49-local-cluster.md) | One importer per role forks the servers, and POSIX locks show which ones run. | Holds |
+| [54 `cluster start`](54-cluster-start-follows-the-ledger.md) | The command takes the list of processes from the ledger or from cached heads. | Holds |
+| [50 Demo](50-demo.md) | At most 8 members submit at a time, and a float64 computation checks each model. | Holds |
+| [51 Monitoring](51-monitoring.md) | One monitor per member queries the servers, and renders its page without scripts. | Holds |
+| [52 Command start-up](52-command-start-up.md) | Commands import their dependencies late, and use no huge pages. | Revised by [97](97-command-times.md) (the figures) |
+| [97 Command times](97-command-times.md) | A thread touches a submission's buffers before they are needed. | Holds |
+| [53 Checking arguments](53-checking-arguments.md) | One decorator checks the API's arguments against their annotations. | Holds |
+| [121 Versions and containers](121-versions-and-containers.md) | CI tests the lowest declared versions, and pools follow the cgroup's limits. | Holds |
+
+## Performance measurements
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [148 Test network](148-test-network.md) | Each member gets a network namespace with link limits, and relays add delay and loss. | Holds |
+| [149 Benchmark traffic](149-benchmark-traffic-and-floors.md) | The default traffic has unequal norms, late arrivals, a revocation and readers. Each figure has a floor. | Holds |
+| [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
+| [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
+| [09 What bounds a round](09-what-bounds-a-round.md) | The disk bounds a burst, so the roofline is measured in the same run. | Holds |
+| [78 Synthetic year](78-synthetic-year.md) | Workers write a year of history directly into a stopped cluster. | Holds |
+| [79 Cost of history](79-cost-of-history.md) | A year of history does not slow a round or a restart. | Revised by [15](15-relocations-and-rounds.md) (relocations), [16](16-latency-over-many-rounds.md) (the rise in latency) |
+| [16 Latency over many rounds](16-latency-over-many-rounds.md) | The rise followed the host's steal time, so the soak has a control cluster. | Holds |
+| [80 Rounds on separate machines](80-rounds-on-separate-machines.md) | Both switches stay off. The time to saved missed its target. | Revised by [39](39-final-figures-on-separate-machines.md) (the figures) |
+| [83 100 machines](83-one-hundred-machines.md) | The model's holders and the aggregators' links limit larger consortia. | Revised by [36](36-model-mirrors.md) |
+| [39 Later rounds on separate machines](39-final-figures-on-separate-machines.md) | Rounds met their targets, and repair missed its goal of 2 hours. | Holds for release 0.1 |
+| [98 Figures of release 0.1](98-final-figures.md) | Ratios that did not repeat count as missed targets. | Holds for release 0.1 |
+
+## Tests
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [55 Simulator](55-simulator-design.md) | A seed generates a scenario for the real replica, and planted bugs show that the checks can fail. | Revised by [146](146-lying-members-in-the-simulator.md) |
+| [146 Lying members in the simulator](146-lying-members-in-the-simulator.md) | Seeds add honest maintenance tasks and members that misuse records. | Holds |
+| [70 History checker](70-history-checker.md) | Each answer is an interval of ledger prefixes, so the check needs no search. | Revised by [94](94-review-of-the-checker.md) (stricter checks) |
+| [74 Faulty parties](74-faulty-parties.md) | A faulty server is the real one, changed in its own process, and each fault must take effect. | Revised by [163](163-seams-for-faults.md) |
+| [163 Seams for faults](163-seams-for-faults.md) | Tests set up faults through public names and clock parameters. | Holds |
+| [93 Compatibility fixture](93-compatibility-fixture.md) | Each release's files are archived, and a test starts servers on them at a fixed address. | Holds |
+| [71 Checker findings](71-checker-findings.md) | The first runs found two bugs in the product and three in the checker. | Holds for release 0.1 |
+| [72 Power loss on separate machines](72-separate-machines.md) | Power losses and partitions on 40 machines lost nothing. | Revised by [94](94-review-of-the-checker.md) (two checks did not run), [37](37-silent-region.md) (silent regions) |
+| [95 Check of every promise](95-final-check.md) | No check failed before the speed work. | Superseded by [99](99-final-check-after-the-speed-work.md) |
+| [99 Check after the speed work](99-final-check-after-the-speed-work.md) | No check failed on fdfe492. The long runs had no lying party. | Holds for release 0.1 |
+
+## Reviews and structure
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [19 Review of speed and repair](19-review-of-the-speed-and-repair-changes.md) | Code must not assume that config changes are rare, because any member can make them. | Revised by [101](101-ledger-version-2.md) (limits), [124](124-spare-copies.md) (voided shards) |
+| [85 Unknown outcomes](85-unknown-outcomes.md) | A test accepts an input without a certificate only with the fingerprint that an inactive member sent. | Holds |
+| [90 Library assumptions](90-library-assumptions.md) | Six assumptions about libraries were wrong, and were fixed. | Revised by [114](114-initializers-of-model-0.md) (initializers) |
+| [91 Design review](91-design-review.md) | Duplicate logic was merged. Retry loops and the two hedging loops stay separate. | Revised by [102](102-layers-and-one-executor.md) (the layout) |
+| [92 Caveats](92-caveats.md) | Three caveats covered for a wrong result, a loss or a leak, and were fixed. | Revised by [117](117-limits-per-organization.md) (buffers), [128](128-who-may-repair.md) (former readers) |
+| [94 Review of the checker](94-review-of-the-checker.md) | The checker also judges calls that never end, and every reason for an exclusion but `unreadable`. | Holds |
+| [96 Following the docs](96-following-the-docs.md) | Seven problems of a new user were fixed, among them a `min_updates` of 1 after a suspension. | Revised by [53](53-checking-arguments.md) (argument types), [140](140-exposed-updates.md) (`min_updates`) |
+| [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Holds |
+| [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |
+| [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
