@@ -118,6 +118,16 @@ def test_start_follows_governance(create_cluster):
     assert cluster.run_round().round_number == 1
 
 
+def test_start_follows_governance_while_the_auditor_is_suspended(cluster):
+    execute_proposal(cluster, "--suspend", "auditor-0")
+    address = f"127.0.0.1:{cluster.spare_ports[0]}"
+    added = cluster.run_cli("governance", "add-node", address, home="member-00")["node"]
+    assert run_cli("cluster", "start", cluster.directory, "--timeout", 60, "--json").json["started"] == [
+        added
+    ]
+    assert {item["state"] for item in get_processes(cluster.directory).values()} == {"ready"}
+
+
 def test_start_names_a_port_that_is_in_use(create_cluster):
     cluster, name = create_cluster(start=False), "member-02-storage-0"
     (process,) = cluster.select_processes([name])

@@ -12,9 +12,10 @@ from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 
-from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import GetStatus, Status
+from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
 from fedvault.local_cluster.directory import ClusterDirectory, Process
 from fedvault.local_cluster.ports import is_port_free
@@ -74,14 +75,25 @@ def spawn_processes(
     return [name for names in names_by_role.values() for name in names]
 
 
+def create_connection_pool(cluster: ClusterDirectory) -> ConnectionPool:
+    """Connect as the cluster's auditor, or as a member once governance has suspended or removed that."""
+    auditor = Home(cluster.auditor_home)
+
+    def load_keys() -> list[SigningKey]:
+        keys: list[SigningKey] = []
+        for member in dict.fromkeys(process.member for process in cluster.read_processes()):
+            with suppress(InvalidInputError):
+                keys.append(Home(cluster.get_member_home(member)).load_signing_key("client"))
+        return keys + auditor.load_signing_keys("client")
+
+    return ConnectionPool(auditor.load_signing_key("client"), load_keys=load_keys)
+
+
 class StatusProbe:
-    """Asks running processes for their status, as the cluster's auditor."""
+    """Asks running processes for their status."""
 
     def __init__(self, cluster: ClusterDirectory) -> None:
-        home = Home(cluster.auditor_home)
-        self._pool = ConnectionPool(
-            home.load_signing_key("client"), load_keys=lambda: home.load_signing_keys("client")
-        )
+        self._pool = create_connection_pool(cluster)
 
     async def fetch_status(self, process: Process, timeout: float = STATUS_TIMEOUT_SECONDS) -> Status | None:
         # The key is not pinned because it may be in rotation. Another consortium's server refuses our key.

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from fedvault.formats.config import Config, compute_quorum
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import list_endpoints
+from fedvault.local_cluster.control import create_connection_pool
 from fedvault.local_cluster.creation import list_processes
 from fedvault.local_cluster.directory import ClusterDirectory, Process
-from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import parse_address
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.status_probes import fetch_head
@@ -22,7 +22,7 @@ MAX_CACHE_FILE_COUNT = 8
 async def _fetch_config(cluster: ClusterDirectory, processes: Sequence[Process]) -> Config:
     """Ask the validators if a quorum is running. Otherwise return the latest config that was cached."""
     home = Home(cluster.auditor_home)
-    pool = ConnectionPool(home.load_signing_key("client"), load_keys=lambda: home.load_signing_keys("client"))
+    pool = create_connection_pool(cluster)
     ledger = LedgerClient(home.genesis, pool, home.name, home.directory / "cache" / "head")
     paths = sorted(cluster.directory.glob("data/*/head"), key=lambda path: -path.stat().st_mtime)
     heads = [LedgerClient(home.genesis, pool, home.name, path).head for path in paths[:MAX_CACHE_FILE_COUNT]]
