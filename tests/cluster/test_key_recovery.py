@@ -6,8 +6,10 @@ import pytest
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from tests.cluster.governance_support import execute_proposal, read_shard
-from tests.cluster.harness import run_cli
+from fedvault.governance import own_keys
+from fedvault.runtime.tasks import gather_all
+from tests.cluster.governance_support import execute_proposal, read_head, read_shard
+from tests.cluster.harness import TIMEOUT, run_cli
 
 
 def test_admin_key_stays_usable_after_the_client_key_moves_to_another_machine(cluster, tmp_path):
@@ -54,3 +56,16 @@ def test_one_vote_recovers_a_lost_home(cluster):
     model = cluster.run_round()
     assert len(model.manifest.inputs) == 4
     assert cluster.get_client("member-03").get_model().fingerprint == model.fingerprint
+
+
+def test_concurrent_changes_of_one_member_both_take_effect(cluster):
+    name = "member-01"
+    client, before = cluster.get_client(name), cluster.genesis.config.members_by_name[name]
+    changes = [
+        own_keys.disable_submit_key(client.session),
+        own_keys.rotate_keys(client.session, {"decryption": None}),
+    ]
+    client.run(gather_all(changes), TIMEOUT)
+    after = read_head(cluster).config.members_by_name[name]
+    assert after.submit_key is None
+    assert after.decryption_key != before.decryption_key

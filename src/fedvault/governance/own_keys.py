@@ -125,7 +125,13 @@ async def submit_edits(session: Session, entry: Organization, edits: Sequence[fo
     value = (entry.name, entry.sequence, decode_typed(encode(edits), formats.Edits))
     key = session.home.load_signing_key("admin", entry.admin_key)
     record = formats.EditRecord(*value, key.sign(Tag.EDIT, session.genesis.consortium_id, value))
-    return (await session.ledger.submit_record(record)).ledger_index
+    try:
+        return (await session.ledger.submit_record(record)).ledger_index
+    except RefusedError as error:
+        if error.code != "replay" or (latest := await _read_own_entry(session)).sequence == entry.sequence:
+            raise
+    # Another change of this organization took the sequence number.
+    return await submit_edits(session, latest, edits)
 
 
 async def list_keys(session: Session) -> list[KeyStatus]:
