@@ -5,24 +5,40 @@ import shutil
 import pytest
 
 from fedvault import Client, RefusedError, UnavailableError
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import TIMEOUT, run_cli
 
 MEMBER = "member-03"
+
+
+def submit_during_outage(cluster, update):
+    stopped = cluster.list_names("storage")[:3]
+    cluster.kill(*stopped)
+    with pytest.raises(UnavailableError):
+        cluster.get_client(MEMBER).submit_update(update, 1, timeout=5)
+    cluster.start(*stopped)
 
 
 def test_second_update_from_a_restored_home_is_refused_without_evidence(cluster, tmp_path):
     backup = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "backup")
     first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
-    stopped = cluster.list_names("storage")[:3]
-    cluster.kill(*stopped)
-    with pytest.raises(UnavailableError):
-        cluster.get_client(MEMBER).submit_update(first, 1, timeout=5)
-    cluster.start(*stopped)
+    submit_during_outage(cluster, first)
     with Client(backup) as restored, pytest.raises(RefusedError, match="another copy") as caught:
         restored.submit_update(second, 1, timeout=TIMEOUT)
     assert caught.value.code == "conflict"
     assert len(cluster.run_round().manifest.inputs) == 4
     assert cluster.get_client().list_evidence() == []
+
+
+def test_restored_home_submits_the_reserved_update_after_a_refusal(cluster, tmp_path):
+    backup = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "backup")
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    submit_during_outage(cluster, first)
+    with Client(backup) as restored:
+        with pytest.raises(RefusedError, match="another copy"):
+            restored.submit_update(second, 1, timeout=TIMEOUT)
+        certificate = restored.submit_update(first, 1, timeout=TIMEOUT)
+    (signed,) = run_cli("audit", "signatures", "--member", MEMBER, "--home", backup, "--json").json
+    assert (signed["fingerprint"], signed["is_from_home"]) == (certificate.fingerprint, True)
 
 
 def test_restored_home_does_not_deny_the_updates_that_it_has_no_record_of(cluster):

@@ -134,3 +134,11 @@ def test_update_of_an_abandoned_model_is_refused_in_a_later_round(cluster):
     execute_proposal(cluster, "--rollback", 0)
     assert cluster.run_round().next_round == 4
     assert_refused_as_abandoned(cluster.get_client(POISONER), cluster.create_update(POISONER, 2, abandoned))
+
+
+def test_reinstated_member_is_told_its_first_round(cluster):
+    execute_proposal(cluster, "--suspend", POISONER, "--rollback", 0)
+    execute_proposal(cluster, "--reinstate", POISONER)
+    with pytest.raises(RefusedError, match="submits from round 3") as caught:
+        cluster.get_client(POISONER).submit_update(cluster.create_update(POISONER, 2), 2, timeout=TIMEOUT)
+    assert caught.value.code == "unauthorized"

@@ -21,7 +21,7 @@ from fedvault.formats.round_records import EvidenceRecord, Revocation, Revocatio
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
 from fedvault.formats.statements import SignedStatement, Statement, sign_statement
-from fedvault.home.signing_log import read_reserved_fingerprint, reserve_round
+from fedvault.home.signing_log import read_reserved_fingerprint, release_round, reserve_round
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger import authorization
 from fedvault.ledger.retractions import find_revocation_index
@@ -105,6 +105,7 @@ class _Submission:
             await upload.complete(self.ledger.head.config)
             set_stage("waiting for a quorum of validators to reserve the round", "no_quorum")
             if not await reservation:
+                release_round(self.session.home, self.round_number, self.fingerprint)
                 return None
         proof = await certify_blob(self.ledger, upload, self._create_record)
         return results.Certificate.from_statement(signed.statement, proof.ledger_index)
@@ -128,8 +129,12 @@ class _Submission:
     def _check_permission(self, head: Head) -> None:
         """Raise RefusedError unless the member may submit in the round at `head`."""
         authorization.check_round_open(head.state.round, self.round_number)
-        head.round_config.get_active_member(self.member)
         _load_submit_key(self.session, head)
+        if self.member not in head.round_config.active_members:
+            raise RefusedError(
+                f"{self.member!r} was not an active member when round {self.round_number} opened, "
+                f"and submits from round {self.round_number + 1}"
+            )
         self.session.check_client_key()
 
     async def _check_ledger(self) -> results.Certificate | None:
@@ -284,7 +289,7 @@ class _Submission:
             return certificate
         raise RefusedError(
             f"another copy of the submit key of {self.member!r} has begun to submit another update to round "
-            f"{self.round_number}; let that submission finish, or wait for the next round",
+            f"{self.round_number}; submit that adapter, or wait for the next round",
             "conflict",
         )
 

@@ -1,5 +1,6 @@
 """The fingerprint that a home has signed for each round, so that a user's mistake never becomes evidence."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from fedvault.errors import DurabilityError, InvalidInputError
@@ -12,8 +13,9 @@ def _get_path(home: Home, round_number: int) -> Path:
 
 
 def read_reserved_fingerprint(home: Home, round_number: int) -> str | None:
-    path = _get_path(home, round_number)
-    return path.read_text().strip() if path.exists() else None
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return _get_path(home, round_number).read_text().strip()
+    return None
 
 
 def reserve_round(home: Home, round_number: int, fingerprint: bytes) -> str:
@@ -31,4 +33,13 @@ def reserve_round(home: Home, round_number: int, fingerprint: bytes) -> str:
         raise InvalidInputError(
             f"cannot record the fingerprint in {path}, so nothing was signed: {error}"
         ) from error
-    return path.read_text().strip()
+    reserved = read_reserved_fingerprint(home, round_number)
+    # Another process may have released the round meanwhile.
+    return reserve_round(home, round_number, fingerprint) if reserved is None else reserved
+
+
+def release_round(home: Home, round_number: int, fingerprint: bytes) -> None:
+    """Delete the record of a `fingerprint` that the validators refuse, so that another can follow."""
+    with suppress(OSError):
+        if read_reserved_fingerprint(home, round_number) == fingerprint.hex():
+            _get_path(home, round_number).unlink()
