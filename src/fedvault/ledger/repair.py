@@ -33,6 +33,8 @@ from fedvault.ledger.transition import Transition
 # A member takes no more shards of a blob once this many, times `member_cap`, have moved off its nodes.
 # Otherwise it could drain and reinstate its nodes in turn, and have every shard relocated each time.
 MAX_DEPARTURES_PER_SLOT = 4
+# The limit while no member below the first has a slot. Disk replacements reach that in a small consortium.
+MAX_FORCED_DEPARTURES_PER_SLOT = 32
 
 
 def get_node_owner(config: Config, node_id: int) -> Member:
@@ -119,23 +121,42 @@ def select_new_holder(
     return next(iter(select_nodes(config, config.storage, others, candidates, 1)), None)
 
 
+def find_recipient(config: Config, entry: BlobEntry, excluded_members: set[str]) -> str | None:
+    """Return a member outside `excluded_members` that can take one of the shards that have to move."""
+    candidates = [
+        node_id
+        for node_id, node in config.nodes.items()
+        if node.state == "active" and config.node_owners[node_id].name not in excluded_members
+    ]
+    for shard_index in find_movable_shards(config, entry):
+        if (node_id := select_new_holder(config, entry.holders, shard_index, candidates)) is not None:
+            return config.node_owners[node_id].name
+    return None
+
+
 def find_exhausted_members(config: Config, entry: BlobEntry) -> set[str]:
     """Return the members that have given up too many of the blob's shards to take another."""
     counts = Counter(config.node_owners[node_id].name for node_id in entry.former_holders)
-    return {
-        name for name, count in counts.items() if count >= MAX_DEPARTURES_PER_SLOT * config.storage.member_cap
-    }
+
+    def select_members(limit: int) -> set[str]:
+        return {name for name, count in counts.items() if count >= limit * config.storage.member_cap}
+
+    exhausted = select_members(MAX_DEPARTURES_PER_SLOT)
+    if exhausted and not find_recipient(config, entry, exhausted):
+        return select_members(MAX_FORCED_DEPARTURES_PER_SLOT)
+    return exhausted
 
 
 def find_excluded_members(config: Config, entry: BlobEntry, repairer_id: int) -> set[str]:
     """Return the members to whose nodes that repairer may move no shard of the blob.
 
-    A receipt proves no transfer, so the repairer's own member is excluded. The exception is a member that has
-    every repairer: the blob cannot be rebuilt without it, and nobody else could fill its slots.
+    A receipt proves no transfer, so the repairer's own member is excluded. The exceptions are a member that
+    has every repairer, and one that would depend on a single member for every other repairer and slot.
     """
     excluded, own_member = find_exhausted_members(config, entry), config.node_owners[repairer_id].name
     repairers = select_repairers(config, entry, find_movable_shards(config, entry))
-    if any(config.node_owners[node_id].name != own_member for node_id in repairers):
+    others = {config.node_owners[node_id].name for node_id in repairers} - {own_member}
+    if len(others) > 1 or (others and find_recipient(config, entry, {own_member, *others, *excluded})):
         excluded.add(own_member)
     return excluded
 

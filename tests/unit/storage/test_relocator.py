@@ -70,3 +70,17 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
     holders = [get_entry(ledger, 2, member).holders for member in members]
     assert holders == [(0, 2, 5, 10)] + [(0, 2, 8, 10)] * 5
     assert not relocator.pending
+
+
+def test_member_whose_node_did_not_take_a_shard_is_tried_after_the_others():
+    """Otherwise a member with many nodes that time out could use up the attempts of every retry."""
+    consortium = Consortium(6)
+    ledger = consortium.create_ledger()
+    members = list(ledger.head.config.active_members)
+    for member in members:
+        consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, member, [0, 2, 4]))
+    consortium.commit(ledger, create_state_record(consortium, ledger.head, 4, "lost"))
+    node = SimpleNamespace(node_id=0, consortium_id=consortium.consortium_id, replica=ledger.head)
+    relocator = Relocator(node, NodeHealth())
+    for member in members:
+        assert relocator.plan_moves(get_entry(ledger, 1, member), failed_nodes=[6, 8, 10]) == {2: 5}

@@ -7,7 +7,7 @@ from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger import health
 from fedvault.ledger.budgets import CONFIG_CHANGES
-from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT
+from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT, MAX_FORCED_DEPARTURES_PER_SLOT
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium, get_key
 from tests.support.repair import (
@@ -178,6 +178,27 @@ def test_shard_cannot_alternate_between_two_nodes_forever(store, other_node_id, 
             store.set_state(holder, "active")
     assert len(store.entry.former_holders) == expected_count
     store.commit(store.create_relocation((0, 8)))
+
+
+def test_member_that_has_replaced_many_disks_takes_a_shard_for_which_no_other_has_a_slot(store):
+    for node_id in range(6, 16):
+        store.set_state(node_id, "lost")
+    with pytest.raises(RefusedError, match="may not move"):
+        for _ in range(MAX_FORCED_DEPARTURES_PER_SLOT + 1):
+            holder = store.entry.holders[0]
+            store.set_state(holder, "lost")
+            store.commit(store.create_relocation((0, 1 - holder)))
+            store.set_state(holder, "active")
+    assert len(store.entry.former_holders) == MAX_FORCED_DEPARTURES_PER_SLOT
+
+
+def test_holder_moves_a_shard_to_its_own_member_if_the_repair_would_depend_on_one_other():
+    store = Store(member_cap=2, region_cap=2)
+    for node_id in (0, 1, *range(6, 16)):
+        store.set_state(node_id, "lost")
+    # member-02 has the only other repairer and the only other slot, and can refuse both.
+    store.commit(store.create_relocation((0, 3), repairer_id=2))
+    assert store.entry.holders == (3, 2, 4)
 
 
 def test_reinstatement_voids_a_pending_move(store):

@@ -52,6 +52,9 @@ class Relocator:
             if node_id not in failed_nodes and config.node_owners[node_id].name not in excluded
         ]
         ranking.sort(key=lambda node_id: self._health.is_suspect(config.nodes[node_id].endpoint))
+        # One member can have more nodes that time out than `relocate` has attempts.
+        failed_members = [config.node_owners[node_id].name for node_id in failed_nodes]
+        ranking.sort(key=lambda node_id: failed_members.count(config.node_owners[node_id].name))
         entry = repair.apply_moves(config, entry, done)
         holders, targets = list(entry.holders), {}
         for index in repair.find_movable_shards(config, entry):

@@ -29,28 +29,19 @@ PROBE_INTERVAL_SECONDS = 5.0
 PROBE_COST_BYTES = 2**20
 
 
-def _find_sole_recipient(config: Config, entry: BlobEntry, shard_index: int) -> str | None:
-    """Return the member that alone has a node to which the shard can move, if there is exactly one."""
-
-    def find_recipient(excluded: set[str]) -> str | None:
-        candidates = (
-            node_id
-            for node_id, node in config.nodes.items()
-            if node.state == "active" and config.node_owners[node_id].name not in excluded
-        )
-        node_id = repair.select_new_holder(config, entry.holders, shard_index, candidates)
-        return None if node_id is None else config.node_owners[node_id].name
-
+def _find_sole_recipient(config: Config, entry: BlobEntry) -> str | None:
+    """Return the member that alone has a node to which a shard can move, if there is exactly one."""
     exhausted = repair.find_exhausted_members(config, entry)
-    recipient = find_recipient(exhausted)
-    return recipient if recipient and not find_recipient({*exhausted, recipient}) else None
+    recipient = repair.find_recipient(config, entry, exhausted)
+    is_sole = recipient and not repair.find_recipient(config, entry, {*exhausted, recipient})
+    return recipient if is_sole else None
 
 
 def order_repairers(config: Config, entry: BlobEntry) -> list[int]:
     """Return the repairers by priority. None can move a shard to its own member, so that may come last."""
     if not (shard_indexes := repair.find_movable_shards(config, entry)):
         return []
-    recipient = _find_sole_recipient(config, entry, shard_indexes[0])
+    recipient = _find_sole_recipient(config, entry)
     repairers = select_repairers(config, entry, shard_indexes)
     return sorted(repairers, key=lambda node_id: config.node_owners[node_id].name == recipient)
 

@@ -62,7 +62,8 @@ class Restorer:
     async def obtain_own_shard(self, assignment: Assignment) -> ShardImage:
         """Return the verified shard of `assignment`, from the first repairer that can rebuild it.
 
-        Raise InvalidBlobError if every repairer finds the encoding invalid, and otherwise UnavailableError.
+        Raise InvalidBlobError if all repairers, of at least two members, find the encoding invalid, and
+        otherwise UnavailableError.
         """
         config, header = self._node.replica.config, assignment.entry.blob.header
 
@@ -80,7 +81,8 @@ class Restorer:
                 return await self._request_shard(assignment, repairer_id)
             except FedvaultError as error:
                 errors.append(error)
-        if errors and all(isinstance(error, IntegrityError) for error in errors):
+        members = {config.node_owners[node_id].name for node_id in repairers}
+        if len(members) > 1 and all(isinstance(error, IntegrityError) for error in errors):
             raise InvalidBlobError(f"the shards of {description} are not a valid encoding for any repairer")
         cause = f"; last failure: {errors[-1]}" if errors else ""
         raise UnavailableError(f"none of the {len(repairers)} repairers of {description} succeeded{cause}")

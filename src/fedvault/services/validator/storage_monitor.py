@@ -38,11 +38,14 @@ logger = logging.getLogger(__name__)
 
 @dataclass(slots=True)
 class _Watch:
-    """A reported node. `is_overdue` says that it has been at fault long enough."""
+    """A reported node. Once it has been at fault long enough, `overdue_sequence` is that of its LossClaim.
+
+    A reinstatement changes that sequence, so a vote after it needs another failed check.
+    """
 
     check: NodeCheck
     is_collector: bool = False
-    is_overdue: bool = False
+    overdue_sequence: int | None = None
 
 
 class StorageMonitor:
@@ -87,28 +90,32 @@ class StorageMonitor:
             task.add_done_callback(self._tasks.discard)
         watch.check.add_report(peer.organization, report.blob)
         watch.is_collector |= peer.role == "storage"
-        if not watch.is_overdue:
+        if watch.overdue_sequence != claim.sequence:
             return None
         return LossVote(claim, self._key.sign(Tag.NODE_LOSS, self._consortium_id, claim))
 
     async def _probe_while_at_fault(self, node_id: int, watch: _Watch) -> None:
         """Raise RefusedError once the node is declared lost, or may not be declared lost."""
         failed_seconds, last_failure_time, announced_reports = 0.0, None, list[ReportNode]()
-        while await watch.check.is_at_fault():
-            claim, config = self._create_claim(node_id), self._ledger.head.config
+        while True:
+            claim = self._create_claim(node_id)
+            if not await watch.check.is_at_fault():
+                break
+            config = self._ledger.head.config
             interval, now = compute_probe_interval(config), time.monotonic()
             # Time for which this process was suspended is no evidence about the node.
             failed_seconds += min(now - (last_failure_time or now), interval + PROBE_TIMEOUT_SECONDS)
             last_failure_time = now
-            watch.is_overdue = failed_seconds >= config.storage.lost_after_seconds
+            is_overdue = failed_seconds >= config.storage.lost_after_seconds
+            watch.overdue_sequence = claim.sequence if is_overdue else None
             names = watch.check.failed_blobs
             reports = [ReportNode(node_id, name) for name in names] or [ReportNode(node_id, None)]
-            if watch.is_collector and (watch.is_overdue or reports != announced_reports):
+            if watch.is_collector and (is_overdue or reports != announced_reports):
                 announced_reports = reports
                 for report in reports:
                     await self._collect_votes(report, claim)
             await asyncio.sleep(interval)
-        watch.is_overdue = False
+        watch.overdue_sequence = None
 
     async def _watch_node(self, node_id: int, watch: _Watch) -> None:
         """Check the node at most once an interval, however often it is reported."""

@@ -1,0 +1,39 @@
+"""A node stops retrying a damaged shard only if the repairers of two members call its blob invalid."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from fedvault.errors import IntegrityError, UnavailableError
+from fedvault.formats.blobs import Blob, BlobHeader, Code
+from fedvault.formats.state import BlobEntry
+from fedvault.runtime.buffers import BufferPool
+from fedvault.services.storage.assignments import Assignment
+from fedvault.services.storage.restoration import Restorer
+from fedvault.shards.errors import InvalidBlobError
+from tests.support.consortium import Consortium, get_key
+from tests.support.repair import create_state_record
+
+BLOB = Blob(BlobHeader(1, "member-00", 192, Code(2, 1)), bytes(32))
+ASSIGNMENT = Assignment(BlobEntry(0, bytes(32), BLOB, (0, 2, 4), (0,) * 3), 0, True, 0)
+
+
+@pytest.mark.parametrize(("lost_nodes", "expected"), [([], InvalidBlobError), ([4], UnavailableError)])
+def test_one_members_claim_of_an_invalid_encoding_is_retried(lost_nodes, expected):
+    async def claim_invalid_encoding(*arguments, **options):
+        raise IntegrityError("not a valid encoding")
+
+    consortium = Consortium(4)
+    ledger = consortium.create_ledger()
+    for node_id in lost_nodes:
+        consortium.commit(ledger, create_state_record(consortium, ledger.head, node_id, "lost"))
+    node = SimpleNamespace(
+        key=get_key("member-00", "storage-0"),
+        consortium_id=consortium.consortium_id,
+        replica=ledger.head,
+        files=SimpleNamespace(buffers=BufferPool(0)),
+        pool=SimpleNamespace(call=claim_invalid_encoding),
+    )
+    with pytest.raises(expected):
+        asyncio.run(Restorer(node, None).obtain_own_shard(ASSIGNMENT))
