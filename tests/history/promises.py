@@ -184,6 +184,9 @@ def check_models(reference):
         is_rolled_back = number in reference.restored_rounds and state["model"] is None
         if number and state["state"] == "ended" and not is_rolled_back:
             yield from (f"round {number}: {text}" for text in _check_model(reference, number, state, genesis))
+    for event in reference.select("audit"):
+        if not event.succeeded:
+            yield f"the bundle does not verify: {event}"
 
 
 def check_quorum(reference, clock_skew):

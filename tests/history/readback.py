@@ -1,11 +1,14 @@
 """The final reads, after the faults and the load have ended: the whole ledger, every blob and every disk."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from msgspec.structs import asdict
 
 from fedvault import Client
+from tests.cluster.harness import run_cli
 from tests.history.payloads import PayloadStore, encode_payload, list_markers
 from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
@@ -64,6 +67,23 @@ def read_back(auditor_home, history_directory, lying_members=()):
             read_count = len(log)
             recorder.list_evidence()
             list(executor.map(lambda number: _read_round(recorder, store, number), sorted(numbers)))
+
+
+def audit_rounds(auditor_home, history_directory):
+    """Export and verify all ended rounds in one bundle, and alone each round that follows a rollback."""
+    with Client(auditor_home) as client:
+        state = client.run(client.session.ledger.read_barrier(), READ_TIMEOUT_SECONDS).state
+    last_round, writer = state.round.number - 1, HistoryWriter(history_directory, "audit")
+    following = [item.ended_round + 1 for item in state.rollbacks if item.ended_round < last_round]
+
+    def verify_bundle(first, last):
+        with TemporaryDirectory(dir=history_directory) as directory:
+            bundle, rounds = Path(directory) / "bundle", ("--round", first, "--last-round", last)
+            run_cli("audit", "export", *rounds, "--output", bundle, "--home", auditor_home)
+            run_cli("audit", "verify", bundle, "--genesis", Path(auditor_home) / "genesis.json")
+
+    for rounds in [(0, last_round), *zip(following, following, strict=True)]:
+        writer.record_call("audit", {"rounds": rounds}, partial(verify_bundle, *rounds), str)
 
 
 def scan_disks(home, history_directory, data_directories):

@@ -10,7 +10,7 @@ from tests.cluster.harness import run_cluster
 from tests.history.faults import FaultInjector
 from tests.history.lying_system import LyingSystem
 from tests.history.proxy import run_proxies
-from tests.history.readback import read_back, scan_disks
+from tests.history.readback import audit_rounds, read_back, scan_disks
 from tests.history.system import System
 
 LAYOUT = {
@@ -113,6 +113,7 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             nodes = [name for name in nodes if not system.is_lying(name)]
             system.kill_processes(generator.sample(nodes, injector.damage_limits["storage"]))
             read_back(cluster.auditor_home, history_directory, system.lying_members)
+            audit_rounds(cluster.auditor_home, history_directory)
             names = [name for name, process in system.processes.items() if process.role != "aggregator"]
             scan_disks(cluster.auditor_home, history_directory, map(cluster.get_data_directory, names))
         finally:

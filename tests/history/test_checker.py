@@ -136,6 +136,10 @@ def exclude_well_formed_payload(history):
     history.get_final_round(1)["excluded"][0]["reason"] = "corrupt_payload"
 
 
+def fail_audit(history):
+    history.events.append(Event("audit", "audit", {}, 0, 1, error="exception"))
+
+
 def save_without_quorum(history):
     saved = history.find("submit", round=2)
     history.events.append(Event("injector", "no_quorum", {}, saved.start - 1, saved.end + 1))
@@ -230,6 +234,7 @@ CORRUPTIONS = {
         skip_clipping,
         exclude_for_wrong_reason,
         exclude_well_formed_payload,
+        fail_audit,
     ],
     "quorum": [save_without_quorum],
     "authenticity": [forge_update, forge_revocation],
