@@ -10,7 +10,7 @@ from fedvault.client import storage_admin
 from fedvault.client.blob_reads import find_certified
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.config import GROUPS, WrappedSecret
+from fedvault.formats.config import WrappedSecret
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import KeyGenerationRecord, SecretShare, SecretSharesRecord
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
@@ -18,13 +18,14 @@ from fedvault.formats.statements import MemberSignature
 from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
 from fedvault.governance import own_keys, proposals
 from fedvault.ledger.group_keys import build_confirmation
-from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.readers import list_reader_keys, list_readers
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import build_group_key
 
 LIE_TIMEOUT_SECONDS = 3.0
 MEAN_INTERVAL_SECONDS = 0.7
+POLL_SECONDS = 0.02
 LIE_WEIGHTS = {
     "propose_generation": 6,
     "submit_withheld_generation": 3,
@@ -36,6 +37,12 @@ LIE_WEIGHTS = {
     "change_node_state": 2,
     "propose_suspension": 1,
 }
+
+
+async def _call_servers(pool, endpoints, request, response_type):
+    """Return each server's reply or error."""
+    calls = (pool.call(endpoint, request, response_type, timeout=1.0) for endpoint in endpoints)
+    return await asyncio.gather(*calls, return_exceptions=True)
 
 
 class LyingKeys:
@@ -53,7 +60,7 @@ class LyingKeys:
 
     def send_lie(self, kind):
         async def send():
-            await getattr(self, f"_{kind}")(await self.ledger.read_barrier())
+            return await getattr(self, f"_{kind}")(await self.ledger.read_barrier())
 
         self.writer.record_call(
             "lie",
@@ -74,43 +81,39 @@ class LyingKeys:
         finally:
             await pool.close()
 
-    async def _call_servers(self, key_name, endpoints, request, response_type):
-        """Return each server's reply or error."""
-        async with self._open_pool(key_name) as pool:
-            calls = (pool.call(endpoint, request, response_type, timeout=1.0) for endpoint in endpoints)
-            return await asyncio.gather(*calls, return_exceptions=True)
+    def _create_generation(self, config):
+        """Honest aggregators rotate the last due group last. Half of the keys lock one reader out."""
+        current = [key for key in config.group_keys if key.needs_rotation][-1].key_id
+        key_id = replace(current, generation=current.generation + 1)
+        key = build_group_key(self.generator.randbytes(32), key_id, list_reader_keys(config, key_id.group))
+        self.chosen_keys.add(key.public_key)
+        wrapped = list(key.wrapped_secrets)
+        if self.generator.random() < 0.5:
+            index = self.generator.randrange(len(wrapped))
+            wrapped[index] = replace(wrapped[index], ciphertext=self.generator.randbytes(80))
+        return replace(key, wrapped_secrets=tuple(wrapped))
 
     async def _propose_generation(self, head):
-        """Race a rotation with a generation that may lock a reader out. Submit it, or withhold it."""
-        if not head.config.awaits_keys and self.generator.random() < 0.2:
-            await own_keys.rotate_keys(self.session, {"aggregator-decryption": None})
-            head = await self.ledger.read_barrier()
-        config, group = head.config, self.generator.choice(GROUPS)
-        current = config.get_group_key(group).key_id
-        key_id = replace(current, generation=current.generation + 1)
-        key = build_group_key(self.generator.randbytes(32), key_id, list_reader_keys(config, group))
-        self.chosen_keys.add(key.public_key)
-        if self.generator.random() < 0.5:
-            victim = self.generator.choice(key.wrapped_secrets)
-            invalid = replace(victim, ciphertext=self.generator.randbytes(len(victim.ciphertext)))
-            key = replace(
-                key,
-                wrapped_secrets=tuple(invalid if item is victim else item for item in key.wrapped_secrets),
-            )
-        others = {
-            name: item.endpoint for name, item in config.active_aggregators.items() if name != self.name
-        }
-        request = ConfirmGroupKey(key, head.header.height)
-        replies = await self._call_servers("aggregator", others.values(), request, bytes)
-        signatures = dict(zip(others, replies, strict=True))
+        """Race the next rotation, and submit or withhold the record."""
+        async with self._open_pool("aggregator") as pool:
+            await pool.connect_all(item.endpoint for item in head.config.active_aggregators.values())
+            while not head.config.awaits_keys:
+                head = await self.ledger.read_barrier()
+                await asyncio.sleep(POLL_SECONDS * (not head.config.awaits_keys))
+            config, key = head.config, self._create_generation(head.config)
+            names = [name for name in config.aggregators if name != self.name]
+            endpoints = [config.active_aggregators[name].endpoint for name in names]
+            replies = await _call_servers(pool, endpoints, ConfirmGroupKey(key, head.header.height), bytes)
+        signatures = dict(zip(names, replies, strict=True))
         value = build_confirmation(config, key)
         signatures[self.name] = self._sign_value("aggregator", Tag.KEY_GENERATION, value)
         signers = sorted(name for name, reply in signatures.items() if isinstance(reply, bytes))
         record = KeyGenerationRecord(key, tuple(MemberSignature(name, signatures[name]) for name in signers))
-        if self.generator.random() < 0.7:
-            await self.ledger.submit_record(record)
-        elif len(signers) >= config.aggregator_threshold:
+        if self.generator.random() < 0.3 and len(signers) >= config.aggregator_threshold:
             self.withheld_records.append(record)
+            return "withheld"
+        await self.ledger.submit_record(record)
+        return "committed"
 
     async def _submit_withheld_generation(self, head):
         if self.withheld_records:
@@ -129,9 +132,14 @@ class LyingKeys:
         await own_keys.rotate_keys(self.session, {key_name: None})
 
     async def _copy_decryption_key(self, head):
-        """Register another reader's key, then a new one of its own."""
+        """Register an honest reader's key, then a new one. An accomplice's would be a disclosure."""
         key_name = self.generator.choice(["decryption", "aggregator-decryption"])
-        copied = own_keys.NewKey(self.generator.choice(list_reader_keys(head.config, "models")), None)
+        honest_keys = [
+            reader.key
+            for reader in list_readers(head.config, "models")
+            if reader.role == "auditor" or reader.name.removesuffix("-aggregator") in self.honest_members
+        ]
+        copied = own_keys.NewKey(self.generator.choice(honest_keys), None)
         for new_key in (copied, None):
             await own_keys.rotate_keys(self.session, {key_name: new_key})
 
@@ -141,7 +149,8 @@ class LyingKeys:
         blob = BlobName(self.generator.randint(0, head.state.round.number), sender)
         request = ReportNode(self.generator.choice(victim.storage_nodes).node_id, blob)
         endpoints = [member.validator for member in head.config.validators]
-        await self._call_servers("storage-0", endpoints, request, LossVote | None)
+        async with self._open_pool("storage-0") as pool:
+            await _call_servers(pool, endpoints, request, LossVote | None)
 
     async def _forge_evidence(self, head):
         """Attach an honest party's signature from the previous round to a changed value."""

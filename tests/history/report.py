@@ -39,11 +39,13 @@ def format_report(events, violations):
         f"faults: {_format_counts(event.arguments['kind'] for event in reference.select('fault'))}",
     ]
     if reference.lying_members:
+        generations = [event.result for event in reference.select("lie") if event.result]
         behaviors = [name for event in reference.select("start_lying") for name in event.result]
         lines += [
             f"lying members: {', '.join(sorted(reference.lying_members))}",
             f"lying servers: {_format_counts(behaviors)}",
             f"lies: {_format_counts(event.arguments['kind'] for event in reference.select('lie'))}",
+            f"generations of lying members: {_format_counts(generations)}",
             f"changes: {_format_counts(event.arguments['kind'] for event in reference.select('change'))}",
         ]
     for operation in ("await_progress", "await_repair"):
