@@ -129,10 +129,12 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [34 Blobs repaired twice](34-blobs-repaired-twice.md) | A blob with an unreachable holder waits up to 10 s after the latest declaration. | Holds |
 | [82 Repair on separate machines](82-repair-on-separate-machines.md) | The rate grew with the links, and missed the goal of 2 hours. | Superseded by [39](39-final-figures-on-separate-machines.md) |
 | [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Holds |
-| [127 Challenges](127-challenges-without-ciphertext.md) | A holder answers with a hash keyed by a nonce, and sends no ciphertext. | Holds |
+| [127 Challenges](127-challenges-without-ciphertext.md) | A holder answers with a hash keyed by a nonce, and sends no ciphertext. | Revised by [165](165-parity-checks.md) (lying holders) |
 | [128 Who may repair](128-who-may-repair.md) | The config and the blob's entry select who may read a blob for a repair. | Holds |
-| [129 Rules for relocations](129-rules-for-relocations.md) | A selected repairer signs a move to another member, and each member's moves of a blob are bounded. | Holds |
+| [129 Rules for relocations](129-rules-for-relocations.md) | A selected repairer signs a move to another member, and each member's moves of a blob are bounded. | Revised by [166](166-review-of-repair-rules.md) |
 | [130 Admitting repaired shards](130-admitting-repaired-shards.md) | A new holder confirms the move with a validator, and quotas count organizations. | Holds |
+| [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Holds |
+| [166 Review of the repair rules](166-review-of-repair-rules.md) | Five faults were fixed. A member may take more moves of a blob while no other has a slot. | Holds |
 
 ## Audit
 

@@ -2,7 +2,9 @@
 
 import copy
 import math
+import re
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -16,6 +18,7 @@ from tests.history.records import Event, HistoryWriter, read_history
 from tests.history.run import write_layout
 from tests.support.storage import get_owner, locate_shards
 
+REPOSITORY = Path(__file__).parents[2]
 OTHER_FINGERPRINT = "ab" * 32
 
 
@@ -298,3 +301,10 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
     small_cluster.kill(holder := locate_shards(small_cluster, 2)[0])
     assert auditor.run(count_degraded_blobs(auditor.session, []))["degraded_count"]
     assert not auditor.run(count_degraded_blobs(auditor.session, [get_owner(holder)]))["degraded_count"]
+
+
+def test_promises_page_names_existing_tests_and_every_check():
+    page = (REPOSITORY / "docs" / "promises.md").read_text()
+    sources = "".join(path.read_text() for path in (REPOSITORY / "tests").rglob("test_*.py"))
+    assert not set(re.findall(r"`(test_\w+)`", page)) - set(re.findall(r"def (test_\w+)", sources))
+    assert set(re.findall(r"^\| `(\w+)` \|", page, re.MULTILINE)) == CHECK_NAMES
