@@ -105,7 +105,8 @@ def apply_node_loss(transition: Transition, record: NodeLossRecord) -> None:
     if transition.verify_signatures:
         consortium_id = transition.genesis.consortium_id
         verify_quorum(config.validator_keys, Tag.NODE_LOSS, consortium_id, claim, record.votes)
-    transition.put_config(_replace_node_state(config, claim.node_id, "lost", claim.sequence))
+    owner = config.node_owners[claim.node_id]
+    transition.put_config(_replace_node_state(config, claim.node_id, "lost", owner.sequence))
 
 
 def find_movable_shards(config: Config, entry: BlobEntry) -> list[int]:
