@@ -38,8 +38,9 @@ from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.sync import Synchronizer, create_sync_response
 from fedvault.consensus.voter import Voter
 from fedvault.errors import IntegrityError
-from fedvault.formats.blocks import BlockBatch
+from fedvault.formats.blocks import MAX_BLOCK_BYTES, BlockBatch
 from fedvault.formats.config import Member
+from fedvault.formats.encoding import encode
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.chain import Ledger
@@ -274,7 +275,8 @@ class Replica:
                     self._last_votes[sender] = message
                 if self._is_current_epoch(sender, message, message.epoch):
                     simplex.receive_vote(signer, message)
-            case BlockProposal(block):
+            # A proposal is buffered before it is validated, and a message can be much larger than a block.
+            case BlockProposal(block) if sum(map(len, map(encode, block.records))) <= MAX_BLOCK_BYTES:
                 is_current = self._is_current_epoch(sender, message, block.header.epoch)
                 if is_current and simplex.receive_proposal(sender, message):
                     for record in block.records:
