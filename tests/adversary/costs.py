@@ -1,0 +1,73 @@
+"""The disk and memory that one member can make one server spend, computed from the limits."""
+
+import re
+from pathlib import Path
+
+from fedvault.consensus import settings
+from fedvault.formats.blocks import MAX_BLOCK_BYTES
+from fedvault.formats.sizes import divide_rounding_up
+from fedvault.formats.statements import MAX_MEMBER_COUNT
+from fedvault.network.limits import DECODED_SIZE_FACTOR, DEFAULT_LIMITS, MAX_MESSAGE_BYTES
+from fedvault.remote.shard_reader import WINDOW_BYTES
+from fedvault.services.aggregator.relay import MAX_RELAYS_PER_PEER
+from fedvault.services.storage import reads, uploads
+from fedvault.services.storage.shard_files import compute_file_size
+
+ROUNDS_PER_DAY = 144
+CONNECTION_BYTES, CALL_BYTES, DECODED_VOTE_BYTES = int(0.7 * 2**20), 10 * 2**10, 160
+UPLOAD_PURPOSE_COUNT, READER_ROLE_COUNT = 3, 4
+UNITS = {"MB": 10**6, "GB": 10**9}
+
+
+def read_documented_costs():
+    """Return (first day, each later day) in bytes, by the subject of each row of the table in limits.md."""
+    page = (Path(__file__).parents[2] / "docs" / "limits.md").read_text()
+    rows = re.findall(r"^\| ([^|]+) \|[^|]+\| ([\d.]+) ([MG]B) \| ([\d.]+) ([MG]B) \|", page, re.MULTILINE)
+    return {row[0]: (float(row[1]) * UNITS[row[2]], float(row[3]) * UNITS[row[4]]) for row in rows}
+
+
+def compute_disk_costs(largest_header, round_count):
+    """Return a storage node's bytes after `round_count` rounds, by subject."""
+    file_counts = {
+        "Disk for its updates": round_count * (uploads.MAX_UNCERTIFIED_SHARDS_PER_MEMBER + 1),
+        "Disk for models": round_count * largest_header.code.shard_count,
+        "Disk for repaired shards": uploads.MAX_UNCOMMITTED_SHARDS_PER_MEMBER,
+    }
+    return {subject: count * compute_file_size(largest_header) for subject, count in file_counts.items()}
+
+
+def _compute_validator_memory(member_count):
+    # Its clients and its validator have two quotas each, and each other validator forwards one more.
+    quota_count = 2 * (1 + settings.FORWARDER_QUOTA_FACTOR) + member_count - 2
+    next_epoch_count = settings.MAX_NEXT_EPOCH_MESSAGES_PER_SENDER
+    block_count = divide_rounding_up(2 * settings.VIEW_WINDOW + 1, member_count) + next_epoch_count
+    vote_count = next_epoch_count * settings.MAX_CERTIFICATES_PER_MESSAGE * MAX_MEMBER_COUNT
+    block_bytes = DECODED_SIZE_FACTOR * block_count * MAX_BLOCK_BYTES
+    return {
+        "Memory for pending records": DECODED_SIZE_FACTOR
+        * quota_count
+        * settings.MAX_PENDING_BYTES_PER_SENDER,
+        "Memory for its blocks": block_bytes + vote_count * DECODED_VOTE_BYTES,
+    }
+
+
+def compute_memory_costs(role, largest_header, member_count):
+    """Return the peak bytes of a server with `role`, by subject."""
+    buffered_bytes = DEFAULT_LIMITS.max_buffered_bytes_per_organization
+    costs = {
+        "Memory for connections": buffered_bytes
+        + MAX_MESSAGE_BYTES
+        + DEFAULT_LIMITS.max_connections_per_organization * CONNECTION_BYTES
+        + DEFAULT_LIMITS.max_calls_per_organization * CALL_BYTES,
+        "Memory for decoding": DECODED_SIZE_FACTOR * buffered_bytes,
+    }
+    if role == "validator":
+        return costs | _compute_validator_memory(member_count)
+    if role == "aggregator":
+        return costs | {"Memory for relayed reads": MAX_RELAYS_PER_PEER * 2 * WINDOW_BYTES}
+    buffer_count = (
+        UPLOAD_PURPOSE_COUNT * uploads.MAX_UPLOADS_PER_MEMBER
+        + READER_ROLE_COUNT * reads.MAX_DISK_READS_PER_ORGANIZATION
+        + 1
+    )
+    return costs | {"Memory for shards": buffer_count * compute_file_size(largest_header)}

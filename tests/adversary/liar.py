@@ -1,0 +1,145 @@
+"""The lying member. It runs in its validator's process, where it sees the ledger and the pending records."""
+
+import asyncio
+import json
+import traceback
+from contextlib import contextmanager
+from pathlib import Path
+
+from fedvault.consensus.effects import BlocksCommitted
+from fedvault.consensus.events import MessageReceived, RecordSubmitted
+from fedvault.consensus.messages import PendingRecords
+from fedvault.consensus.pool import ROUND_RECORD_TYPES, RecordPool
+from fedvault.consensus.replica import Replica
+from fedvault.formats.records import Record, get_record_subject
+from fedvault.home.directory import Home
+from fedvault.ledger.governance_changes import get_public_keys
+from tests.adversary.catalog import MESSAGE_TYPES
+from tests.adversary.generator import MessageGenerator
+from tests.adversary.mutation import find_values
+from tests.adversary.planted_bugs import plant_bug
+from tests.adversary.sender import Sender
+from tests.adversary.view import LedgerView
+from tests.support.faulty_servers import wrap_method
+
+REPORT_FILE_NAME = "liar-report.json"
+SEND_INTERVAL_SECONDS = 0.02
+FORWARDED_FRACTION = 0.3
+# An update needs several uploads within one round, and an edit has several kinds. The default weight is 1.
+WEIGHTS = {"storage.StoreShard": 12, "record.UpdateRecord": 4, "record.EditRecord": 3}
+
+
+class Liar:
+    """The member's traffic, its reactions to pending records, and its blocks as a leader."""
+
+    def __init__(self, generator, report_path):
+        self.generator, self._sender, self._report_path = generator, Sender(generator), report_path
+        self._tasks, self._errors = set(), []
+        # By another party's record.
+        self._front_runners = {}
+        self._start_task(self._send_continuously())
+
+    @contextmanager
+    def _record_errors(self):
+        """An exception is a bug of the generator, or of a ledger rule that it has executed."""
+        try:
+            yield
+        except Exception:
+            self._errors.append(traceback.format_exc())
+
+    def _start_task(self, coroutine):
+        async def run_coroutine():
+            with self._record_errors():
+                await coroutine
+
+        self._tasks.add(task := asyncio.create_task(run_coroutine()))
+        task.add_done_callback(self._tasks.discard)
+
+    def _send_message(self, channel, message):
+        random = self.generator.random
+        if channel == "record" and random.random() < FORWARDED_FRACTION:
+            height = self.generator.view.ledger.head.header.height
+            self._send_message("consensus", PendingRecords(random.choice((0, height + 1, 2**40)), (message,)))
+        for call in self._sender.create_calls(channel, message):
+            self._start_task(call)
+
+    async def _send_continuously(self):
+        """Send every type in each pass, in a random order, and then write the report."""
+        labels = [label for label in MESSAGE_TYPES for _ in range(WEIGHTS.get(label, 1))]
+        while True:
+            self.generator.random.shuffle(labels)
+            for channel, message_type in map(MESSAGE_TYPES.get, labels):
+                await asyncio.sleep(SEND_INTERVAL_SECONDS)
+                with self._record_errors():
+                    if self.generator.view.state.round.parent:
+                        self._send_message(channel, self.generator.generate_message(message_type))
+            report = {"counts": self._sender.counts, "errors": self._errors[:5]}
+            temporary_path = self._report_path.with_suffix(".tmp")
+            temporary_path.write_text(json.dumps(report))
+            temporary_path.replace(self._report_path)
+
+    def _react_to_record(self, record):
+        generator = self.generator
+        is_own = record in generator.valid_records or get_record_subject(record)[1] == generator.view.name
+        if not is_own and record not in self._front_runners and generator.view.state.round.parent:
+            self._front_runners[record] = generator.generate_front_runners(record)
+            for front_runner in self._front_runners[record]:
+                self._send_message("record", front_runner)
+
+    def observe_events(self, events):
+        with self._record_errors():
+            for event in events:
+                if isinstance(event, RecordSubmitted):
+                    self._react_to_record(event.record)
+                elif isinstance(event, MessageReceived):
+                    for record in find_values(event.message, Record):
+                        self._react_to_record(record)
+                    self.generator.mutator.observe_value(event.message)
+
+    def count_commits(self, effects):
+        snapshots = [
+            item for effect in effects if isinstance(effect, BlocksCommitted) for item in effect.snapshots
+        ]
+        for record in (record for snapshot in snapshots for record in snapshot.block.records):
+            if record in self.generator.valid_records and record not in self._front_runners:
+                self._sender.counts[f"record.{type(record).__name__}"]["committed"] += 1
+
+    def rewrite_block(self, records):
+        """Return a block's candidates: the front-runners first, and no other party's background record."""
+        front_runners = [item for record in records for item in self._front_runners.get(record, ())]
+        kept = [
+            item
+            for item in records
+            if isinstance(item, ROUND_RECORD_TYPES) or item not in self._front_runners
+        ]
+        return [*front_runners, *kept]
+
+
+def run_liar(home_directory, seed, round_count, planted_bug, *addresses):
+    """The behavior of the member's validator, for `faulty_servers.spawn_faulty`."""
+    plant_bug(planted_bug)
+    home, liar = Home(Path(home_directory)), None
+    key_names = get_public_keys(home.genesis.config.members_by_name[home.name])
+    secrets = {key_name: home.load_secrets(key_name) for key_name in key_names}
+
+    @wrap_method(Replica, "__init__")
+    def attach_ledger(original, replica, ledger, *arguments):
+        """A validator opens its ledger again after a rotation of its key."""
+        nonlocal liar
+        original(replica, ledger, *arguments)
+        if liar is None:
+            view = LedgerView(ledger, home.name)
+            generator = MessageGenerator(view, secrets, addresses, int(seed), int(round_count))
+            liar = Liar(generator, home.directory / REPORT_FILE_NAME)
+        liar.generator.view.ledger = ledger
+
+    @wrap_method(Replica, "handle_events")
+    def handle_events(original, replica, events, now_ms):
+        liar.observe_events(events)
+        effects = original(replica, events, now_ms)
+        liar.count_commits(effects)
+        return effects
+
+    @wrap_method(RecordPool, "select_candidates")
+    def select_candidates(original, *arguments):
+        return liar.rewrite_block(original(*arguments))

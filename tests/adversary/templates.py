@@ -1,0 +1,279 @@
+"""Plausible values of the types whose fields depend on each other. The generator mutates and signs them."""
+
+from collections import defaultdict, deque
+
+import numpy as np
+from blake3 import blake3
+from msgspec.structs import replace
+
+from fedvault.adapters.reader import build_payload
+from fedvault.formats import governance, key_records, repair, requests, round_records, statements
+from fedvault.formats import storage_requests as storage
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
+from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint
+from fedvault.formats.encoding import decode, decode_typed
+from fedvault.ledger.governance_changes import get_endpoints
+from fedvault.ledger.placement import rank_nodes, select_nodes
+from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.repair import create_move_claim, find_movable_shards
+from fedvault.ledger.restarts import create_restart_record
+from fedvault.services.aggregator.messages import ConfirmGroupKey, RelayShard
+from fedvault.shards import keys
+from fedvault.shards.codec import encode_stripes
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import compute_shard_root
+from tests.adversary.mutation import UNSIGNED
+
+RECENT_ROUND_COUNT = 10
+MAX_REPLIES_PER_TYPE = 32
+
+
+class Templates:
+    """The factories of plausible values. Each `create_` method is the template of its return type.
+
+    A template has no attack in it. It returns None if the ledger's state permits no such value.
+    """
+
+    def __init__(self, view, signer, mutator):
+        self._view, self._signer, self._mutator = view, signer, mutator
+        self._generator, self._choice = mutator.generator, mutator.generator.choice
+        self._statement = None
+        # By blob, for the member's own updates: (hash table, shards).
+        self.encodings = {}
+        # By request type: (the server's member, the request, the encoded reply).
+        self._replies = defaultdict(lambda: deque(maxlen=MAX_REPLIES_PER_TYPE))
+        methods = [getattr(self, name) for name in dir(self) if name.startswith("create_")]
+        mutator.templates = {method.__annotations__["return"]: method for method in methods}
+
+    def record_reply(self, member, request, reply):
+        self._replies[type(request)].append((member, request, reply))
+
+    def _encode_update(self):
+        view, config = self._view, self._view.ledger.head.round_config
+        spec, generator = view.genesis.spec, np.random.default_rng(self._generator.getrandbits(64))
+        tensors = {item.name: generator.normal(0, 0.02, item.shape).astype("f4") for item in spec.tensors}
+        payload, content_key = build_payload(tensors, spec), self._generator.randbytes(32)
+        header = BlobHeader(view.state.round.number, view.name, len(payload), config.storage.code)
+        geometry, group_key = Geometry(header), config.get_group_key("updates")
+        shards = [memoryview(bytearray(geometry.shard_bytes)) for _ in range(geometry.shard_count)]
+        table = encode_stripes(view.consortium_id, header, content_key, payload, geometry.stripes, shards)
+        blob = Blob(header, compute_shard_root(view.consortium_id, header, table))
+        self.encodings[blob] = table, shards
+        return statements.Statement(
+            blob,
+            blake3(payload).digest(),
+            view.state.round.parent.fingerprint,
+            view.genesis.spec_digest,
+            group_key.generation,
+            keys.wrap_content_key(content_key, group_key.public_key, view.consortium_id, header),
+        )
+
+    def create_statement(self) -> statements.Statement:
+        if self._statement is None or self._statement.round_number != self._view.state.round.number:
+            self._statement = self._encode_update()
+        return self._statement
+
+    def list_upload_nodes(self):
+        view, parameters = self._view, self._view.config.storage
+        ranking = rank_nodes(view.config, view.consortium_id, view.state.round.number, view.name)
+        return select_nodes(view.config, parameters, (), ranking, parameters.code.shard_count)
+
+    def _list_receipts(self):
+        """Return a receipt for each shard of the open round's update; UNSIGNED if no node has sent it."""
+        blob = self.create_statement().blob
+        receipts = {index: Receipt(item, UNSIGNED) for index, item in enumerate(self.list_upload_nodes())}
+        for _, request, reply in self._replies[requests.StoreShard]:
+            receipt, planned = decode(reply, Receipt), receipts.get(request.shard_index)
+            if request.table == self.encodings[blob][0] and planned and planned.node_id == receipt.node_id:
+                receipts[request.shard_index] = receipt
+        return tuple(receipts.values())
+
+    def create_authorization(self) -> statements.SignedStatement:
+        return statements.SignedStatement(self.create_statement(), UNSIGNED)
+
+    def create_certification_request(self) -> statements.CertificationRequest:
+        holders = list_holders(self._list_receipts())
+        return statements.CertificationRequest(self.create_statement(), UNSIGNED, holders)
+
+    def create_upload(self) -> requests.StoreShard:
+        signed = self.create_authorization()
+        indexes = [
+            index
+            for index, receipt in enumerate(self._list_receipts())
+            if receipt.signature == UNSIGNED and not self._view.is_own_node(receipt.node_id)
+        ]
+        return requests.StoreShard(
+            signed, self._choice(indexes or [0]), self.encodings[signed.statement.blob][0]
+        )
+
+    def create_update(self) -> round_records.UpdateRecord:
+        return round_records.UpdateRecord(self.create_certification_request(), self._list_receipts())
+
+    def create_evidence(self) -> round_records.EvidenceRecord:
+        first = self._mutator.sample_corpus(statements.CertificationRequest)
+        first = self._choice([first, None]) or self.create_certification_request()
+        statement = replace(first.statement, fingerprint=self._generator.randbytes(32))
+        return round_records.EvidenceRecord(first, replace(first, statement=statement))
+
+    def create_receipt(self) -> Receipt:
+        return Receipt(self._choice(self._view.member.storage_nodes).node_id, UNSIGNED)
+
+    def create_member_signature(self) -> statements.MemberSignature:
+        return statements.MemberSignature(self._view.name, UNSIGNED)
+
+    def _select_entry(self, is_preferred=lambda entry: True):
+        entries = self._view.list_entries(self._view.state.round.number - RECENT_ROUND_COUNT)
+        return self._choice(list(filter(is_preferred, entries)) or entries)
+
+    def create_revocation(self) -> round_records.Revocation:
+        entry = self._select_entry(lambda entry: entry.blob.header.member == self._view.name)
+        return round_records.Revocation(
+            entry.blob.header.round_number, self._view.name, entry.fingerprint, ""
+        )
+
+    def create_restart(self) -> round_records.RestartRecord:
+        view, key, nonce = self._view, self._signer.get_key("validator"), self._generator.randbytes(32)
+        return create_restart_record(view.consortium_id, view.ledger.tables, view.name, key, nonce)
+
+    def create_state_change(self) -> repair.NodeStateChange:
+        member = self._view.member
+        node = self._choice(member.storage_nodes[: self._choice((2, None))])
+        state = self._choice(("draining", "lost")) if node.state == "active" else "active"
+        return repair.NodeStateChange(node.node_id, state, member.sequence)
+
+    def create_state_record(self) -> repair.NodeStateRecord:
+        return repair.NodeStateRecord(self.create_state_change(), UNSIGNED)
+
+    def create_loss_record(self) -> repair.NodeLossRecord:
+        names, votes = [member.name for member in self._view.config.validators], defaultdict(dict)
+        for member, _, reply in self._replies[storage.ReportNode]:
+            if vote := decode_typed(reply, storage.LossVote | None):
+                votes[vote.claim][names.index(member)] = vote.signature
+        node = self._choice(list(self._view.config.nodes.values()))
+        claim = repair.LossClaim(node.node_id, self._view.state.epoch, node.reinstatement_count)
+        claim = self._choice([claim, *votes])
+        return repair.NodeLossRecord(claim, statements.ValidatorSignatures.from_mapping(votes[claim]))
+
+    def create_repaired_upload(self) -> storage.StoreRepairedShard:
+        config = self._view.config
+        entry = self._select_entry(
+            lambda item: item.blob in self.encodings and find_movable_shards(config, item)
+        )
+        claim = create_move_claim(config, entry, self._choice(find_movable_shards(config, entry) or [0]))
+        return storage.StoreRepairedShard(claim, self.encodings.get(entry.blob, [b""])[0])
+
+    def create_relocation(self) -> repair.RelocationRecord:
+        view, receipt = self._view, self.create_receipt()
+        entry = self._select_entry(lambda item: find_movable_shards(view.config, item))
+        move = repair.Move(self._choice(find_movable_shards(view.config, entry) or [0]), receipt)
+        if self._replies[storage.StoreRepairedShard]:
+            _, request, reply = self._replies[storage.StoreRepairedShard].pop()
+            entry = self._select_entry(lambda item: item.blob == request.claim.blob)
+            move = repair.Move(request.claim.shard_index, decode(reply, Receipt))
+        holder = view.find_holder(entry.blob, is_own=True)
+        repairer_id = receipt.node_id if holder is None else holder
+        return repair.RelocationRecord((repair.Relocation(entry, (move,)),), repairer_id, UNSIGNED)
+
+    def create_proposal(self) -> governance.ProposalRecord:
+        fields = {"nonce": self._generator.randbytes(32), "expiry_round": self._view.state.round.number + 2}
+        return governance.ProposalRecord(self._mutator.build_struct(governance.Proposal, **fields), UNSIGNED)
+
+    def create_approval(self) -> governance.ApprovalRecord:
+        return self._mutator.build_struct(governance.ApprovalRecord)
+
+    def create_withdrawal(self) -> governance.WithdrawalRecord:
+        if proposals := self._view.state.proposals:
+            return governance.WithdrawalRecord(self._choice(proposals).digest, self._view.name, UNSIGNED)
+
+    def create_edit(self) -> governance.EditRecord:
+        return self._mutator.build_struct(governance.EditRecord, sequence=self._view.member.sequence)
+
+    def _select_public_key(self, key_name):
+        derive = (
+            keys.derive_encryption_public_key if key_name.endswith("decryption") else self._signer.add_key
+        )
+        return derive(self._choice(self._signer.secrets[key_name]))
+
+    def _generate_public_key(self):
+        # 256 secrets are enough for the most nodes that a member can have, and bound `Signer.keys`.
+        return self._signer.add_key(self._generator.randbytes(1) * 32)
+
+    def _get_real_endpoints(self):
+        return get_endpoints(self._view.genesis.config.members_by_name[self._view.name])
+
+    def create_key_edit(self) -> governance.SetKey:
+        key_name = self._choice(list(self._signer.secrets))
+        return governance.SetKey(key_name, self._select_public_key(key_name))
+
+    def create_address_edit(self) -> governance.SetAddress:
+        real, current = self._get_real_endpoints(), get_endpoints(self._view.member)
+        moved = [process for process in real if real[process].address != current[process].address]
+        process = self._choice(moved[:1] or list(real))
+        return governance.SetAddress(process, real[process].address)
+
+    def create_node_addition(self) -> governance.AddStorageNode:
+        endpoint = Endpoint(self._choice(self._mutator.addresses), self._generate_public_key())
+        return governance.AddStorageNode(len(self._view.member.storage_nodes), endpoint)
+
+    def create_aggregator(self) -> Aggregator:
+        endpoint = Endpoint(
+            self._get_real_endpoints()["aggregator"].address, self._select_public_key("aggregator")
+        )
+        return Aggregator(endpoint, self._select_public_key("aggregator-decryption"))
+
+    def create_auditor(self) -> Auditor:
+        return Auditor(
+            f"auditor-{self._generator.randrange(100)}", *(self._generate_public_key() for _ in range(3))
+        )
+
+    def create_shares(self) -> key_records.SecretSharesRecord:
+        key = self._choice(self._view.config.group_keys)
+        reader_key = self._choice(list_reader_keys(self._view.config, key.group))
+        wrapped = keys.wrap_group_secret(self._generator.randbytes(32), key.key_id, reader_key)
+        signer_key = self._signer.get_key(self._choice(("client", "aggregator"))).public_key
+        return key_records.SecretSharesRecord(
+            (key_records.SecretShare(key.key_id, wrapped),), signer_key, UNSIGNED
+        )
+
+    def create_confirmation_request(self) -> ConfirmGroupKey:
+        config = self._view.config
+        group = self._choice([key.group for key in config.group_keys if key.needs_rotation] or GROUPS)
+        current = config.get_group_key(group)
+        key_id = replace(current.key_id, generation=current.generation + 1)
+        key = keys.build_group_key(self._generator.randbytes(32), key_id, list_reader_keys(config, group))
+        return ConfirmGroupKey(key, self._view.ledger.head.header.height)
+
+    def create_generation(self) -> key_records.KeyGenerationRecord:
+        key, signatures = self.create_confirmation_request().key, {self._view.name: UNSIGNED}
+        if self._replies[ConfirmGroupKey]:
+            member, request, reply = self._replies[ConfirmGroupKey][-1]
+            key, signatures[member] = request.key, decode(reply, bytes)
+        items = tuple(statements.MemberSignature(*item) for item in sorted(signatures.items()))
+        return key_records.KeyGenerationRecord(key, items)
+
+    def create_read(self) -> requests.ReadShard:
+        member = self._choice((MODEL_MEMBER, self._view.name, None))
+        entry = self._select_entry(lambda item: item.blob.header.member == member)
+        return requests.ReadShard(entry.blob, self._generator.randrange(len(entry.holders)), 0, 1, True)
+
+    def create_relay(self) -> RelayShard:
+        read = self.create_read()
+        holder = self._view.config.nodes[self._view.list_holders(read.blob)[read.shard_index]]
+        return RelayShard(holder.endpoint.public_key, read)
+
+    def create_challenge(self) -> storage.ChallengeShard:
+        read = self.create_read()
+        return storage.ChallengeShard(read.blob, read.shard_index, 0, 1, self._generator.randbytes(32))
+
+    def create_rebuild_request(self) -> storage.RebuildShard:
+        entry = self._select_entry(lambda item: any(map(self._view.is_own_node, item.holders)))
+        indexes = [index for index, node_id in enumerate(entry.holders) if self._view.is_own_node(node_id)]
+        return storage.RebuildShard(entry.blob, storage.DamageReport(self._choice(indexes or [0]), UNSIGNED))
+
+    def create_rebuild_read(self) -> storage.ReadForRebuild:
+        request = self.create_rebuild_request()
+        return storage.ReadForRebuild(replace(self.create_read(), blob=request.blob), request.report)
+
+    def create_blob_name(self) -> storage.BlobName:
+        header = self._select_entry().blob.header
+        return storage.BlobName(header.round_number, header.member)

@@ -1,0 +1,101 @@
+"""The generator on an in-memory ledger: it covers every type, and most of what it creates is plausible."""
+
+from collections import Counter
+
+import pytest
+from msgspec import Struct, inspect
+
+from fedvault.formats.governance import AddAuditor, EditRecord, ProposalRecord
+from fedvault.ledger.governance_changes import get_public_keys
+from tests.adversary.catalog import MESSAGE_TYPES
+from tests.adversary.generator import MessageGenerator
+from tests.adversary.mutation import UNSIGNED, find_values, get_schema, iterate_slots
+from tests.adversary.view import LedgerView
+from tests.support import governance, repair
+from tests.support.consortium import Consortium, get_key
+
+NAME, ADDRESSES = "member-00", [f"127.0.0.1:{10000 + index}" for index in range(60)]
+MESSAGE_COUNT_PER_TYPE = 150
+# The ledger takes every other type from this member alone. A new type needs a template, or an entry here.
+RECORDS_THAT_NEED_OTHERS = {
+    # Other parties' signatures or receipts, which only a real cluster supplies.
+    *("UpdateRecord", "CloseRecord", "ExclusionRecord", "ModelRecord"),
+    *("NodeLossRecord", "RelocationRecord", "KeyGenerationRecord"),
+    # A version 1 ledger.
+    *("GroupKeyRecord", "ShareRecord", "ShareRejectionRecord", "Version1RelocationRecord", "UpgradeRecord"),
+}
+
+
+def create_generator(seed):
+    consortium = Consortium(5)
+    ledger = consortium.create_ledger()
+    secrets = {name: [get_key(NAME, name).seed] for name in get_public_keys(ledger.head.config.members[0])}
+    generator = MessageGenerator(LedgerView(ledger, NAME), secrets, ADDRESSES, seed, round_count=1)
+    consortium.run_round(ledger)
+    addition = AddAuditor(governance.create_auditor("auditor-1"))
+    for proposer in (NAME, "member-01"):
+        consortium.commit(
+            ledger, governance.create_proposal(consortium, ledger.head, addition, proposer=proposer)
+        )
+    consortium.commit(ledger, repair.create_state_record(consortium, ledger.head, 2, "lost"))
+    for block in ledger.store.blocks:
+        generator.mutator.observe_value(block)
+    return generator
+
+
+@pytest.fixture(scope="module")
+def generator():
+    return create_generator(seed=0)
+
+
+@pytest.fixture(scope="module")
+def messages(generator):
+    types = [message_type for _, message_type in MESSAGE_TYPES.values()]
+    return [generator.generate_message(item) for item in types for _ in range(MESSAGE_COUNT_PER_TYPE)]
+
+
+def collect_struct_types(schema):
+    children = [field.type for field in getattr(schema, "fields", ())]
+    children += [*getattr(schema, "types", ()), *getattr(schema, "item_types", ())]
+    children += [schema.item_type] if hasattr(schema, "item_type") else []
+    own_types = {schema.cls} if isinstance(schema, inspect.StructType) else set()
+    return own_types.union(*map(collect_struct_types, children))
+
+
+def test_every_type_that_a_server_decodes_is_generated(messages):
+    expected = set().union(*(collect_struct_types(get_schema(item)) for _, item in MESSAGE_TYPES.values()))
+    assert {type(value) for message in messages for value in find_values(message, Struct)} == expected
+
+
+def test_every_signature_field_gets_signed(messages):
+    fields, signed_fields = set(), set()
+    for value in {value for message in messages for value in find_values(message, Struct)}:
+        for slot in iterate_slots(value):
+            if slot.domain == (bytes, "signature") and len(slot.path) == 1:
+                fields.add((type(value), slot.name))
+                if slot.value != UNSIGNED:
+                    signed_fields.add((type(value), slot.name))
+    assert signed_fields == fields
+
+
+def test_each_record_type_of_one_member_is_often_valid_and_often_invalid(generator, messages):
+    valid_counts = Counter(type(item).__name__ for item in messages if item in generator.valid_records)
+    names = {item.__name__ for channel, item in MESSAGE_TYPES.values() if channel == "record"}
+    for name in sorted(names - RECORDS_THAT_NEED_OTHERS):
+        assert 0.05 < valid_counts[name] / MESSAGE_COUNT_PER_TYPE < 0.95, name
+
+
+def test_address_outside_the_cluster_stops_the_generator():
+    generator = create_generator(seed=0)
+    generator.mutator.addresses = ADDRESSES[-1:]
+    with pytest.raises(AssertionError, match="not all the cluster's"):
+        for _ in range(MESSAGE_COUNT_PER_TYPE):
+            generator.generate_message(EditRecord)
+
+
+def test_seed_determines_the_records():
+    def generate_proposals(seed):
+        generator = create_generator(seed)
+        return [generator.generate_message(ProposalRecord) for _ in range(20)]
+
+    assert generate_proposals(1) == generate_proposals(1) != generate_proposals(2)
