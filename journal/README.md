@@ -158,7 +158,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [112 Resuming within a round](112-resuming-within-a-round.md) | A checkpoint's adapter is kept if its round and parent are current. | Holds |
 | [113 Flower clients that ignore the model](113-flower-clients-that-ignore-the-model.md) | A suspect client trains once more, from an offset parent. | Holds |
 | [114 Initializers of model 0](114-initializers-of-model-0.md) | Founding accepts only the initializers on an allow-list. | Holds |
-| [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Holds |
+| [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Revised by [164](164-operator-check.md) (the documented loop passes `parent`) |
 
 ## Commands and operation
 
@@ -216,6 +216,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [92 Caveats](92-caveats.md) | Three caveats covered for a wrong result, a loss or a leak, and were fixed. | Revised by [117](117-limits-per-organization.md) (buffers), [128](128-who-may-repair.md) (former readers) |
 | [94 Review of the checker](94-review-of-the-checker.md) | The checker also judges calls that never end, and every reason for an exclusion but `unreadable`. | Holds |
 | [96 Following the docs](96-following-the-docs.md) | Seven problems of a new user were fixed, among them a `min_updates` of 1 after a suspension. | Revised by [53](53-checking-arguments.md) (argument types), [140](140-exposed-updates.md) (`min_updates`) |
+| [164 Operator check](164-operator-check.md) | Running the runbooks and the upgrade led to four fixes. A round that an outage leaves open, and the inferred parent, are unresolved. | Holds |
 | [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Holds |
 | [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |
 | [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
