@@ -41,7 +41,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [02 Keys](02-keys.md) | The first group keys are in the genesis, a peer is its Ed25519 key, and the current config decides signatures. | Revised by [100](100-verifiable-group-keys.md) (later generations), [133](133-evidence-and-restored-homes.md) (evidence) |
 | [66 Group key rotation](66-group-key-rotation.md) | Readers confirm or reject pending generations, all of which stay in the config. | Superseded by [100](100-verifiable-group-keys.md) (`needs_rotation` remains) |
 | [86 Readers that change](86-readers-that-change.md) | Rotation needs no auditor, and a new aggregator gets the old generation only in a stalled round. | Revised by [100](100-verifiable-group-keys.md) (the protocol), [128](128-who-may-repair.md) (storage keys) |
-| [100 Verifiable group keys](100-verifiable-group-keys.md) | A generation is a pure function of its secret and readers, so every holder can verify all wraps. | Holds |
+| [100 Verifiable group keys](100-verifiable-group-keys.md) | A generation is a pure function of its secret and readers, so every holder can verify all wraps. | Revised by [158](158-second-reading-of-the-group-keys.md) (three faults) |
+| [158 Second reading of the group keys](158-second-reading-of-the-group-keys.md) | A replaced aggregator key rotates both groups, and senders share a restored model's key. | Holds |
 | [67 Rotation without a lockout](67-rotation-without-lockout.md) | The connection pool tries each of the home's keys, per server. | Holds |
 | [47 Lagging servers](47-lagging-servers-after-a-rotation.md) | The pool repeats a refused call with the next key, and a revocation selects its key again. | Holds |
 | [142 Admin key](142-admin-key-authenticates.md) | The admin key authenticates to validators, with a role that has no access to blobs. | Holds |
@@ -197,6 +198,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [55 Simulator](55-simulator-design.md) | A seed generates a scenario for the real replica, and planted bugs show that the checks can fail. | Revised by [146](146-lying-members-in-the-simulator.md) |
 | [146 Lying members in the simulator](146-lying-members-in-the-simulator.md) | Seeds add honest maintenance tasks and members that misuse records. | Holds |
 | [70 History checker](70-history-checker.md) | Each answer is an interval of ledger prefixes, so the check needs no search. | Revised by [94](94-review-of-the-checker.md) (stricter checks) |
+| [157 Lying members in the history checker](157-lying-members-in-the-history-checker.md) | Members lie with all their servers and keys while the others govern. Seven runs broke no promise. | Holds |
 | [74 Faulty parties](74-faulty-parties.md) | A faulty server is the real one, changed in its own process, and each fault must take effect. | Revised by [163](163-seams-for-faults.md) |
 | [163 Seams for faults](163-seams-for-faults.md) | Tests set up faults through public names and clock parameters. | Holds |
 | [93 Compatibility fixture](93-compatibility-fixture.md) | Each release's files are archived, and a test starts servers on them at a fixed address. | Holds |
@@ -215,6 +217,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [91 Design review](91-design-review.md) | Duplicate logic was merged. Retry loops and the two hedging loops stay separate. | Revised by [102](102-layers-and-one-executor.md) (the layout) |
 | [92 Caveats](92-caveats.md) | Three caveats covered for a wrong result, a loss or a leak, and were fixed. | Revised by [117](117-limits-per-organization.md) (buffers), [128](128-who-may-repair.md) (former readers) |
 | [94 Review of the checker](94-review-of-the-checker.md) | The checker also judges calls that never end, and every reason for an exclusion but `unreadable`. | Holds |
+| [159 Second reading of changed tests](159-second-reading-of-changed-tests.md) | Five tests had been weakened, most of all the simulator's seeds, and were restored. | Holds |
 | [96 Following the docs](96-following-the-docs.md) | Seven problems of a new user were fixed, among them a `min_updates` of 1 after a suspension. | Revised by [53](53-checking-arguments.md) (argument types), [140](140-exposed-updates.md) (`min_updates`) |
 | [164 Operator check](164-operator-check.md) | Running the runbooks and the upgrade led to four fixes. A round that an outage leaves open, and the inferred parent, are unresolved. | Holds |
 | [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Holds |

@@ -292,6 +292,24 @@ def _is_caused_by_lie(reference, event):
     return event.client in lying_members and event.error == "unauthorized"
 
 
+def _is_lineage_refusal(reference, event):
+    """docs/governance.md lets `submit` refuse an update if the home's last read is an abandoned model."""
+    if (event.operation, event.error) != ("submit", "replay"):
+        return False
+    reads = [
+        read
+        for read in reference.select_succeeded("get_model", "wait_for_model")
+        if read.client == event.client and read.start < event.end
+    ]
+    last_start = max((read.start for read in reads if read.end < event.start), default=0)
+    return any(
+        restored < read.result["round"] < ended < event.arguments["round"]
+        for read in reads
+        if read.end > last_start
+        for ended, restored in reference.restored_rounds.items()
+    )
+
+
 def check_errors(reference):
     """A call ends by its timeout, with a result, a retryable error or a refusal that applies to it."""
     last_starts = defaultdict(float)
@@ -301,7 +319,11 @@ def check_errors(reference):
         if "timeout" not in event.arguments:
             continue
         expected = {None, *RETRYABLE_CODES, *EXPECTED_REFUSALS.get(event.operation, ())}
-        if event.error not in expected and not _is_caused_by_lie(reference, event):
+        if not (
+            event.error in expected
+            or _is_caused_by_lie(reference, event)
+            or _is_lineage_refusal(reference, event)
+        ):
             yield f"unexpected error: {event}"
         # A call without an end lasted at least until its process began its last call.
         min_duration = last_starts[event.writer_id] - event.monotonic_start

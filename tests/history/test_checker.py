@@ -192,6 +192,10 @@ def raise_unexpected_error(history):
     history.repeat_at_end(history.find("submit")).error = "invalid_input"
 
 
+def refuse_as_replay(history):
+    history.repeat_at_end(history.find("submit")).error = "replay"
+
+
 def hang_past_timeout(history):
     call = history.find("submit")
     call.duration += call.arguments["timeout"] + 31
@@ -250,7 +254,13 @@ CORRUPTIONS = {
     ],
     "agreement": [fork_log],
     "progress": [halt_rounds, lock_out_honest_member],
-    "errors": [raise_unexpected_error, hang_past_timeout, hang_until_killed, lock_out_honest_member],
+    "errors": [
+        raise_unexpected_error,
+        refuse_as_replay,
+        hang_past_timeout,
+        hang_until_killed,
+        lock_out_honest_member,
+    ],
     "losses": [declare_honest_node_lost],
     "changes": [block_proposal],
 }
