@@ -14,6 +14,7 @@ round, three open proposals, and two members that upgraded late. Both ran furthe
 | `test_restored_home_submits_the_reserved_update_after_a_refusal` | `this home has already signed update c3e9...` | The home deletes its record of a fingerprint that the validators refuse |
 | `test_concurrent_changes_of_one_member_both_take_effect` | `sequence=0, expected 1` | Sign again with the next number, as `node` commands do. A committed edit returns its proof, so none is applied twice. |
 | `test_start_follows_governance_while_the_auditor_is_suspended` | `14 processes are not ready after 60 s` | Fall back to the members' client keys |
+| `test_start_does_not_wait_for_a_running_process_that_the_ledger_refuses` | `not ready after 30 s: member-00-aggregator is recovering` | Wait only for admitted or named processes |
 | `test_reinstated_member_is_told_its_first_round` | `'member-03' is not an active member` | The message names the round |
 
 For the first, writing the home's record only after the validators' reservation was rejected: two processes on one home could then

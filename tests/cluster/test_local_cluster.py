@@ -128,6 +128,16 @@ def test_start_follows_governance_while_the_auditor_is_suspended(cluster):
     assert {item["state"] for item in get_processes(cluster.directory).values()} == {"ready"}
 
 
+def test_start_does_not_wait_for_a_running_process_that_the_ledger_refuses(cluster):
+    retired = cluster.genesis.config.aggregators[0]
+    name = f"{retired}-aggregator"
+    cluster.kill(name)
+    execute_proposal(cluster, "--remove-aggregator", retired)
+    run_cli("cluster", "start", cluster.directory, name, "--no-wait")
+    assert run_cli("cluster", "start", cluster.directory, "--timeout", 30, "--json").json["started"] == []
+    assert get_processes(cluster.directory)[name]["state"] == "recovering"
+
+
 def test_start_names_a_port_that_is_in_use(create_cluster):
     cluster, name = create_cluster(start=False), "member-02-storage-0"
     (process,) = cluster.select_processes([name])

@@ -202,7 +202,9 @@ def start_processes(
     processes = cluster.select_processes(names)
     started = spawn_processes(cluster, processes, environment)
     if wait:
-        run_event_loop(_wait_until_ready(cluster, processes, 0 if names else 1, timeout, report_progress))
+        # A process that the ledger no longer admits may still run, and never become ready.
+        awaited = [process for process in processes if names or process.autostart]
+        run_event_loop(_wait_until_ready(cluster, awaited, 0 if names else 1, timeout, report_progress))
     return started
 
 
