@@ -27,13 +27,22 @@ SEND_INTERVAL_SECONDS = 0.02
 FORWARDED_FRACTION = 0.3
 # An update needs several uploads within one round, and an edit has several kinds. The default weight is 1.
 WEIGHTS = {"storage.StoreShard": 12, "record.UpdateRecord": 4, "record.EditRecord": 3}
+# A repair or a rotation is due for only a moment, so these also follow each change of the config.
+DUE_WORK_LABELS = ("storage.StoreRepairedShard", "aggregator.ConfirmGroupKey") * 4
+# By request: the record that needs its reply, and that follows it at once.
+DEPENDENT_LABELS = {
+    "storage.StoreShard": "record.UpdateRecord",
+    "storage.StoreRepairedShard": "record.RelocationRecord",
+    "aggregator.ConfirmGroupKey": "record.KeyGenerationRecord",
+}
 
 
 class Liar:
     """The member's traffic, its reactions to pending records, and its blocks as a leader."""
 
     def __init__(self, generator, report_path):
-        self.generator, self._sender, self._report_path = generator, Sender(generator), report_path
+        self.generator, self._report_path = generator, report_path
+        self._sender, self._config = Sender(generator, self._send_dependent_record), generator.view.config
         self._tasks, self._errors = set(), []
         # By another party's record.
         self._front_runners = {}
@@ -63,16 +72,24 @@ class Liar:
         for call in self._sender.create_calls(channel, message):
             self._start_task(call)
 
+    def _generate_and_send(self, label):
+        channel, message_type = MESSAGE_TYPES[label]
+        with self._record_errors():
+            if self.generator.view.state.round.parent:
+                self._send_message(channel, self.generator.generate_message(message_type))
+
+    def _send_dependent_record(self, label):
+        if label in DEPENDENT_LABELS:
+            self._generate_and_send(DEPENDENT_LABELS[label])
+
     async def _send_continuously(self):
         """Send every type in each pass, in a random order, and then write the report."""
         labels = [label for label in MESSAGE_TYPES for _ in range(WEIGHTS.get(label, 1))]
         while True:
             self.generator.random.shuffle(labels)
-            for channel, message_type in map(MESSAGE_TYPES.get, labels):
+            for label in labels:
                 await asyncio.sleep(SEND_INTERVAL_SECONDS)
-                with self._record_errors():
-                    if self.generator.view.state.round.parent:
-                        self._send_message(channel, self.generator.generate_message(message_type))
+                self._generate_and_send(label)
             report = {"counts": self._sender.counts, "errors": self._errors[:5]}
             temporary_path = self._report_path.with_suffix(".tmp")
             temporary_path.write_text(json.dumps(report))
@@ -96,13 +113,16 @@ class Liar:
                         self._react_to_record(record)
                     self.generator.mutator.observe_value(event.message)
 
-    def count_commits(self, effects):
+    def observe_commits(self, effects):
         snapshots = [
             item for effect in effects if isinstance(effect, BlocksCommitted) for item in effect.snapshots
         ]
         for record in (record for snapshot in snapshots for record in snapshot.block.records):
             if record in self.generator.valid_records and record not in self._front_runners:
                 self._sender.counts[f"record.{type(record).__name__}"]["committed"] += 1
+        previous, self._config = self._config, self.generator.view.config
+        for label in DUE_WORK_LABELS if self._config is not previous else ():
+            self._generate_and_send(label)
 
     def rewrite_block(self, records):
         """Return a block's candidates: the front-runners first, and no other party's background record."""
@@ -137,7 +157,7 @@ def run_liar(home_directory, seed, round_count, planted_bug, *addresses):
     def handle_events(original, replica, events, now_ms):
         liar.observe_events(events)
         effects = original(replica, events, now_ms)
-        liar.count_commits(effects)
+        liar.observe_commits(effects)
         return effects
 
     @wrap_method(RecordPool, "select_candidates")

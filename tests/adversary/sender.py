@@ -9,6 +9,7 @@ from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.blobs import Blob
+from fedvault.formats.statements import AttestedManifest
 from fedvault.ledger.repair import select_new_holder
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.geometry import Geometry
@@ -21,6 +22,7 @@ NODE_REQUEST_TYPES = (
     storage.RebuildShard,
     storage.ReadForRebuild,
     storage.ChallengeShard,
+    storage.ChallengeParity,
     storage.ReportNode,
 )
 CONNECTION_KEY_NAMES = ("client", "admin", "submit", "validator", "aggregator", "storage-0", "storage-1")
@@ -38,11 +40,14 @@ def _allocate_reply_body(message):
 
 
 class Sender:
-    """The member's connections. Most messages go to a suitable server, with the key of a suitable role."""
+    """The member's connections. Most messages go to a suitable server, with the key of a suitable role.
 
-    def __init__(self, generator):
+    `handle_acceptance` is called with the label of each accepted message.
+    """
+
+    def __init__(self, generator, handle_acceptance):
         self._generator, self._view, self._random = generator, generator.view, generator.random
-        self._pools = {}
+        self._pools, self._handle_acceptance = {}, handle_acceptance
         # By the label of `catalog.MESSAGE_TYPES`, then by outcome.
         self.counts = defaultdict(Counter)
 
@@ -54,7 +59,8 @@ class Sender:
             holders = [self._view.find_holder(blob, is_own=True) for blob in find_values(message, Blob)]
             node = self._view.config.nodes.get(holders[0]) if holders else None
             return (node and signer.keys.get(node.endpoint.public_key)) or signer.get_key("storage-0")
-        if channel == "aggregator" and not isinstance(message, requests.AnnounceUpdate):
+        is_model_upload = isinstance(getattr(message, "authorization", None), AttestedManifest)
+        if is_model_upload or (channel == "aggregator" and not isinstance(message, requests.AnnounceUpdate)):
             return signer.get_key("aggregator")
         return signer.get_key("validator" if channel == "consensus" else "client")
 
@@ -65,7 +71,7 @@ class Sender:
                 return self._generator.templates.list_upload_nodes()[index : index + 1]
             case requests.ReadShard(blob, index) | storage.ChallengeShard(blob, index):
                 return view.list_holders(blob)[index : index + 1]
-            case storage.RebuildShard(blob):
+            case storage.RebuildShard(blob) | storage.ChallengeParity(blob):
                 return [view.find_holder(blob, is_own=False)]
             case storage.StoreRepairedShard(claim) if claim.shard_index < len(view.list_holders(claim.blob)):
                 nodes = [node_id for node_id in view.config.nodes if not view.is_own_node(node_id)]
@@ -107,7 +113,8 @@ class Sender:
         ]
 
     async def _call_server(self, pool, member, endpoint, channel, message):
-        counts, request = self.counts[f"{channel}.{type(message).__name__}"], message
+        label = f"{channel}.{type(message).__name__}"
+        counts, request = self.counts[label], message
         if channel == "record":
             request = requests.SubmitRecord(message, self._view.state.epoch)
         elif channel == "consensus":
@@ -122,3 +129,4 @@ class Sender:
         else:
             counts["accepted"] += 1
             self._generator.templates.record_reply(member, message, bytes(reply))
+            self._handle_acceptance(label)

@@ -7,6 +7,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.adapters.reader import build_payload
+from fedvault.consensus.messages import BlockProposal
 from fedvault.formats import governance, key_records, repair, requests, round_records, statements
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
@@ -24,7 +25,8 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from tests.adversary.mutation import UNSIGNED
 
-RECENT_ROUND_COUNT = 10
+# A selected blob is at most one of these many rounds older than the latest model.
+ROUND_OFFSETS = (0, 10, 10)
 MAX_REPLIES_PER_TYPE = 32
 
 
@@ -122,7 +124,9 @@ class Templates:
         return statements.MemberSignature(self._view.name, UNSIGNED)
 
     def _select_entry(self, is_preferred=lambda entry: True):
-        entries = self._view.list_entries(self._view.state.round.number - RECENT_ROUND_COUNT)
+        entries = self._view.list_entries(
+            self._view.state.round.parent.round_number - self._choice(ROUND_OFFSETS)
+        )
         return self._choice(list(filter(is_preferred, entries)) or entries)
 
     def create_revocation(self) -> round_records.Revocation:
@@ -202,7 +206,7 @@ class Templates:
         return get_endpoints(self._view.genesis.config.members_by_name[self._view.name])
 
     def create_key_edit(self) -> governance.SetKey:
-        key_name = self._choice(list(self._signer.secrets))
+        key_name = self._choice(list(self._signer.secrets)) if self._view.member.submit_key else "submit"
         return governance.SetKey(key_name, self._select_public_key(key_name))
 
     def create_address_edit(self) -> governance.SetAddress:
@@ -264,6 +268,19 @@ class Templates:
     def create_challenge(self) -> storage.ChallengeShard:
         read = self.create_read()
         return storage.ChallengeShard(read.blob, read.shard_index, 0, 1, self._generator.randbytes(32))
+
+    def create_parity_challenge(self) -> storage.ChallengeParity:
+        entry = self._select_entry()
+        group = self._generator.sample(range(len(entry.holders)), entry.blob.header.code.data_shards + 1)
+        return storage.ChallengeParity(entry.blob, self._generator.randbytes(32), (bytes(group),))
+
+    def create_block_proposal(self) -> BlockProposal:
+        """One of the next views is the member's, so some of these conflict with its validator's block."""
+        ledger, head = self._view.ledger, self._view.ledger.head
+        view = head.header.view + self._generator.randint(1, len(head.config.validators))
+        return BlockProposal(
+            ledger.build_block(head, head.state.epoch, view, [self.create_restart()]).block, ()
+        )
 
     def create_rebuild_request(self) -> storage.RebuildShard:
         entry = self._select_entry(lambda item: any(map(self._view.is_own_node, item.holders)))
