@@ -13,7 +13,9 @@ A review of 0.1 found four faults in the group keys. Its tests, run again on a4e
 | Shares random bytes faster than the victim may reject them | "'auditor-1' may not read updates"; a round that stays closed |
 | Rotates its decryption key 32 times a round | 199,116 bytes of config a round; every client fails after 85 rounds |
 
-They have two causes. Only the recipient could check a wrapped secret, so the ledger needed pending generations, confirmations,
+Those tests use records that no longer exist, so the project's tests repeat each attack with the new messages.
+
+The faults have two causes. Only the recipient could check a wrapped secret, so the ledger needed pending generations, confirmations,
 rejections and limits on rejections, and each of those was something to attack. And the config held all history.
 
 ## The design
@@ -33,7 +35,7 @@ Building or checking a generation takes 5 ms for 46 readers (6.5 kB) and 32 ms f
 
 The protocol is smaller: two record types instead of three, no state, and 169 lines of rules instead of
 182. The code as a whole is not: 584 lines against 469, because of the history query, the call between aggregators and the
-code that moved in from the session. Another 88 lines execute stored version 1 records.
+code that moved in from `Session`. Another 88 lines execute stored version 1 records.
 
 ## Options that lost
 

@@ -28,12 +28,17 @@ on equal links, and 8.3 s on this draw of uneven ones.
 | `uneven $P --arrivals both` | Close-to-model | 10.40, 11.97 | 16.8 to 17.1 |
 | | The same, members with 1 Gbit/s | 5.58, 7.97 | 7.3 to 9.0 |
 | | Burst: close-to-model; round | 27.24, 28.68; 35.20, 36.00 | 41, after a partition healed |
+| `uneven $P --seed 2` | Close-to-model | 12.95, 12.95 | 16.8 to 17.1 |
+| `FILE $P --mtu 1500`, with Reno | Close-to-model | 6.09, 6.20 | 17.8 to 21.7, with CUBIC |
+| Uneven, seed 1; three regions cut off from the others for the round's first 30 s | Close-to-model | 27.68, 29.93, on a contended host | 41 |
 
 The four cases with equal links and large packets agree in order and size. The others agree less:
 
 - Small packets cost half as much here. The separate machines' tunnels carried less with them; these links keep their rate.
 - Uneven links are a third faster here, and level with the clipped case instead of above it. The slow links are another draw.
-- No partition was run: the uneven burst stands in for its retries. CUBIC was not run ([journal 148](148-test-network.md)).
+- The partition ran from a script around `Network.partition_hosts`. It is the slowest case in both, and costs what an uneven burst does.
+- CUBIC could not be run ([journal 148](148-test-network.md)). Reno is no slower than BBR here, probably because 0.01% loss hardly limits
+  a flow on a link of a quarter of the rate. **Small packets and congestion control therefore need separate machines.**
 
 ## With 60 MB updates and models
 
@@ -48,5 +53,6 @@ The four cases with equal links and large packets agree in order and size. The o
 | | The same, members with 1 Gbit/s | 11.42*, 13.59 | |
 | | Time to saved, maximum of 40 | 9.41*, 12.03 | |
 
-\* The virtual machine waited for its host's CPUs, and 5 to 7% of the packets were over 5 ms late. In the first table, at most
+\* The virtual machine waited for its host's CPUs, and 5 to 7% of the packets were over 5 ms late. In the first table, apart from
+the partition, at most
 0.4% were, or 1.7% with small packets.

@@ -27,5 +27,10 @@ the diff of every test file of release 0.1 (a4e2dce), up to 79cfd3d. No timeout,
 | `doctor`'s `host` findings are ignored | They depend on the machine, and have their own tests |
 | Faults set up through public names | The same faults; several tests now also assert that theirs occurred |
 
-One expectation is my own change, and has had no second reader: `test_edit_rotates_exactly_one_key_and_is_not_replayable` now expects a
-rotation for the aggregator key too ([158](158-second-reading-of-the-group-keys.md)).
+## The reader's own changes, read by another model
+
+| Change | Judgement |
+| --- | --- |
+| `test_edit_rotates_exactly_one_key_and_is_not_replayable` expects a rotation for the aggregator key too ([158](158-second-reading-of-the-group-keys.md)) | Still exact for every key |
+| Liars in the history checker copy only honest members' keys | Registering an accomplice's key is a current reader's disclosure, which promise 8 excludes. The check is unchanged. |
+| The check `errors` accepts `replay` if the home's last read was an abandoned model | Accepted, though it admits a refusal of an honest update. Letting the distance decide there would pass an update that has undone just over half of a poisoned model. |

@@ -23,6 +23,9 @@ The masks come from X25519 between the holders' Ed25519 keys, so there is no new
 name; otherwise a holder would get its own term by passing the challenge on. A mask's key includes both shard indexes, because a
 negated public key has the same X25519 secret, and two equal masks would cancel.
 
+A second model read the construction and found no leak: the stripe follows from the seed, so no mask covers two values, and a holder
+refuses any group but k + 1 distinct shards. It has no proof.
+
 ## Who is at fault
 
 A failed group does not say whose term was wrong, and a liar can fail exactly the groups of its victim. So all groups are checked, 364 at 10+4,
