@@ -31,7 +31,7 @@ def test_installed_package_runs_the_demo(tmp_path, source):
         (requirement,) = tmp_path.glob("fedvault-*-py3-none-any.whl")
     run_program("venv/bin/pip", "install", "--quiet", requirement)
     (package,) = tmp_path.glob("venv/lib/*/site-packages/fedvault")
-    assert (package / "py.typed").exists() and (package / "status_page" / "style.css").exists()
+    assert (package / "py.typed").exists() and (package / "monitor" / "style.css").exists()
     output = run_program(
         "venv/bin/fedvault",
         "demo",
