@@ -324,6 +324,8 @@ def main():
     arguments = parser.parse_args()
     node_count = {"year": 8, "catch-up": 2, "relocate": 8, "soak": 4}[arguments.scenario]
     options = {"storage_nodes": node_count, "start": False, "storage": {"lost_after_seconds": 10**6}}
+    # The synthetic rounds are generated in parallel, so they all need one config.
+    options["rounds"] = {"key_rotation_rounds": 10**9}
     with run_cluster(arguments.directory, arguments.members, **options) as cluster:
         if arguments.scenario == "catch-up":
             run_catch_up(cluster, arguments)

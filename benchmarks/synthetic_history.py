@@ -183,9 +183,14 @@ class SyntheticHistory:
 
     def iterate_relocations(self, first_round, moves_per_record):
         """Yield signed records that move shard 1 of each synthetic blob from `first_round` on."""
-        genesis, repairer_id = self.genesis, self.holders[2]
+        genesis = self.genesis
         owners = genesis.config.node_owners
-        candidates = [node_id for node_id in self.stopped_ids if owners[node_id] is not owners[repairer_id]]
+        repairer_id = next(item for item in self.holders[2:] if owners[item] is not owners[self.holders[1]])
+        candidates = [
+            node_id
+            for node_id in self.stopped_ids
+            if node_id not in self.holders and owners[node_id] is not owners[repairer_id]
+        ]
         new_id = select_new_holder(genesis.config, self.holders, 1, candidates)
         names = [genesis.config.nodes[item].name.rpartition("-storage-") for item in (new_id, repairer_id)]
         new_key, repairer_key = (self._load_key(member, f"storage-{index}") for member, _, index in names)

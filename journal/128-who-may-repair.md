@@ -48,3 +48,13 @@ per member. One node was wiped and restarted; then another was wiped and declare
 
 A wiped node takes about a quarter longer on loopback, and over half more CPU time. By count its link now receives 1 shard for each, not 10;
 I did not measure that between machines, nor anything at 40 members.
+
+## At 40 members
+
+`python -m benchmarks.repair`, a4e2dce against 54ae942, alternating on a 32-core machine that ran nothing else. Every rebuilt file matched.
+
+| Seconds | a4e2dce | 54ae942 |
+| --- | --- | --- |
+| `loss`, the last repeat of three runs | 1.92, 2.02, 2.01 | 1.80, 1.98, 2.13 |
+| `storm --history-rounds 2 --repeats 1`: 8 nodes, one run | 4.72 (268 shards) | 4.79 (265) |
+| The same: a region of 28 nodes | 8.13 (765 shards) | 8.69 (792) |
