@@ -42,3 +42,13 @@ for only a moment. With a burst after each change of the config they confirmed 2
 
 Still shallow: no `StoreRepairedShard`, `StoreModelShard` or `ReadMirror` was accepted, and no generated relocation committed. The
 liar's servers answer requests correctly, and its 50 messages a second come nowhere near the memory bounds.
+
+## A run that missed a planted bug
+
+The whole suite on 2 cores failed once: in 8 cycles the liar never kept the newcomer's key. From reading, there were two causes. It tried each
+disclosed value once, with a sequence number that its other edits could take first, or in a field that they then overwrote. And a slow machine
+needs more rounds for a cycle, so the budgets were spent early, and every later cycle failed for the same reason.
+
+The liar now competes with an open proposal after every commit, and keeps a fifth of each budget for that. The test, its seed and its
+cycle count are unchanged. With two runs on each pair of cores, 10 of 10 found that bug, in 37 to 44 s. The other three bugs were found in
+6 of 6, 2 of 2 and 3 of 4 runs; I stopped the fourth run of the starved proposal after 210 s.

@@ -2,6 +2,7 @@
 
 import random
 
+from fedvault.formats.governance import EditRecord
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger import budgets
@@ -12,6 +13,8 @@ from tests.adversary.templates import Templates
 
 REWRITE_ATTEMPT_COUNT = 30
 SPLICE_ATTEMPT_COUNT = 10
+# The rest of each budget is for `generate_competing_edit`, however many rounds a run takes.
+RANDOM_BUDGET_FRACTION, FRONT_RUNNER_BUDGET_FRACTION = 0.5, 0.8
 PACED_BUDGETS = (budgets.CONFIG_CHANGES, budgets.KEY_ROTATIONS, budgets.GOVERNANCE_BYTES)
 
 
@@ -57,7 +60,7 @@ class MessageGenerator:
         """Return whether the member keeps its admin key, its validator and the later rounds' budgets."""
         name, round_number = self.view.name, snapshot.state.round.number
         member, charges = snapshot.config.members_by_name[name], Tables(snapshot.writes.get)
-        reserve = 1 - budget_fraction * round_number / self._round_count
+        reserve = 1 - budget_fraction * min(round_number / self._round_count, 1)
         return (
             member.admin_key in self.signer.keys
             and member.validator.public_key in self._validator_keys
@@ -91,13 +94,16 @@ class MessageGenerator:
             message = self.signer.sign_message(message)
             if self.random.random() < 0.05:
                 message = self.mutator.mutate_struct(message)
-            # The other half of each budget is for `generate_front_runners`.
-            if self._admit_message(message, budget_fraction=0.5):
+            if self._admit_message(message, RANDOM_BUDGET_FRACTION):
                 return message
 
-    def _find_valid_record(self, candidates, original):
+    def _find_valid_record(self, candidates, original, budget_fraction=FRONT_RUNNER_BUDGET_FRACTION):
         for record in map(self.signer.sign_message, filter(None, candidates)):
-            if record != original and self._admit_message(record, 1) and record in self.valid_records:
+            if (
+                record != original
+                and self._admit_message(record, budget_fraction)
+                and record in self.valid_records
+            ):
                 return record
         return None
 
@@ -120,3 +126,19 @@ class MessageGenerator:
                 records.append(self._find_valid_record(spliced, pending))
         self.random.shuffle(records)
         return list(filter(None, records))
+
+    def generate_competing_edit(self, proposal):
+        """Return a valid edit with a value that the open `proposal` has and the config lacks, or None."""
+        self._observe_head()
+        mutator, present = self.mutator, {slot.value for slot in iterate_slots(self.view.config)}
+        slots = {
+            slot.name: slot
+            for slot in iterate_slots(proposal)
+            if isinstance(slot.value, bytes | str) and slot.value not in present
+        }
+        spliced = (
+            mutator.splice_slot(mutator.create_struct(EditRecord), slot)
+            for _ in range(REWRITE_ATTEMPT_COUNT)
+            for slot in slots.values()
+        )
+        return self._find_valid_record(spliced, None, budget_fraction=1)

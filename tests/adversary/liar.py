@@ -11,6 +11,7 @@ from fedvault.consensus.events import MessageReceived, RecordSubmitted
 from fedvault.consensus.messages import PendingRecords
 from fedvault.consensus.pool import ROUND_RECORD_TYPES, RecordPool
 from fedvault.consensus.replica import Replica
+from fedvault.formats.governance import ProposalRecord
 from fedvault.formats.records import Record, get_record_subject
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
@@ -46,6 +47,8 @@ class Liar:
         self._tasks, self._errors = set(), []
         # By another party's record.
         self._front_runners = {}
+        # Other members' open proposals, by ledger index.
+        self._proposals = {}
         self._start_task(self._send_continuously())
 
     @contextmanager
@@ -123,6 +126,21 @@ class Liar:
         previous, self._config = self._config, self.generator.view.config
         for label in DUE_WORK_LABELS if self._config is not previous else ():
             self._generate_and_send(label)
+        if snapshots:
+            with self._record_errors():
+                self._compete_with_proposals(snapshots)
+
+    def _compete_with_proposals(self, snapshots):
+        """Try again after each commit: the member's other edits can outdate or overwrite an attempt."""
+        view = self.generator.view
+        for snapshot in snapshots:
+            for index, record in enumerate(snapshot.block.records, snapshot.header.first_index):
+                if isinstance(record, ProposalRecord) and record.member != view.name:
+                    self._proposals[index] = record.proposal
+        open_indexes = {item.ledger_index for item in view.state.proposals}
+        self._proposals = {index: item for index, item in self._proposals.items() if index in open_indexes}
+        for edit in filter(None, map(self.generator.generate_competing_edit, self._proposals.values())):
+            self._send_message("record", edit)
 
     def rewrite_block(self, records):
         """Return a block's candidates: the front-runners first, and no other party's background record."""
