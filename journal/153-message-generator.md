@@ -51,4 +51,5 @@ needs more rounds for a cycle, so the budgets were spent early, and every later 
 
 The liar now competes with an open proposal after every commit, and keeps a fifth of each budget for that. The test, its seed and its
 cycle count are unchanged. With two runs on each pair of cores, 10 of 10 found that bug, in 37 to 44 s. The other three bugs were found in
-6 of 6, 2 of 2 and 3 of 4 runs; I stopped the fourth run of the starved proposal after 210 s.
+6 of 6, 2 of 2 and 3 of 4 runs; I stopped the fourth run of the starved proposal after 210 s, and do not know its cause. Five more
+runs found it in 40 to 98 s.
