@@ -53,3 +53,6 @@ The liar now competes with an open proposal after every commit, and keeps a fift
 cycle count are unchanged. With two runs on each pair of cores, 10 of 10 found that bug, in 37 to 44 s. The other three bugs were found in
 6 of 6, 2 of 2 and 3 of 4 runs; I stopped the fourth run of the starved proposal after 210 s, and do not know its cause. Five more
 runs found it in 40 to 98 s.
+
+A second reader found that the reserve also made the run against the real product milder: front-runners could spend only 80% of each budget.
+The original pacing is back, and only a run with a planted bug keeps a reserve. That bug was then found in 7 of 7 runs, the slowest in 128 s.

@@ -1,5 +1,6 @@
 """The seeded generator of one member's messages. It does no I/O."""
 
+import math
 import random
 
 from fedvault.formats.governance import EditRecord
@@ -13,8 +14,8 @@ from tests.adversary.templates import Templates
 
 REWRITE_ATTEMPT_COUNT = 30
 SPLICE_ATTEMPT_COUNT = 10
-# The rest of each budget is for `generate_competing_edit`, however many rounds a run takes.
-RANDOM_BUDGET_FRACTION, FRONT_RUNNER_BUDGET_FRACTION = 0.5, 0.8
+# The other half of each budget is for the reactions to other parties' records.
+RANDOM_BUDGET_FRACTION = 0.5
 PACED_BUDGETS = (budgets.CONFIG_CHANGES, budgets.KEY_ROTATIONS, budgets.GOVERNANCE_BYTES)
 
 
@@ -23,14 +24,16 @@ class MessageGenerator:
 
     It spreads the capacity of each budget over `round_count` rounds. Otherwise the first seconds would use
     it up, and the ledger would refuse every later edit before its other checks.
+
+    The spreading stops at `max_progress` times `round_count`. Only `generate_competing_edit` spends the rest.
     """
 
-    def __init__(self, view, secrets, addresses, seed, round_count):
+    def __init__(self, view, secrets, addresses, seed, round_count, max_progress=math.inf):
         self.view, self.random, self._round_count = view, random.Random(seed), round_count
         self.signer, self.mutator = Signer(view, secrets), Mutator(self.random, addresses)
         self.templates = Templates(view, self.signer, self.mutator)
         self._validator_keys = {SigningKey(secret).public_key for secret in secrets["validator"]}
-        self._observed_head = None
+        self._observed_head, self._max_progress = None, max_progress
         # The generated records that were valid after the head, and their types in a reproducible order.
         self.valid_records, self._valid_types = set(), {}
 
@@ -60,7 +63,7 @@ class MessageGenerator:
         """Return whether the member keeps its admin key, its validator and the later rounds' budgets."""
         name, round_number = self.view.name, snapshot.state.round.number
         member, charges = snapshot.config.members_by_name[name], Tables(snapshot.writes.get)
-        reserve = 1 - budget_fraction * min(round_number / self._round_count, 1)
+        reserve = 1 - budget_fraction * min(round_number / self._round_count, self._max_progress)
         return (
             member.admin_key in self.signer.keys
             and member.validator.public_key in self._validator_keys
@@ -97,7 +100,7 @@ class MessageGenerator:
             if self._admit_message(message, RANDOM_BUDGET_FRACTION):
                 return message
 
-    def _find_valid_record(self, candidates, original, budget_fraction=FRONT_RUNNER_BUDGET_FRACTION):
+    def _find_valid_record(self, candidates, original, budget_fraction=1):
         for record in map(self.signer.sign_message, filter(None, candidates)):
             if (
                 record != original
@@ -141,4 +144,4 @@ class MessageGenerator:
             for _ in range(REWRITE_ATTEMPT_COUNT)
             for slot in slots.values()
         )
-        return self._find_valid_record(spliced, None, budget_fraction=1)
+        return self._find_valid_record(spliced, None, budget_fraction=1.25)

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import traceback
 from contextlib import contextmanager
 from pathlib import Path
@@ -167,7 +168,9 @@ def run_liar(home_directory, seed, round_count, planted_bug, *addresses):
         original(replica, ledger, *arguments)
         if liar is None:
             view = LedgerView(ledger, home.name)
-            generator = MessageGenerator(view, secrets, addresses, int(seed), int(round_count))
+            # The search for a planted bug continues past `round_count`, so it must keep some budget.
+            max_progress = 0.8 if planted_bug else math.inf
+            generator = MessageGenerator(view, secrets, addresses, int(seed), int(round_count), max_progress)
             liar = Liar(generator, home.directory / REPORT_FILE_NAME)
         liar.generator.view.ledger = ledger
 
