@@ -20,6 +20,8 @@ Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 GROUPS: tuple[Group, ...] = ("updates", "models")
 DEFAULT_TASK = "default"
 DEFAULT_KEY_ROTATION_ROUNDS = 144
+DEFAULT_LINK_MBIT = 1000
+MAX_AGGREGATOR_MACHINES = 16
 
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -59,8 +61,16 @@ class StorageNode(Document, frozen=True):
 
 
 class Aggregator(Document, frozen=True):
+    """An organization's aggregator. Each of `other_addresses` is one more machine with the same keys."""
+
     endpoint: Endpoint
     decryption_key: PublicKey
+    other_addresses: Annotated[tuple[Text, ...], Meta(max_length=MAX_AGGREGATOR_MACHINES - 1)] = ()
+
+    @property
+    def endpoints(self) -> tuple[Endpoint, ...]:
+        """The endpoint of each machine, by machine index."""
+        return self.endpoint, *(Endpoint(item, self.endpoint.public_key) for item in self.other_addresses)
 
 
 class Member(Document, frozen=True):
@@ -83,6 +93,7 @@ class Member(Document, frozen=True):
     aggregator: Aggregator | None = None
     state: Literal["active", "suspended", "removed"] = "active"
     sequence: Unsigned = 0
+    link_mbit: Positive | None = None
 
 
 class Auditor(Document, frozen=True):
@@ -194,6 +205,16 @@ class Config(Document, frozen=True, dict=True):
     def active_members(self) -> dict[str, Member]:
         """The members that may submit, by name."""
         return {member.name: member for member in self.members if member.state == "active"}
+
+    @cached_property
+    def trainers(self) -> dict[str, Member]:
+        """The active members that submit updates and read each model, by name."""
+        return self.active_members
+
+    @cached_property
+    def link_rates(self) -> dict[str, int]:
+        """The Mbit/s of each member's link, and of each of its aggregator machines."""
+        return {member.name: member.link_mbit or DEFAULT_LINK_MBIT for member in self.members}
 
     @cached_property
     def total_weight(self) -> int:

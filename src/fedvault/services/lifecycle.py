@@ -35,6 +35,7 @@ class ServiceOptions:
     key_name: str
     data_directory: Path
     listen_address: str | None = None
+    machine_index: int = 0
 
     @property
     def directory_owner(self) -> DirectoryOwner:
