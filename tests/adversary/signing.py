@@ -138,6 +138,8 @@ class Signer:
                 return self._add_proof(value, f"storage-{node_index}", endpoint.public_key)
             case governance.RegisterAggregator(aggregator):
                 return self._add_proof(value, "aggregator", aggregator.endpoint.public_key)
+            case governance.RegisterValidator(endpoint):
+                return self._add_proof(value, "validator", endpoint.public_key)
         return value
 
     def _add_proof(self, edit, key_name, public_key):

@@ -254,7 +254,8 @@ class Consortium:
 
     def run_round(self, ledger):
         self.rotate_due_keys(ledger)
-        for member in ledger.head.round_config.active_members:
-            self.commit(ledger, self.create_update(ledger.head, member))
+        for member in ledger.head.round_config.trainers:
+            if member in ledger.head.config.trainers:
+                self.commit(ledger, self.create_update(ledger.head, member))
         self.commit(ledger, self.create_close(ledger.head))
         self.commit(ledger, self.create_model(ledger.head))

@@ -19,7 +19,7 @@ def _sign_as_admin(consortium, snapshot, name, tag, value):
 
 
 def create_proposal(consortium, snapshot, *changes, proposer=None, round_count=100, variant=0):
-    proposer = proposer or next(iter(snapshot.config.active_members))
+    proposer = proposer or next(iter(snapshot.config.voters))
     nonce = create_digest(snapshot.state.record_count, variant)
     proposal = formats.Proposal(proposer, nonce, snapshot.state.round.number + round_count, "test", changes)
     return formats.ProposalRecord(
@@ -46,7 +46,7 @@ def create_approved_proposal(consortium, snapshot, *changes):
     need `SetParameters` for the thresholds.
     """
     proposal = create_proposal(consortium, snapshot, *changes)
-    approvers = list(snapshot.config.active_members)[1 : snapshot.config.governance_threshold]
+    approvers = list(snapshot.config.voters)[1 : snapshot.config.governance_threshold]
     return (proposal, *(create_approval(consortium, snapshot, proposal, name) for name in approvers))
 
 

@@ -72,9 +72,13 @@ def verify_commit(commit, epoch, keys, consortium_id):
         VerifyKey(keys[signer]).verify(get_tag("finalize") + consortium_id + encode(signed), signature)
 
 
+def select_members(config, role):
+    return [member for member in config["members"] if role in member.get("roles", [role])]
+
+
 def verify_anchor(anchor, genesis, consortium_id):
     epochs, commit = anchor
-    keys = [member["validator"]["public_key"] for member in genesis["config"]["members"]]
+    keys = [member["validator"]["public_key"] for member in select_members(genesis["config"], "validator")]
     for epoch, (epoch_commit, next_keys) in enumerate(epochs):
         verify_commit(epoch_commit, epoch, keys, consortium_id)
         require(epoch_commit[0][NEXT_VALIDATORS] == compute_digest("validators", next_keys), "validators")
@@ -167,7 +171,9 @@ def verify_bundle(directory, genesis_path):
         report_retractions(*retractions, committed, state[1])
     require(compute_digest("state", state) == header[STATE_DIGEST], "state")
     config = {compute_digest("config", config): config for config in configs}[state[3][1]]
-    total_weight = sum(member["weight"] for member in config["members"] if "state" not in member)
+    total_weight = sum(
+        member["weight"] for member in select_members(config, "trainer") if "state" not in member
+    )
     fingerprints, certified, input_set = {}, set(), set()
     for kind, body, *_ in records:
         if kind == "update":

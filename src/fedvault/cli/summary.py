@@ -12,7 +12,13 @@ from fedvault.ledger.risks import compute_exposure, describe_risk
 def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
     config, rounds, storage = genesis.config, genesis.config.rounds, genesis.config.storage
     rows = [
-        (item.name, item.region, item.weight, len(item.storage_nodes), item.validator.address)
+        (
+            item.name,
+            item.region,
+            item.weight,
+            len(item.storage_nodes),
+            item.validator and item.validator.address,
+        )
         for item in config.members
     ]
     yield from format_table(["member", "region", "weight", "storage nodes", "validator"], rows)

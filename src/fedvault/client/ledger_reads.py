@@ -139,17 +139,22 @@ async def _iterate_own_blocks(
 
 async def _find_validator(ledger: LedgerClient, name: str) -> Endpoint:
     """Return the endpoint of the member `name`. Only a refusal needs a quorum."""
+
+    def find_endpoint() -> Endpoint | None:
+        member = ledger.head.config.members_by_name.get(name)
+        return member.validator if member else None
+
     for refresh_head in (ledger.wait_for_head, ledger.read_barrier):
-        if name not in ledger.head.config.members_by_name:
+        if find_endpoint() is None:
             await refresh_head()
-    if name not in ledger.head.config.members_by_name:
-        raise InvalidInputError(f"validator={name!r} is not the name of a member")
+    if (endpoint := find_endpoint()) is None:
+        raise InvalidInputError(f"validator={name!r} is not the name of a member with a validator")
     try:
-        await ledger.validators.pool.connect(ledger.head.config.members_by_name[name].validator)
+        await ledger.validators.pool.connect(endpoint)
     except UnavailableError:
         # Its key or address may have changed.
         await wait_at_most(ledger.wait_for_head(), HEAD_TIMEOUT_SECONDS)
-    return ledger.head.config.members_by_name[name].validator
+    return find_endpoint() or endpoint
 
 
 async def list_records(

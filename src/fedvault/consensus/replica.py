@@ -125,10 +125,11 @@ class Replica:
 
         A ready replica asks those that seem down: their key or its own may have changed in a later block.
         """
+        config = self.ledger.head.config
         return [
             member
-            for member in self.ledger.head.config.validators
-            if not self.is_ready or self._context.is_down(member.validator.public_key)
+            for member, key in zip(config.validators, config.validator_keys, strict=True)
+            if not self.is_ready or self._context.is_down(key)
         ]
 
     def get_gauges(self) -> dict[str, float]:

@@ -72,10 +72,10 @@ class RestartProtocol:
     def _has_enough_replies(self) -> bool:
         context, validators = self._context, self._context.validators
         if self._is_forced and not all(
-            member.validator.public_key in self._repliers
-            or member.validator.public_key == context.own_key
-            or member.name in (self._offline_members or ())
-            for member in context.ledger.head.config.validators
+            endpoint.public_key in self._repliers
+            or endpoint.public_key == context.own_key
+            or name in (self._offline_members or ())
+            for name, endpoint in context.ledger.head.config.validator_endpoints.items()
         ):
             return False
         return len(self._repliers) + (validators.own_index is not None) >= validators.quorum
@@ -115,7 +115,7 @@ class RestartProtocol:
             return
         self._checked_height = head.header.height
         member, tables = head.config.validators[own_index], context.ledger.tables
-        balance = get_restart_balance(tables, head.state.round.number, member)
+        balance = get_restart_balance(tables, head.state.round.number, member.name, context.own_key)
         record = create_restart_record(
             context.consortium_id, tables, member.name, context.signing_key, self._nonce
         )

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from functools import cache, cached_property
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, Literal, TypeAlias, get_args
 
 import msgspec
 from msgspec import Meta
@@ -13,11 +13,14 @@ from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsign
 
 Rule: TypeAlias = Literal["clipped_mean", "mean", "trimmed_mean"]
 Group: TypeAlias = Literal["updates", "models"]
-Role: TypeAlias = Literal["member", "auditor", "admin", "validator", "storage", "aggregator"]
+Role: TypeAlias = Literal["member", "operator", "auditor", "admin", "validator", "storage", "aggregator"]
+MemberRole: TypeAlias = Literal["trainer", "validator", "storage"]
+MemberRoles: TypeAlias = Annotated[tuple[MemberRole, ...], Meta(max_length=3)]
 Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 
 GROUPS: tuple[Group, ...] = ("updates", "models")
+MEMBER_ROLES: tuple[MemberRole, ...] = get_args(MemberRole)
 DEFAULT_TASK = "default"
 DEFAULT_KEY_ROTATION_ROUNDS = 144
 DEFAULT_LINK_MBIT = 1000
@@ -74,7 +77,9 @@ class Aggregator(Document, frozen=True):
 
 
 class Member(Document, frozen=True):
-    """`aggregator` takes effect while `Config.aggregators` names the member.
+    """An organization that trains or runs servers. Only the genesis and proposals set its `roles`.
+
+    `validator` takes effect while `roles` has it, and `aggregator` while `Config.aggregators` has the member.
 
     A suspended member validates and stores, but neither submits nor reads. A removed one only serves its
     shards until they have moved. `submit_key` is None while disabled. `sequence` counts the changes that
@@ -88,12 +93,17 @@ class Member(Document, frozen=True):
     submit_key: PublicKey | None
     client_key: PublicKey
     decryption_key: PublicKey
-    validator: Endpoint
+    validator: Endpoint | None
     storage_nodes: tuple[StorageNode, ...]
     aggregator: Aggregator | None = None
     state: Literal["active", "suspended", "removed"] = "active"
     sequence: Unsigned = 0
     link_mbit: Positive | None = None
+    roles: MemberRoles = MEMBER_ROLES
+
+    def check_role(self, role: MemberRole) -> None:
+        if role not in self.roles:
+            raise RefusedError(f"{self.name!r} lacks the {role} role, which only a proposal can give it")
 
 
 class Auditor(Document, frozen=True):
@@ -203,13 +213,18 @@ class Config(Document, frozen=True, dict=True):
 
     @cached_property
     def active_members(self) -> dict[str, Member]:
-        """The members that may submit, by name."""
+        """The members that are neither suspended nor removed, by name."""
         return {member.name: member for member in self.members if member.state == "active"}
 
     @cached_property
     def trainers(self) -> dict[str, Member]:
         """The active members that submit updates and read each model, by name."""
-        return self.active_members
+        return {name: member for name, member in self.active_members.items() if "trainer" in member.roles}
+
+    @cached_property
+    def voters(self) -> dict[str, Member]:
+        """The active members that make proposals and count toward `governance_threshold`, by name."""
+        return {member.name: member for member in self.validators if member.state == "active"}
 
     @cached_property
     def link_rates(self) -> dict[str, int]:
@@ -218,16 +233,21 @@ class Config(Document, frozen=True, dict=True):
 
     @cached_property
     def total_weight(self) -> int:
-        return sum(member.weight for member in self.active_members.values())
+        return sum(member.weight for member in self.trainers.values())
 
     @cached_property
     def validators(self) -> tuple[Member, ...]:
         """The members that run a validator. A validator's index is its position here."""
-        return tuple(member for member in self.members if member.state != "removed")
+        return tuple(item for item in self.members if item.state != "removed" and "validator" in item.roles)
+
+    @cached_property
+    def validator_endpoints(self) -> dict[str, Endpoint]:
+        """The endpoint of each of `validators`, by member name."""
+        return {member.name: member.validator for member in self.validators if member.validator}
 
     @cached_property
     def validator_keys(self) -> tuple[bytes, ...]:
-        return tuple(member.validator.public_key for member in self.validators)
+        return tuple(endpoint.public_key for endpoint in self.validator_endpoints.values())
 
     @cached_property
     def active_aggregators(self) -> dict[str, Aggregator]:
@@ -249,14 +269,17 @@ class Config(Document, frozen=True, dict=True):
 
     @cached_property
     def identities(self) -> dict[bytes, Identity]:
-        """Every TLS key that may connect to a server. An admin key reads the ledger, but no blob."""
+        """Every TLS key that may connect to a server.
+
+        An admin reads the ledger, but no blob. So does an operator: a member that does not train.
+        """
         identities = {}
         for member in self.active_members.values():
-            identities[member.client_key] = Identity("member", member.name, member.name)
+            role: Role = "member" if member.name in self.trainers else "operator"
+            identities[member.client_key] = Identity(role, member.name, member.name)
             identities[member.admin_key] = Identity("admin", f"{member.name}-admin", member.name)
-        for member in self.validators:
-            name = f"{member.name}-validator"
-            identities[member.validator.public_key] = Identity("validator", name, member.name)
+        for name, endpoint in self.validator_endpoints.items():
+            identities[endpoint.public_key] = Identity("validator", f"{name}-validator", name)
         for name, aggregator in self.active_aggregators.items():
             identities[aggregator.endpoint.public_key] = Identity("aggregator", f"{name}-aggregator", name)
         for node in self.nodes.values():
@@ -274,6 +297,16 @@ class Config(Document, frozen=True, dict=True):
         if name not in self.active_members:
             raise RefusedError(f"{name!r} is not an active member", "unauthorized")
         return self.active_members[name]
+
+    def get_trainer(self, name: str) -> Member:
+        """Raise RefusedError unless `name` is an active member with the trainer role."""
+        member = self.get_active_member(name)
+        member.check_role("trainer")
+        return member
+
+    def list_roles(self, member: Member) -> list[str]:
+        """Return `member.roles`, and "aggregator" if `aggregators` names the member."""
+        return [*member.roles, *(["aggregator"] if member.name in self.active_aggregators else [])]
 
     @property
     def awaits_keys(self) -> bool:

@@ -12,6 +12,7 @@ from fedvault.formats.config import (
     Endpoint,
     Group,
     Member,
+    MemberRoles,
     Positive,
     Rule,
     Seconds,
@@ -66,7 +67,14 @@ class RegisterAggregator(Document, frozen=True, tag="register_aggregator"):
     proof: Signature | None = None
 
 
-Edit: TypeAlias = SetKey | SetAddress | AddStorageNode | RegisterAggregator
+class RegisterValidator(Document, frozen=True, tag="register_validator"):
+    """Makes a member that has no validator eligible for that role."""
+
+    endpoint: Endpoint
+    proof: Signature | None = None
+
+
+Edit: TypeAlias = SetKey | SetAddress | AddStorageNode | RegisterAggregator | RegisterValidator
 Edits: TypeAlias = Annotated[tuple[Edit, ...], Meta(min_length=1, max_length=MAX_CHANGE_COUNT)]
 
 
@@ -92,6 +100,14 @@ class SetAggregators(Document, frozen=True, tag="set_aggregators"):
 
     added: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
     removed: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
+
+
+class SetRoles(Document, frozen=True, tag="set_roles"):
+    """Like SetAggregators, it is relative to the roles in force. Removing `storage` drains the nodes."""
+
+    member: Name
+    added: MemberRoles = ()
+    removed: MemberRoles = ()
 
 
 class SetWeight(Document, frozen=True, tag="set_weight"):
@@ -165,6 +181,7 @@ ConfigChange: TypeAlias = (
     | AddAuditor
     | SetState
     | SetAggregators
+    | SetRoles
     | SetWeight
     | SetParameters
     | EditOrganization

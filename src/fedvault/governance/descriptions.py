@@ -35,9 +35,10 @@ def describe_consortium(head: Head) -> dict[str, Any]:
                 "name": member.name,
                 "state": member.state,
                 "region": member.region,
-                "weight": member.weight,
+                "weight": member.weight if "trainer" in member.roles else None,
+                "roles": config.list_roles(member),
                 "is_aggregator": member.name in config.aggregators,
-                "validator": member.validator.address,
+                "validator": member.validator and member.validator.address,
                 "storage_nodes": [
                     {"name": node.name, "address": node.endpoint.address, "state": node.state}
                     for node in member.storage_nodes
@@ -69,6 +70,8 @@ def _describe_edit(edit: formats.Edit) -> str:
             return f"move {process} to {address}"
         case formats.AddStorageNode(index, endpoint):
             return f"add storage-{index} at {endpoint.address} with key {endpoint.public_key.hex()}"
+        case formats.RegisterValidator(endpoint):
+            return f"register a validator at {endpoint.address} with key {endpoint.public_key.hex()}"
         case formats.RegisterAggregator(aggregator):
             endpoint = aggregator.endpoint
             return (
@@ -81,8 +84,9 @@ def describe_change(change: formats.Change) -> list[str]:
     """Return a summary, followed by any details."""
     match change:
         case formats.AddMember(member):
-            summary = f"add the member {member.name} in region {member.region} with weight {member.weight}"
-            return [summary, *_describe_keys(member)]
+            weight = f" with weight {member.weight}" if "trainer" in member.roles else ""
+            summary = f"add the member {member.name} in region {member.region}{weight}"
+            return [summary, f"roles: {', '.join(member.roles) or 'none'}", *_describe_keys(member)]
         case formats.AddAuditor(auditor):
             summary = f"add the auditor {auditor.name}, who can then read every past and future update"
             return [summary, *_describe_keys(auditor)]
@@ -91,6 +95,9 @@ def describe_change(change: formats.Change) -> list[str]:
         case formats.SetAggregators(added, removed):
             details = [*(f"add {name}" for name in added), *(f"remove {name}" for name in removed)]
             return ["change the aggregators, which read updates in plaintext", *details]
+        case formats.SetRoles(name, granted, withdrawn):
+            details = [*(f"add {role}" for role in granted), *(f"remove {role}" for role in withdrawn)]
+            return [f"change the roles of {name}", *details]
         case formats.SetWeight(name, weight):
             return [f"set the weight of {name} to {weight}"]
         case formats.SetParameters():

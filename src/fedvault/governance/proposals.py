@@ -26,7 +26,8 @@ from fedvault.formats.requests import ProposalQuery
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.key_history import check_auditor_removal
 from fedvault.governance.own_keys import load_admin_key
-from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_counted_approvers, get_open_proposals
+from fedvault.ledger.approvals import Approvals, Tally, count_approvals
+from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.remote.ledger_client import Head, LedgerClient
 
@@ -35,7 +36,7 @@ DEFAULT_LIFETIME_SECONDS = 14 * 86_400
 
 @dataclass(frozen=True)
 class ProposalStatus:
-    """`closed` means withdrawn or expired. `approvers` are those that count, while the proposal is open.
+    """`closed` means withdrawn or expired. `approvals` has approvers only while the proposal is open.
 
     `due_groups` are the group keys that await rotation, once the proposal is executed.
     """
@@ -43,13 +44,20 @@ class ProposalStatus:
     number: int
     proposal: formats.Proposal
     state: Literal["open", "executed", "closed"]
-    approvers: list[str]
-    threshold: int
+    approvals: Approvals
     executed_index: int | None = None
     due_groups: tuple[str, ...] = ()
 
+    @property
+    def approvers(self) -> list[str]:
+        return self.approvals.validators.approvers
+
+    @property
+    def threshold(self) -> int:
+        return self.approvals.validators.threshold
+
     def to_json(self) -> dict[str, object]:
-        proposal = self.proposal
+        proposal, trainers = self.proposal, self.approvals.trainers
         return {
             "number": self.number,
             "state": self.state,
@@ -59,6 +67,8 @@ class ProposalStatus:
             "changes": msgspec.to_builtins(proposal.changes),
             "approvers": self.approvers,
             "threshold": self.threshold,
+            "trainer_approvers": trainers and trainers.approvers,
+            "trainer_threshold": trainers and trainers.threshold,
             "executed_index": self.executed_index,
         }
 
@@ -78,7 +88,8 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
     A SetParameters among `changes` comes later, and so overrides them.
     """
     result = apply_changes(config, config, changes)
-    counts = len(config.active_members), len(result.active_members)
+    voter_counts = len(config.voters), len(result.voters)
+    trainer_counts = len(config.trainers), len(result.trainers)
     aggregator_counts = len(config.aggregators), len(result.aggregators)
     parameters = formats.SetParameters(
         aggregator_threshold=_scale_parameter(
@@ -88,9 +99,11 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
             compute_majority(aggregator_counts[1]),
         ),
         governance_threshold=_scale_parameter(
-            config.governance_threshold, *counts, compute_quorum, compute_majority(counts[1])
+            config.governance_threshold, *voter_counts, compute_quorum, compute_majority(voter_counts[1])
         ),
-        min_updates=_scale_parameter(config.rounds.min_updates, *counts, compute_default_min_updates, 1),
+        min_updates=_scale_parameter(
+            config.rounds.min_updates, *trainer_counts, compute_default_min_updates, 1
+        ),
     )
     for change in changes:
         if isinstance(change, formats.SetParameters):
@@ -103,17 +116,17 @@ async def _get_status(ledger: LedgerClient, head: Head, number: int) -> Proposal
     record = (await ledger.get_record(number)).record if 0 <= number < head.state.record_count else None
     if not isinstance(record, formats.ProposalRecord):
         raise RefusedError(f"the record at ledger index {number} is not a proposal", "not_found")
-    proposal, threshold = record.proposal, head.config.governance_threshold
+    proposal, no_approvals = record.proposal, Approvals(Tally([], head.config.governance_threshold))
     for entry in get_open_proposals(head.state):
         if entry.ledger_index == number:
             return ProposalStatus(
-                number, proposal, "open", get_counted_approvers(head.config, entry), threshold
+                number, proposal, "open", count_approvals(head.config, proposal.changes, entry.approvers)
             )
     index = await ledger.run_query(ProposalQuery(proposal.compute_digest()), int | None, head)
     if index is None:
-        return ProposalStatus(number, proposal, "closed", [], threshold)
+        return ProposalStatus(number, proposal, "closed", no_approvals)
     due_groups = tuple(group for group in GROUPS if head.config.get_group_key(group).needs_rotation)
-    return ProposalStatus(number, proposal, "executed", [], threshold, index, due_groups)
+    return ProposalStatus(number, proposal, "executed", no_approvals, index, due_groups)
 
 
 async def get_proposal(ledger: LedgerClient, number: int) -> ProposalStatus:
@@ -196,7 +209,7 @@ async def approve_proposal(session: Session, number: int) -> ProposalStatus:
         if status.state == "closed":
             raise RefusedError(f"proposal {number} has been withdrawn or has expired", "not_found")
         if status.state == "executed" or (
-            name in status.approvers and len(status.approvers) < status.threshold
+            status.approvals.has_approver(name) and not status.approvals.is_complete
         ):
             return status
         ledger.head.config.get_active_member(name)

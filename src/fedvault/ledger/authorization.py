@@ -27,7 +27,7 @@ def check_round_open(round_state: RoundState, round_number: int) -> None:
 def check_sender(genesis: Genesis, config: Config, signed: SignedStatement) -> None:
     """Check the signature against the member's current submit key, so that disabling it acts at once."""
     statement = signed.statement
-    key = config.get_active_member(statement.member).submit_key
+    key = config.get_trainer(statement.member).submit_key
     tag, value = signed.get_signed_value()
     if not key or not is_signature_valid(key, tag, genesis.consortium_id, value, signed.signature):
         raise RefusedError(f"the statement lacks the signature of {statement.member!r}", "unauthorized")
@@ -66,7 +66,7 @@ def check_statement(
 ) -> None:
     """Check that `statement` is for the open round, and matches that round's settings."""
     check_round_open(round_state, statement.round_number)
-    round_config.get_active_member(statement.member)
+    round_config.get_trainer(statement.member)
     if round_state.parent is None or statement.parent != round_state.parent.fingerprint:
         raise RefusedError(
             f"{statement.parent.hex()} is not the parent of round {round_state.number}", "replay"

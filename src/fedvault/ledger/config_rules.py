@@ -10,11 +10,21 @@ from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
-from fedvault.formats.config import Auditor, Config, Endpoint, Member, StorageParameters, compute_majority
+from fedvault.formats.config import (
+    MEMBER_ROLES,
+    Auditor,
+    Config,
+    Endpoint,
+    Member,
+    StorageParameters,
+    compute_majority,
+)
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
 MIN_VALIDATOR_COUNT = 4
+# MAX_MEMBER_COUNT bounds the lists in records, and so the members in each role.
+MAX_ORGANIZATION_COUNT = 2 * MAX_MEMBER_COUNT
 MAX_ORGANIZATION_NAME_LENGTH = 64
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
@@ -65,7 +75,8 @@ _is_signing_key_valid = lru_cache(maxsize=16384)(is_public_key_valid)
 
 def list_endpoints(member: Member) -> Iterator[tuple[str, Endpoint]]:
     """Yield the name and endpoint of each process that `member` has registered."""
-    yield f"{member.name}-validator", member.validator
+    if member.validator:
+        yield f"{member.name}-validator", member.validator
     for node in member.storage_nodes:
         yield node.name, node.endpoint
     if member.aggregator:
@@ -108,9 +119,20 @@ def _list_used_addresses(member: Member) -> Iterator[tuple[str, str]]:
     return ((name, item.address.lower()) for name, item in list_endpoints(member) if name not in lost_names)
 
 
+def _check_roles(member: Member) -> None:
+    key, roles = f"the list of roles of {member.name}", list(member.roles)
+    is_ordered = roles == [role for role in MEMBER_ROLES if role in roles]
+    _require(is_ordered, key, roles, f"distinct roles in the order {', '.join(MEMBER_ROLES)}")
+    expected = "no validator role until it has registered a validator"
+    _require(member.validator or "validator" not in roles, key, roles, expected)
+    has_active_node = any(node.state == "active" for node in member.storage_nodes)
+    _require("storage" in roles or not has_active_node, key, roles, "storage, since it has active nodes")
+
+
 def _check_organization(owner: Member | Auditor) -> None:
     check_name(owner.name, "the name of a member or auditor")
     if isinstance(owner, Member):
+        _check_roles(owner)
         region = owner.region
         is_valid = region and region.isprintable() and region == region.strip()
         _require(is_valid, f"region of {owner.name}", region, "printable text without outer spaces")
@@ -168,21 +190,30 @@ def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
     _check_range("aggregation.threshold", config.aggregator_threshold, compute_majority(count), count)
 
 
+def _check_counts(config: Config) -> None:
+    members = [member for member in config.members if member.state != "removed"]
+    key = "the member count" if len(members) == len(config.validators) else "the validator count"
+    _check_range(key, len(config.validators), MIN_VALIDATOR_COUNT, MAX_MEMBER_COUNT)
+    _check_range("the member count", len(members), MIN_VALIDATOR_COUNT, MAX_ORGANIZATION_COUNT)
+    _check_range("the count of active trainers", len(config.trainers), 1, MAX_MEMBER_COUNT)
+    _check_range("the aggregator count", len(config.aggregators), 0, MAX_MEMBER_COUNT)
+
+
 def check_config(config: Config, previous: Config | None = None) -> None:
     """Raise InvalidInputError, naming the key and the expected value, unless a consortium can run `config`.
 
     The group keys are not checked: only a reader can do that. Lost nodes can leave
     `previous`, which `config` replaces, short of slots; that blocks only a change that adds to the shortage.
     """
-    _check_range("the member count", len(config.validators), MIN_VALIDATOR_COUNT, MAX_MEMBER_COUNT)
+    _check_counts(config)
     _check_organizations(config, previous)
     _check_aggregators(config.aggregators, config)
-    active_count = len(config.active_members)
+    voter_count = len(config.voters)
     _check_range(
-        "governance.threshold", config.governance_threshold, compute_majority(active_count), active_count
+        "governance.threshold", config.governance_threshold, compute_majority(voter_count), voter_count
     )
     rounds, storage = config.rounds, config.storage
-    _check_range("rounds.min_updates", rounds.min_updates, 1, active_count)
+    _check_range("rounds.min_updates", rounds.min_updates, 1, len(config.trainers))
     _require(rounds.deadline_seconds > 0, "rounds.deadline_seconds", rounds.deadline_seconds, "more than 0")
     lost_after = storage.lost_after_seconds
     _require(lost_after > 0, "storage.lost_after_seconds", lost_after, "more than 0")

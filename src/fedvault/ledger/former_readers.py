@@ -9,7 +9,7 @@ from fedvault.formats.config import Config, FormerReader
 
 def list_reading_members(config: Config) -> set[str]:
     """Return the members that get the next generation of the `updates` key."""
-    return set(config.active_members if config.update_readers == "members" else config.active_aggregators)
+    return {*config.active_aggregators, *(config.trainers if config.update_readers == "members" else ())}
 
 
 def record_former_readers(config: Config, previous_readers: Iterable[str], round_number: int) -> Config:

@@ -13,6 +13,7 @@ from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, RollbackEntry, State
 from fedvault.ledger import budgets, governance_checks
+from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.config_rules import check_config, count_missing_slots
 from fedvault.ledger.former_readers import list_reading_members, record_former_readers
 from fedvault.ledger.governance_changes import (
@@ -35,10 +36,6 @@ DISABLE_SUBMIT_KEY = (formats.SetKey("submit", None),)
 def get_open_proposals(state: State) -> list[OpenProposal]:
     """Return the proposals that have not expired. The next governance record deletes the others."""
     return [item for item in state.proposals if item.expiry_round > state.round.number]
-
-
-def get_counted_approvers(config: Config, proposal: OpenProposal) -> list[str]:
-    return [name for name in proposal.approvers if name in config.active_members]
 
 
 def _put_proposals(transition: Transition, proposals: Iterable[OpenProposal]) -> None:
@@ -130,7 +127,7 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
 
 
 def _execute_if_approved(transition: Transition, entry: OpenProposal, proposal: formats.Proposal) -> bool:
-    if len(get_counted_approvers(transition.config, entry)) < transition.config.governance_threshold:
+    if not count_approvals(transition.config, proposal.changes, entry.approvers).is_complete:
         return False
     _close_proposal(transition, entry.digest, "executed")
     _execute_proposal(transition, proposal)
@@ -143,6 +140,7 @@ def apply_proposal(transition: Transition, record: formats.ProposalRecord) -> No
     transition.claim_unique(0, f"proposal/{digest.hex()}")
     proposer = transition.config.get_active_member(proposal.proposer)
     transition.check_signature([proposer.admin_key], Tag.PROPOSAL, proposal, record.signature)
+    proposer.check_role("validator")
     if not round_number < proposal.expiry_round <= round_number + MAX_PROPOSAL_ROUNDS:
         raise InvalidInputError(
             f"expiry_round={proposal.expiry_round} is not within {MAX_PROPOSAL_ROUNDS} rounds "
@@ -173,6 +171,11 @@ def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> No
         if not _execute_if_approved(transition, entry, proposal):
             raise DuplicateRecordError(entry.ledger_index)
         return
+    if not count_approvals(transition.config, proposal.changes, [member.name]).has_approver(member.name):
+        raise RefusedError(
+            f"the approval of {member.name!r} does not count: it lacks the validator role, and trainers "
+            "approve only proposals that widen who can read updates"
+        )
     budgets.GOVERNANCE_BYTES.charge(transition, member.name, budgets.measure_record(record))
     approved = replace(entry, approvers=(*entry.approvers, member.name))
     proposals = get_open_proposals(transition.state)
@@ -223,7 +226,8 @@ def apply_edit(transition: Transition, record: formats.EditRecord) -> None:
     if config.validator_keys != transition.config.validator_keys:
         # Every client verifies every epoch, so one member must not be able to start them at will.
         opening = transition.round_config.members_by_name.get(name)
-        if not opening or opening.validator.public_key not in transition.config.validator_keys:
+        endpoint = opening.validator if opening else None
+        if not endpoint or endpoint.public_key not in transition.config.validator_keys:
             raise RefusedError(f"the validator key of {name!r} is new in this round; retry in the next round")
     _put_config(transition, config)
 

@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Auditor, Config, Document, Endpoint, Member, StorageNode
+from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Document, Endpoint, Member, StorageNode
 
 Organization: TypeAlias = Member | Auditor
 D = TypeVar("D", bound=Document)
@@ -39,7 +39,7 @@ def get_endpoints(organization: Organization) -> dict[str, Endpoint]:
     """Return the servers by process, which is also the name of the process's key."""
     if not isinstance(organization, Member):
         return {}
-    endpoints = {"validator": organization.validator}
+    endpoints = {"validator": organization.validator} if organization.validator else {}
     if organization.aggregator:
         endpoints["aggregator"] = organization.aggregator.endpoint
     for node in organization.storage_nodes:
@@ -107,6 +107,11 @@ def _apply_edit(organization: Organization, edit: formats.Edit, node_ids: Iterat
         raise RefusedError(f"{organization.name!r} is not a member, so it cannot add a process")
     if isinstance(edit, formats.RegisterAggregator):
         return replace(organization, aggregator=edit.aggregator)
+    if isinstance(edit, formats.RegisterValidator):
+        if organization.validator:
+            raise InvalidInputError(f"{organization.name!r} has already registered a validator")
+        return replace(organization, validator=edit.endpoint)
+    organization.check_role("storage")
     name = f"{organization.name}-storage-{edit.node_index}"
     if any(node.name == name for node in organization.storage_nodes):
         raise InvalidInputError(f"the storage node {name} already exists")
@@ -136,16 +141,33 @@ def _add_organization(config: Config, organization: Organization, node_ids: Iter
     return replace(config, members=(*config.members, member))
 
 
+def _drain_nodes(member: Member) -> Member:
+    nodes = [replace(n, state="draining") if n.state == "active" else n for n in member.storage_nodes]
+    return replace(member, storage_nodes=tuple(nodes))
+
+
+def _set_roles(config: Config, change: formats.SetRoles) -> Config:
+    member = config.members_by_name.get(change.member)
+    if member is None or member.state == "removed":
+        raise RefusedError(f"{change.member!r} is not a member", "not_found")
+    for role in change.added:
+        if role in member.roles:
+            raise InvalidInputError(f"{member.name!r} already has the {role} role")
+    for role in change.removed:
+        if role not in member.roles:
+            raise InvalidInputError(f"{member.name!r} does not have the {role} role")
+    roles = {*member.roles, *change.added}.difference(change.removed)
+    member = replace(member, roles=tuple(role for role in MEMBER_ROLES if role in roles))
+    return put_organization(config, member if "storage" in roles else _drain_nodes(member))
+
+
 def _set_state(config: Config, change: formats.SetState) -> Config:
     organization = get_organization(config, change.organization)
     if organization.state in ("removed", change.state):
         raise InvalidInputError(f"{organization.name!r} is already {organization.state}")
     organization = replace(organization, state=change.state)
     if isinstance(organization, Member) and change.state == "removed":
-        nodes = [
-            replace(n, state="draining") if n.state == "active" else n for n in organization.storage_nodes
-        ]
-        organization = replace(organization, storage_nodes=tuple(nodes))
+        organization = _drain_nodes(organization)
     if change.state != "active":
         config = replace(config, aggregators=tuple(n for n in config.aggregators if n != organization.name))
     return put_organization(config, organization)
@@ -184,6 +206,8 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
             return _set_state(config, change)
         case formats.SetAggregators():
             return _set_aggregators(config, change)
+        case formats.SetRoles():
+            return _set_roles(config, change)
         case formats.SetWeight():
             if change.member not in config.members_by_name:
                 raise RefusedError(f"{change.member!r} is not a member", "not_found")

@@ -52,6 +52,8 @@ def check_own_edits(organization: Organization, edits: Sequence[formats.Edit]) -
                 _check_possession(name, f"storage-{index}", endpoint.public_key, proof)
             case formats.RegisterAggregator(aggregator, proof):
                 _check_possession(name, "aggregator", aggregator.endpoint.public_key, proof)
+            case formats.RegisterValidator(endpoint, proof):
+                _check_possession(name, "validator", endpoint.public_key, proof)
 
 
 def _check_admitted_names(organization: Organization) -> None:

@@ -19,9 +19,7 @@ def list_readers(config: Config, group: Group) -> list[Reader]:
     auditors = [item for item in config.auditors if item.state == "active"]
     readers += [Reader("auditor", item.name, item.decryption_key) for item in auditors]
     if group == "models" or config.update_readers == "members":
-        readers += [
-            Reader("member", name, item.decryption_key) for name, item in config.active_members.items()
-        ]
+        readers += [Reader("member", name, item.decryption_key) for name, item in config.trainers.items()]
     return readers
 
 

@@ -61,6 +61,8 @@ def change_node_state(transition: Transition, record: NodeStateRecord) -> None:
         raise RefusedError(f"the change has sequence={change.sequence}, expected {owner.sequence}", "replay")
     if owner.state == "removed" and change.state != "lost":
         raise RefusedError(f"{owner.name!r} is removed, so it can only declare its nodes lost")
+    if change.state == "active":
+        owner.check_role("storage")
     CONFIG_CHANGES.charge(transition, owner.name)
     changed = _replace_node_state(config, change.node_id, change.state, owner.sequence + 1)
     if change.state != "lost" and config.nodes[change.node_id].state == "lost":

@@ -5,7 +5,6 @@ records of a validator's earlier starts, which anyone may have kept, could other
 """
 
 from fedvault.errors import RefusedError
-from fedvault.formats.config import Member
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import RestartRecord
 from fedvault.formats.signatures import SigningKey
@@ -24,10 +23,8 @@ def _build_nonce(nonce: bytes, sequence: int) -> bytes:
     return nonce[:RANDOM_NONCE_BYTES] + sequence.to_bytes(8)
 
 
-def get_restart_balance(tables: Tables, round_number: int, member: Member) -> int:
-    return RESTARTS.get_balance(
-        tables, round_number, _build_account(member.name, member.validator.public_key)
-    )
+def get_restart_balance(tables: Tables, round_number: int, member_name: str, public_key: bytes) -> int:
+    return RESTARTS.get_balance(tables, round_number, _build_account(member_name, public_key))
 
 
 def create_restart_record(
@@ -38,13 +35,13 @@ def create_restart_record(
     return RestartRecord(member_name, nonce, key.sign(Tag.RESTART, consortium_id, nonce))
 
 
-def _claim_nonce(transition: Transition, record: RestartRecord, nonce: bytes) -> Member:
-    member = transition.config.members_by_name.get(record.member)
-    if member is None or member.state == "removed":
+def _claim_nonce(transition: Transition, record: RestartRecord, nonce: bytes) -> bytes:
+    """Return the validator key that signed `record`."""
+    if (endpoint := transition.config.validator_endpoints.get(record.member)) is None:
         raise RefusedError(f"{record.member!r} has no validator", "unauthorized")
-    transition.check_signature([member.validator.public_key], Tag.RESTART, record.nonce, record.signature)
+    transition.check_signature([endpoint.public_key], Tag.RESTART, record.nonce, record.signature)
     transition.claim_unique(0, f"restart/{nonce.hex()}/{record.member}")
-    return member
+    return endpoint.public_key
 
 
 def apply_unlimited_restart(transition: Transition, record: RestartRecord) -> None:
@@ -53,8 +50,8 @@ def apply_unlimited_restart(transition: Transition, record: RestartRecord) -> No
 
 def apply_restart(transition: Transition, record: RestartRecord) -> None:
     """The records of one start are duplicates, whatever their sequence numbers."""
-    member = _claim_nonce(transition, record, _build_nonce(record.nonce, 0))
-    account = _build_account(member.name, member.validator.public_key)
+    public_key = _claim_nonce(transition, record, _build_nonce(record.nonce, 0))
+    account = _build_account(record.member, public_key)
     sequence = RESTARTS.get_usage(transition.tables, account)
     if transition.has_history and record.nonce != _build_nonce(record.nonce, sequence):
         raise RefusedError(f"the nonce does not end with the sequence number {sequence}", "replay")

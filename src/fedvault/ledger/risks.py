@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
-from fedvault.formats.config import Config
+from fedvault.formats.config import Config, Member
 from fedvault.formats.governance import Change, Exposure, Redundancy, Risk
 from fedvault.ledger.config_rules import count_missing_slots
 
@@ -32,7 +32,7 @@ def compute_exposure(config: Config, input_count: int | None = None) -> Exposure
     input_count = input_count or config.rounds.min_updates
     weights = {
         name: 1 if config.rule == "trimmed_mean" else member.weight
-        for name, member in config.active_members.items()
+        for name, member in config.trainers.items()
     }
     # A member among the lightest is exposed only by `input_count`, so it need not be left out of these sums.
     lightest = sorted(weights.values())[: input_count - 1]
@@ -60,14 +60,18 @@ def is_risk_within(risk: Risk, bound: Change) -> bool:
     )
 
 
+def _is_storing(member: Member) -> bool:
+    return member.state != "removed" and "storage" in member.roles
+
+
 def _undo_early_drains(previous: Config, config: Config) -> Config:
-    """Return `previous` with the draining nodes of the members that `config` removes as active ones.
+    """Return `previous` with the draining nodes of the members that stop storing as active ones.
 
     Those nodes still hold the shards that could not move, so a drain must not hide what a removal costs.
     """
     members = list(previous.members)
     for index, member in enumerate(members):
-        if member.state != "removed" and config.members_by_name[member.name].state == "removed":
+        if _is_storing(member) and not _is_storing(config.members_by_name[member.name]):
             nodes = [replace(n, state="active") if n.state == "draining" else n for n in member.storage_nodes]
             members[index] = replace(member, storage_nodes=tuple(nodes))
     return replace(previous, members=tuple(members))
@@ -102,7 +106,7 @@ def describe_risk(risk: Risk) -> str:
 
 def suggest_private_settings(config: Config) -> str:
     """Return the settings with which `config` exposes no update, as a clause of a message."""
-    for input_count in range(config.rounds.min_updates, len(config.active_members) + 1):
+    for input_count in range(config.rounds.min_updates, len(config.trainers) + 1):
         if not compute_exposure(config, input_count).members:
             return f"a min_updates of {input_count} prevents that"
     return "more even weights, among at least 3 active members, prevent that"

@@ -120,7 +120,7 @@ def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
 
 def find_missing_members(round_state: RoundState, round_config: Config, config: Config) -> set[str]:
     """Return the members that can still submit in this round and have no certificate."""
-    expected = round_config.active_members.keys() & config.active_members.keys()
+    expected = round_config.trainers.keys() & config.trainers.keys()
     return expected - {entry.member for entry in round_state.updates}
 
 

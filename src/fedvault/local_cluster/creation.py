@@ -57,7 +57,9 @@ def create_local_member(
 
 def list_processes(member: Member, *, is_aggregator: bool) -> list[Process]:
     name, region = member.name, member.region
-    processes = [Process(f"{name}-validator", "validator", name, region, member.validator.address)]
+    processes = []
+    if member.validator:
+        processes.append(Process(f"{name}-validator", "validator", name, region, member.validator.address))
     for node in member.storage_nodes:
         processes.append(Process(node.name, "storage", name, region, node.endpoint.address))
     if member.aggregator:

@@ -361,4 +361,4 @@ def _require(condition: bool) -> None:
 
 
 def _get_endpoints(config: Config) -> list[Endpoint]:
-    return [member.validator for member in config.validators]
+    return list(config.validator_endpoints.values())

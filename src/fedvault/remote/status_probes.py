@@ -52,8 +52,8 @@ def list_servers(config: Config) -> list[ServerEntry]:
         entries = [
             (node.name, "storage", node.endpoint) for node in member.storage_nodes if node.state != "lost"
         ]
-        if member.state != "removed":
-            entries.insert(0, (f"{member.name}-validator", "validator", member.validator))
+        if validator := config.validator_endpoints.get(member.name):
+            entries.insert(0, (f"{member.name}-validator", "validator", validator))
         if aggregator := config.active_aggregators.get(member.name):
             entries.append((f"{member.name}-aggregator", "aggregator", aggregator.endpoint))
         servers += [

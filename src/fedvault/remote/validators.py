@@ -54,12 +54,12 @@ class ValidatorPool:
         self.set_config(config)
 
     def set_config(self, config: Config) -> None:
-        self._current = {member.name: member.validator for member in config.validators}
+        self._current = config.validator_endpoints
         self._owners |= {endpoint: name for name, endpoint in self._current.items()}
         names = list(self._current)
         is_member = self._organization in names
         start = names.index(self._organization) if is_member else zlib.crc32(self._organization.encode())
-        endpoints = [config.validators[(start + step) % len(names)].validator for step in range(len(names))]
+        endpoints = [self._current[names[(start + step) % len(names)]] for step in range(len(names))]
         if set(endpoints) != set(self.endpoints):
             self.endpoints = endpoints
 

@@ -87,6 +87,7 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.EditOrganization(
             "north", (formats.RegisterAggregator(replace(member.aggregator, decryption_key=value)),)
         ),
+        formats.EditOrganization("north", (formats.RegisterValidator(endpoint),)),
         formats.RevokeUpdate(1, "north", value),
         formats.RollBack(1, value),
     ]
@@ -100,6 +101,11 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.Exposure(("north",), 99): [
             "RISK: members can recover the update of north from a model of min_updates inputs, "
             "of which one update can make up 99%"
+        ],
+        formats.SetRoles("north", ("storage",), ("trainer",)): [
+            "change the roles of north",
+            "add storage",
+            "remove trainer",
         ],
         formats.SetWeight("north", 2): ["set the weight of north to 2"],
         formats.SetParameters(close_early=False): ["set close_early = False"],

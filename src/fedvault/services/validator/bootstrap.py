@@ -34,7 +34,8 @@ async def fetch_blocks_when_stalled(
         members = replica.list_bootstrap_sources()
         if not members or ledger.head is not head:
             continue
-        endpoint = Endpoint(members[attempt % len(members)].validator.address, ANY_SERVER_KEY)
+        source = head.config.validator_endpoints[members[attempt % len(members)].name]
+        endpoint = Endpoint(source.address, ANY_SERVER_KEY)
         for key in reversed(load_keys()):
             request = GetBlocks(head.header.height + 1, ledger.verifier.epoch, max_bytes=MAX_SYNC_BATCH_BYTES)
             pool = ConnectionPool(key)

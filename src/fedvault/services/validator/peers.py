@@ -24,7 +24,7 @@ class Peers:
         self._connect_tasks: dict[bytes, asyncio.Task[None]] = {}
 
     def set_config(self, config: Config) -> None:
-        endpoints = (member.validator for member in config.validators)
+        endpoints = config.validator_endpoints.values()
         self._endpoints = {item.public_key: item for item in endpoints if item.public_key != self._own_key}
 
     def get_disconnected_keys(self) -> list[bytes]:

@@ -130,10 +130,10 @@ class StorageMonitor:
             del self._watches[node_id]
 
     async def _collect_votes(self, report: ReportNode, claim: LossClaim) -> None:
-        validators, votes = self._ledger.head.config.validators, {}
+        validators, votes = list(self._ledger.head.config.validator_endpoints.values()), {}
 
         async def request_vote(index: int) -> None:
-            endpoint = validators[index].validator
+            endpoint = validators[index]
             with suppress(FedvaultError):
                 vote = await self._pool.call(endpoint, report, LossVote | None, timeout=PROBE_TIMEOUT_SECONDS)
                 if vote and is_signature_valid(
