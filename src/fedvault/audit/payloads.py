@@ -143,7 +143,7 @@ def start_processes(
 ) -> ProcessPoolExecutor | None:
     """Return None for a single worker, and if the consortium's rounds are too small to need processes."""
     worker_count = _get_worker_count(worker_count)
-    if worker_count == 1 or genesis.update_length * len(genesis.config.members) < MIN_PARALLEL_BYTES:
+    if worker_count == 1 or genesis.update_length * len(genesis.config.trainers) < MIN_PARALLEL_BYTES:
         return None
     # A fork saves every worker its imports, but is safe only without other threads.
     context = multiprocessing.get_context("fork" if threading.active_count() == 1 else "spawn")

@@ -101,7 +101,7 @@ class Session:
         """
         head, member = self.ledger.head, self.home.name
         config, storage = head.config, head.round_config.storage
-        if self.genesis.update_length < MIN_ANNOUNCED_BYTES or member not in config.active_members:
+        if self.genesis.update_length < MIN_ANNOUNCED_BYTES or member not in config.trainers:
             return
         number = round_number or head.state.round.number
         ranking = rank_upload_nodes(config, self.genesis.consortium_id, number, member)

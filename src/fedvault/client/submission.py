@@ -42,7 +42,7 @@ RESERVATION_ATTEMPT_SECONDS = 15.0
 
 
 def _load_submit_key(session: Session, head: Head) -> SigningKey:
-    public_key = head.config.get_active_member(session.home.name).submit_key
+    public_key = head.config.get_trainer(session.home.name).submit_key
     key = session.home.load_signing_key("submit", public_key)
     if key.public_key != public_key:
         raise RefusedError(f"the submit key in {session.home.directory} is disabled or has been replaced")
@@ -130,9 +130,9 @@ class _Submission:
         """Raise RefusedError unless the member may submit in the round at `head`."""
         authorization.check_round_open(head.state.round, self.round_number)
         _load_submit_key(self.session, head)
-        if self.member not in head.round_config.active_members:
+        if self.member not in head.round_config.trainers:
             raise RefusedError(
-                f"{self.member!r} was not an active member when round {self.round_number} opened, "
+                f"{self.member!r} was not an active trainer when round {self.round_number} opened, "
                 f"and submits from round {self.round_number + 1}"
             )
         self.session.check_client_key()

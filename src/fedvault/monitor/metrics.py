@@ -44,7 +44,7 @@ def _add_ledger_metrics(metrics: _Metrics, observer: Observer, head: Head) -> No
     metrics.add("round_deadline_seconds", "The configured length of a round.", deadline)
     age = time.time() - observer.get_round_times(current.number).first_seen
     metrics.add("round_age_seconds", "Time since the monitor first saw the round.", age)
-    if name in head.round_config.active_members:
+    if name in head.round_config.trainers:
         is_saved = current.find_update(name) is not None
         metrics.add("round_own_update_saved", "1 once this member's update is certified.", is_saved)
     previous = observer.round_times.get(current.number - 1)

@@ -64,12 +64,10 @@ def _render_current_round(overview: Overview) -> Element:
     else:
         timing = ""
     saved_count = Counter(outcomes.values())["saved"]
-    summary = (
-        f" {saved_count} of {len(config.active_members)} saved; {config.rounds.min_updates} needed. {timing}"
-    )
+    summary = f" {saved_count} of {len(config.trainers)} saved; {config.rounds.min_updates} needed. {timing}"
     members = [
         create_element("li", name, css=f"badge {outcome}", title=outcome, aria_label=f"{name}: {outcome}")
-        for name in config.active_members
+        for name in config.trainers
         for outcome in [outcomes.get(name, "missing")]
     ]
     return _create_section(
@@ -118,7 +116,7 @@ def _render_timeline(overview: Overview) -> Element:
         number, outcomes = value.round_number, _get_outcomes(value)
         cells = [
             create_element("i", css=outcome, title=f"{name}: {outcome}")
-            for name in dict.fromkeys([*overview.head.config.active_members, *outcomes])
+            for name in dict.fromkeys([*overview.head.config.trainers, *outcomes])
             for outcome in [outcomes.get(name, "missing")]
         ]
         rows.append(

@@ -139,7 +139,7 @@ class Scrubber:
         self._scrub_ended.set()
 
     async def answer(self, peer: Identity, request: RunScrub) -> ScrubReport:
-        if peer.role not in ("member", "auditor"):
+        if peer.role not in ("member", "operator", "auditor"):
             raise RefusedError(f"{peer.name} may not request a scrub")
         if request.scrub_id is None:
             # A pass in progress may already be past the damage that the caller cares about.

@@ -20,7 +20,7 @@ class Reservations:
     def reserve_round(self, sender: bytes, signed: SignedStatement) -> bool:
         """Return whether `signed` has the reserved fingerprint. Raise RefusedError if it may not reserve."""
         head, statement = self._ledger.head, signed.statement
-        member = head.config.get_active_member(statement.member)
+        member = head.config.get_trainer(statement.member)
         identity = head.config.identities.get(sender)
         if identity is None or identity.organization != member.name:
             raise RefusedError(f"only {member.name!r} may reserve a round for its update")
