@@ -320,27 +320,33 @@ def check_further_loss(benchmark, operator, lost_names, blobs):
     control.start_processes(operator.cluster, killed, timeout=TIMEOUT)
 
 
-def time_round(benchmark, operator, arrivals, spread_seconds, is_repairing):
-    details = {}
+def run_repairing_round(benchmark, operator, spread_seconds):
+    """Return the figures of a round during the repair of the worst 8 nodes, and the pending moves."""
 
     def start_repair():
         operator.set_states(names, "lost")
         time.sleep(REPAIR_START_SECONDS)
 
+    names = select_worst_nodes(operator, operator.locate_blobs(benchmark.next_round))
+    operator.connect_owners(names)
+    move_count = operator.count_shards(names)
+    hashes = operator.delete_nodes(names)
+    watcher = operator.start_watching(move_count)
+    figures = benchmark.run_round(spread_seconds, before_round=start_repair)
+    commits, details = watcher.result(), {}
+    for name, offset in (("start", 0.0), ("end", figures.round_seconds)):
+        done = sum(commit[1] for commit in commits if commit[0] < figures.started_at + offset)
+        details[f"pending_at_{name}"] = move_count - done
+    operator.check_rebuilt_files(hashes)
+    operator.restore_nodes(names)
+    return figures, details
+
+
+def time_round(benchmark, operator, arrivals, spread_seconds, is_repairing):
     if is_repairing:
-        names = select_worst_nodes(operator, operator.locate_blobs(benchmark.next_round))
-        operator.connect_owners(names)
-        move_count = operator.count_shards(names)
-        hashes = operator.delete_nodes(names)
-        watcher = operator.start_watching(move_count)
-    figures = benchmark.run_round(spread_seconds, before_round=start_repair if is_repairing else None)
-    if is_repairing:
-        commits = watcher.result()
-        for name, offset in (("start", 0.0), ("end", figures.round_seconds)):
-            done = sum(commit[1] for commit in commits if commit[0] < figures.started_at + offset)
-            details[f"pending_at_{name}"] = move_count - done
-        operator.check_rebuilt_files(hashes)
-        operator.restore_nodes(names)
+        figures, details = run_repairing_round(benchmark, operator, spread_seconds)
+    else:
+        figures, details = benchmark.run_round(spread_seconds), {}
     print_figures(
         f"{arrivals} {'repairing' if is_repairing else 'healthy'}",
         round_seconds=figures.round_seconds,

@@ -102,6 +102,18 @@ def test_round_with_realistic_traffic_crosses_every_link(require_namespaces, arg
     assert "; floor 0.5" in text and all(f"\n{name} " in text for name in MEMBERS)
 
 
+def test_each_aggregator_machine_has_its_own_link(require_namespaces, arguments):
+    options = ["--network", "uneven", "--declare-links", "--arrivals", "uneven", "--spread-seconds", 1]
+    options += ["--aggregators", "members", "--aggregator-machines", 2]
+    report = run_cli(*arguments, *options, "--rounds", 1, "--json").json
+    (entry,) = report["rounds"]
+    machines = {f"{name}-{process}" for name in MEMBERS for process in ("aggregator", "aggregator-1")}
+    assert report["network"]["links"].keys() == {*MEMBERS, *machines, "auditor-0"}
+    assert {use["host"] for use in entry["links"] if use["bytes"] > 10_000} >= machines
+    assert entry["worst_link_ratios"]["saved"]["member"] in MEMBERS
+    assert "uneven worst ratio to 1.25 x own transfer + 1 s: time to" in "\n".join(format_report(report))
+
+
 def test_plain_traffic_on_loopback_has_no_clipping_revocation_or_audit(arguments):
     output = run_cli(*arguments, "--arrivals", "burst", "--rounds", 1, "--traffic", "plain").stdout
     assert "burst round time: median" in output

@@ -6,6 +6,7 @@ from statistics import median
 from typing import Any, TypeAlias
 
 from fedvault.cli.output import format_bytes, format_table
+from fedvault.local_cluster.bench.floors import LINK_TARGET_FACTOR, LINK_TARGET_SECONDS
 from fedvault.local_cluster.emulation.relay import LATE_SECONDS
 
 Report: TypeAlias = dict[str, Any]
@@ -75,6 +76,17 @@ def _format_links(arrivals: str, rounds: Sequence[Report], network: Report) -> I
     yield ""
 
 
+def _format_link_ratios(rounds: Sequence[Report]) -> str:
+    parts = []
+    for figure, label in (("saved", "time to saved"), ("close_to_model", "close-to-model")):
+        entries = [entry["worst_link_ratios"][figure] for entry in rounds]
+        worst = max(entries, key=lambda item: item["ratio"])
+        ratios = ", ".join(f"{item['ratio']:.2f}" for item in entries)
+        parts.append(f"{label} {worst['ratio']:.2f} at {worst['member']} ({ratios})")
+    target = f"{LINK_TARGET_FACTOR:g} x own transfer + {LINK_TARGET_SECONDS:g} s"
+    return f"worst ratio to {target}: {'; '.join(parts)}"
+
+
 def _format_summary(arrivals: str, rounds: Sequence[Report], floors: Report) -> Iterator[str]:
     if arrivals == "burst":
         yield f"burst round time: {_format_times(rounds, 'round_seconds', floors.get('burst'))}"
@@ -82,6 +94,8 @@ def _format_summary(arrivals: str, rounds: Sequence[Report], floors: Report) -> 
     yield f"{arrivals} close-to-model: {close_to_model}"
     saved = [seconds for entry in rounds for seconds in entry["saved_seconds"]]
     yield f"{arrivals} time to saved: p50 {median(saved):.3f} s, max {max(saved):.3f} s, n={len(saved)}"
+    if floors and arrivals != "burst":
+        yield f"{arrivals} {_format_link_ratios(rounds)}"
     clipped_count, revoked_count, request_count = (
         sum(entry[key] for entry in rounds)
         for key in ("clipped_count", "revoked_count", "audit_request_count")

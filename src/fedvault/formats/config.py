@@ -25,6 +25,8 @@ DEFAULT_TASK = "default"
 DEFAULT_KEY_ROTATION_ROUNDS = 144
 DEFAULT_LINK_MBIT = 1000
 MAX_AGGREGATOR_MACHINES = 16
+# A slice's committee has 2 * threshold - 1 aggregators, so this threshold is a majority of every committee.
+COMMITTEE_THRESHOLD = 3
 
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -76,6 +78,11 @@ class Aggregator(Document, frozen=True):
         return self.endpoint, *(Endpoint(item, self.endpoint.public_key) for item in self.other_addresses)
 
 
+def format_aggregator_process(machine_index: int) -> str:
+    """Return the process name of an aggregator's machine, without the prefix of its member."""
+    return f"aggregator-{machine_index}" if machine_index else "aggregator"
+
+
 class Member(Document, frozen=True):
     """An organization that trains or runs servers. Only the genesis and proposals set its `roles`.
 
@@ -99,6 +106,13 @@ class Member(Document, frozen=True):
     state: Literal["active", "suspended", "removed"] = "active"
     sequence: Unsigned = 0
     link_mbit: Positive | None = None
+
+    @property
+    def aggregator_machines(self) -> dict[str, Endpoint]:
+        """The endpoints of the registered aggregator by process name, in the order of the machine indexes."""
+        endpoints = enumerate(self.aggregator.endpoints if self.aggregator else ())
+        return {f"{self.name}-{format_aggregator_process(index)}": item for index, item in endpoints}
+
     roles: MemberRoles = MEMBER_ROLES
 
     def check_role(self, role: MemberRole) -> None:
@@ -187,6 +201,7 @@ class Config(Document, frozen=True, dict=True):
 
     `group_keys` has each group's generation in force, and in version 1 also the earlier ones before it.
     Every stored blob has `storage.code` or, from version 2, one of `earlier_codes`.
+    With `members_aggregate`, each change of the members sets `aggregators` to `aggregator_candidates`.
     """
 
     members: tuple[Member, ...]
@@ -202,6 +217,7 @@ class Config(Document, frozen=True, dict=True):
     version: Literal[1, 2] = 1
     earlier_codes: tuple[Code, ...] = ()
     former_readers: tuple[FormerReader, ...] = ()
+    members_aggregate: bool = False
 
     @cached_property
     def digest(self) -> bytes:
@@ -254,6 +270,12 @@ class Config(Document, frozen=True, dict=True):
         """The aggregators in force, by member name, in the order of `aggregators`."""
         candidates = {name: self.members_by_name[name].aggregator for name in self.aggregators}
         return {name: aggregator for name, aggregator in candidates.items() if aggregator}
+
+    @cached_property
+    def aggregator_candidates(self) -> tuple[str, ...]:
+        """The members that `aggregators = "members"` appoints: the trainers with a server role."""
+        trainers = self.trainers.items()
+        return tuple(name for name, member in trainers if member.aggregator and member.roles != ("trainer",))
 
     @cached_property
     def last_read_rounds(self) -> dict[str, int]:
@@ -339,6 +361,11 @@ def compute_fault_limit(validator_count: int) -> int:
 
 def compute_majority(count: int) -> int:
     return count // 2 + 1
+
+
+def compute_min_threshold(aggregator_count: int) -> int:
+    """Return the lowest `aggregator_threshold` from version 2, and the default with `members_aggregate`."""
+    return min(compute_majority(aggregator_count), COMMITTEE_THRESHOLD)
 
 
 def compute_default_min_updates(member_count: int) -> int:

@@ -61,6 +61,7 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
         for key, value, expected in (
             ("region", entry.region, member.region),
             ("storage_nodes", entry.storage_nodes, len(member.storage_nodes)),
+            ("aggregator_machines", entry.aggregator_machines, len(member.aggregator_machines)),
         ):
             if value not in (None, expected):
                 raise InvalidInputError(
@@ -69,7 +70,9 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
         nodes = tuple(
             replace(node, node_id=next(node_ids), reinstatement_count=0) for node in member.storage_nodes
         )
-        members.append(replace(member, weight=entry.weight or 1, storage_nodes=nodes))
+        members.append(
+            replace(member, weight=entry.weight or 1, storage_nodes=nodes, link_mbit=entry.link_mbit)
+        )
     return tuple(members)
 
 
@@ -85,12 +88,16 @@ def assemble_draft(
     if not auditors:
         raise InvalidInputError("expected the public file of at least one auditor")
     rounds, aggregation = settings.rounds, settings.aggregation
-    aggregators = _apply_default(aggregation.aggregators, choose_aggregators(members))
+    aggregators = choose_aggregators(
+        settings, {item.name: item.region for item in members if item.aggregator}
+    )
+    members_aggregate = aggregation.aggregators == "members"
+    compute_threshold = formats.compute_min_threshold if members_aggregate else formats.compute_majority
     config = Config(
         members=members,
         auditors=tuple(auditors),
         aggregators=aggregators,
-        aggregator_threshold=aggregation.threshold or formats.compute_majority(len(aggregators)),
+        aggregator_threshold=aggregation.threshold or compute_threshold(len(aggregators)),
         governance_threshold=settings.governance.threshold or formats.compute_quorum(len(members)),
         rule=aggregation.rule,
         update_readers=settings.update_readers,
@@ -104,6 +111,7 @@ def assemble_draft(
         storage=choose_storage(members, settings.storage),
         group_keys=(),
         version=2,
+        members_aggregate=members_aggregate,
     )
     check_config(config)
     # A smaller min_updates is an explicit choice, whose consequence the summary states to every signer.
@@ -119,7 +127,7 @@ def assemble_draft(
 
 
 def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
-    """Return the home's entry, which must equal its public file but for the weight and node ids."""
+    """Return the home's entry, which must equal its public file but for weight, link rate and node ids."""
     expected = read_public_file(home.directory / PUBLIC_FILE_NAME)
     entries: list[Member | Auditor] = [*genesis.config.members, *genesis.config.auditors]
     entry = next((item for item in entries if item.name == home.name), None)
@@ -128,7 +136,7 @@ def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
     comparable = entry
     if isinstance(entry, Member):
         nodes = tuple(replace(node, node_id=index) for index, node in enumerate(entry.storage_nodes))
-        comparable = replace(entry, weight=1, storage_nodes=nodes)
+        comparable = replace(entry, weight=1, storage_nodes=nodes, link_mbit=None)
     for field in entry.__struct_fields__:
         if getattr(comparable, field) != getattr(expected, field):
             raise IntegrityError(f"{field} of {home.name} in the genesis differs from its public file")

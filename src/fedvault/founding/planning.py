@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product, zip_longest
 
@@ -10,7 +10,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Code
 from fedvault.formats.config import Member, StorageParameters, compute_fault_limit
 from fedvault.formats.genesis import Genesis
-from fedvault.founding.settings import StorageSettings
+from fedvault.founding.settings import ConsortiumSettings, StorageSettings
 from fedvault.ledger.config_rules import count_slots
 from fedvault.ledger.placement import select_nodes
 from fedvault.remote.shard_writer import rank_upload_nodes
@@ -26,11 +26,18 @@ def _group_by_region(members: Sequence[Member]) -> list[list[Member]]:
     return list(regions.values())
 
 
-def choose_aggregators(members: Sequence[Member]) -> tuple[str, ...]:
-    """Return 5 names, or 3 below 10 members, taking one member from each region in turn."""
-    candidates = _group_by_region([member for member in members if member.aggregator])
-    names = [member.name for row in zip_longest(*candidates) for member in row if member]
-    return tuple(names[: 5 if len(members) >= 10 else 3])
+def choose_aggregators(settings: ConsortiumSettings, candidate_regions: Mapping[str, str]) -> tuple[str, ...]:
+    """Return the aggregators' names. `candidate_regions` has the region of each member that can be one.
+
+    The default is 5 names, or 3 below 10 members, taking one candidate from each region in turn.
+    """
+    if (requested := settings.aggregation.aggregators) is not None:
+        return tuple(candidate_regions if requested == "members" else requested)
+    regions: dict[str, list[str]] = {}
+    for name, region in candidate_regions.items():
+        regions.setdefault(region, []).append(name)
+    names = [name for row in zip_longest(*regions.values()) for name in row if name]
+    return tuple(names[: 5 if len(settings.members) >= 10 else 3])
 
 
 def _count_slots_after_failure(

@@ -10,7 +10,14 @@ from msgspec import Meta
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT
-from fedvault.formats.config import DEFAULT_KEY_ROTATION_ROUNDS, Document, Positive, Rule, Seconds
+from fedvault.formats.config import (
+    DEFAULT_KEY_ROTATION_ROUNDS,
+    MAX_AGGREGATOR_MACHINES,
+    Document,
+    Positive,
+    Rule,
+    Seconds,
+)
 from fedvault.formats.encoding import Name, Text
 from fedvault.ledger.config_rules import check_name, check_unique
 
@@ -31,7 +38,7 @@ class RoundSettings(Document, frozen=True):
 
 class AggregationSettings(Document, frozen=True):
     rule: Rule = "clipped_mean"
-    aggregators: tuple[Name, ...] | None = None
+    aggregators: tuple[Name, ...] | Literal["members"] | None = None
     threshold: Positive | None = None
     accept_exposed_updates: bool = False
 
@@ -52,6 +59,8 @@ class MemberSettings(Document, frozen=True):
     region: Name | None = None
     weight: Positive | None = None
     storage_nodes: Annotated[int, Meta(ge=0, le=MAX_STORAGE_NODE_COUNT)] | None = None
+    link_mbit: Positive | None = None
+    aggregator_machines: Annotated[int, Meta(ge=1, le=MAX_AGGREGATOR_MACHINES)] | None = None
 
 
 class ConsortiumSettings(Document, frozen=True):
@@ -85,6 +94,8 @@ def _check_table(table: dict[str, Any], table_type: type[Document], prefix: str)
         choices = _CHOICES.get(prefix + key)
         if choices and value not in choices:
             raise InvalidInputError(f"{prefix}{key} is {value!r}, expected one of {', '.join(choices)}")
+        if key == "aggregators" and isinstance(value, str) and value != "members":
+            raise InvalidInputError(f'{prefix}{key} is {value!r}, expected "members" or a list of names')
         if key in _TABLE_TYPES and isinstance(value, dict):
             _check_table(value, _TABLE_TYPES[key], f"{key}.")
         elif key in _TABLE_TYPES and isinstance(value, list):

@@ -20,7 +20,7 @@ PUBLIC_FILE_NAME = "public.json"
 
 
 class PublicFile(Document, frozen=True):
-    """Exactly one of `member` and `auditor` is set. The genesis replaces its weight and node ids.
+    """Exactly one of `member` and `auditor` is set. The genesis replaces its weight, link rate and node ids.
 
     `proofs` maps the name of each signing key to that key's POSSESSION signature of the organization, so
     nobody can register a key that it does not hold, or change an address in transit.
@@ -95,10 +95,11 @@ def create_member_home(
     validator_address: str,
     aggregator_address: str,
     storage_addresses: Sequence[str],
+    other_aggregator_addresses: Sequence[str] = (),
 ) -> Member:
     """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty."""
     check_name(name)
-    for address in (validator_address, aggregator_address, *storage_addresses):
+    for address in (validator_address, aggregator_address, *storage_addresses, *other_aggregator_addresses):
         check_address(address)
     with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
         write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "member"))
@@ -123,6 +124,7 @@ def create_member_home(
             aggregator=Aggregator(
                 create_endpoint("aggregator", aggregator_address),
                 _create_decryption_key(home, "aggregator-decryption"),
+                tuple(other_aggregator_addresses),
             ),
         )
         write_public_file(home, member)

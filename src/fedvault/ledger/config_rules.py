@@ -18,6 +18,7 @@ from fedvault.formats.config import (
     Member,
     StorageParameters,
     compute_majority,
+    compute_min_threshold,
 )
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
@@ -73,14 +74,20 @@ def _is_encryption_key_valid(public_key: bytes) -> bool:
 _is_signing_key_valid = lru_cache(maxsize=16384)(is_public_key_valid)
 
 
-def list_endpoints(member: Member) -> Iterator[tuple[str, Endpoint]]:
-    """Yield the name and endpoint of each process that `member` has registered."""
+def _list_keyed_endpoints(member: Member) -> Iterator[tuple[str, Endpoint]]:
+    """Yield one process for each server key: an aggregator's machines share theirs."""
     if member.validator:
         yield f"{member.name}-validator", member.validator
     for node in member.storage_nodes:
         yield node.name, node.endpoint
     if member.aggregator:
         yield f"{member.name}-aggregator", member.aggregator.endpoint
+
+
+def list_endpoints(member: Member) -> Iterator[tuple[str, Endpoint]]:
+    """Yield the name and endpoint of each process that `member` has registered."""
+    yield from _list_keyed_endpoints(member)
+    yield from list(member.aggregator_machines.items())[1:]
 
 
 def count_slots(members: Iterable[Member], member_cap: int, region_cap: int) -> int:
@@ -102,7 +109,7 @@ def _list_signing_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:
     yield f"admin_key of {owner.name}", owner.admin_key
     yield f"client_key of {owner.name}", owner.client_key
     if isinstance(owner, Member):
-        yield from ((f"the key of {name}", item.public_key) for name, item in list_endpoints(owner))
+        yield from ((f"the key of {name}", item.public_key) for name, item in _list_keyed_endpoints(owner))
         if owner.submit_key is not None:
             yield f"submit_key of {owner.name}", owner.submit_key
 
@@ -187,7 +194,10 @@ def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
         is_valid = member and member.aggregator
         _require(is_valid, f"an entry of {key}", name, "an active member that has registered an aggregator")
     count = len(aggregators)
-    _check_range("aggregation.threshold", config.aggregator_threshold, compute_majority(count), count)
+    is_complete = not config.members_aggregate or aggregators == config.aggregator_candidates
+    _require(is_complete, key, list(aggregators), "every member, because members_aggregate is set")
+    minimum = compute_min_threshold(count) if config.version > 1 else compute_majority(count)
+    _check_range("aggregation.threshold", config.aggregator_threshold, minimum, count)
 
 
 def _check_counts(config: Config) -> None:

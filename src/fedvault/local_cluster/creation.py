@@ -1,6 +1,6 @@
 """Founding of a local cluster: one caller takes every organization's steps."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
@@ -28,9 +28,21 @@ def _count_storage_nodes(member: MemberSettings) -> int:
     return DEFAULT_STORAGE_NODE_COUNT if member.storage_nodes is None else member.storage_nodes
 
 
+def _count_member_ports(member: MemberSettings) -> int:
+    return 1 + (member.aggregator_machines or 1) + _count_storage_nodes(member)
+
+
+def assign_regions(settings: ConsortiumSettings) -> dict[str, str]:
+    """Return each member's region. Those without one take the default regions in turn."""
+    return {
+        entry.name: f"region-{chr(ord('a') + index % REGION_COUNT)}" if entry.region is None else entry.region
+        for index, entry in enumerate(settings.members)
+    }
+
+
 def count_ports(settings: ConsortiumSettings) -> int:
-    """Every member has ports for a validator, an aggregator and its storage nodes."""
-    port_count = sum(2 + _count_storage_nodes(member) for member in settings.members)
+    """Every member has ports for a validator, its aggregator's machines and its storage nodes."""
+    port_count = sum(map(_count_member_ports, settings.members))
     if len(settings.members) < MIN_VALIDATOR_COUNT:
         raise InvalidInputError(
             f"the member count is {len(settings.members)}, expected at least {MIN_VALIDATOR_COUNT}"
@@ -49,10 +61,19 @@ def create_local_member(
     storage_node_count: int,
     base_port: int,
     host: str = HOST,
+    aggregator_hosts: Sequence[str] = (),
 ) -> Member:
-    """Create the home of a member that uses 2 + `storage_node_count` ports from `base_port`."""
-    validator, aggregator, *nodes = [f"{host}:{base_port + index}" for index in range(2 + storage_node_count)]
-    return create_member_home(cluster.get_member_home(name), name, region, validator, aggregator, nodes)
+    """Create the home of a member with one port for each process, from `base_port`.
+
+    Its aggregator has a machine on each of `aggregator_hosts`, and by default one on `host`.
+    """
+    first_host, *other_hosts = aggregator_hosts or [host]
+    hosts = [host, first_host, *[host] * storage_node_count, *other_hosts]
+    validator, aggregator, *others = [f"{item}:{port}" for port, item in enumerate(hosts, base_port)]
+    nodes, machines = others[:storage_node_count], others[storage_node_count:]
+    return create_member_home(
+        cluster.get_member_home(name), name, region, validator, aggregator, nodes, machines
+    )
 
 
 def list_processes(member: Member, *, is_aggregator: bool) -> list[Process]:
@@ -62,9 +83,10 @@ def list_processes(member: Member, *, is_aggregator: bool) -> list[Process]:
         processes.append(Process(f"{name}-validator", "validator", name, region, member.validator.address))
     for node in member.storage_nodes:
         processes.append(Process(node.name, "storage", name, region, node.endpoint.address))
-    if member.aggregator:
-        address = member.aggregator.endpoint.address
-        processes.append(Process(f"{name}-aggregator", "aggregator", name, region, address, is_aggregator))
+    for index, (process_name, endpoint) in enumerate(member.aggregator_machines.items()):
+        processes.append(
+            Process(process_name, "aggregator", name, region, endpoint.address, is_aggregator, index)
+        )
     return processes
 
 
@@ -75,32 +97,33 @@ def create_cluster(
     model: Buffer,
     base_port: int,
     hosts: Sequence[str] = (),
+    aggregator_hosts: Mapping[str, Sequence[str]] | None = None,
 ) -> Genesis:
     """Write a cluster to `directory`, which must be absent or empty. `model` is model 0's payload.
 
     `hosts` has each member's host name, if the members do not all run on this machine.
+    `aggregator_hosts` has the host of each aggregator machine by member, if it is not the member's host.
     """
     last_base_port = 2**16 - count_ports(settings)
     if not 0 < base_port <= last_base_port:
         raise InvalidInputError(f"the base port is {base_port}, expected a value from 1 to {last_base_port}")
     with populate_directory(directory, CLUSTER_FILE_NAME) as staged:
         cluster = ClusterDirectory(staged)
-        members, port = [], base_port
+        members, port, regions = [], base_port, assign_regions(settings)
         for index, entry in enumerate(settings.members):
-            region = (
-                f"region-{chr(ord('a') + index % REGION_COUNT)}" if entry.region is None else entry.region
-            )
+            host = hosts[index] if hosts else HOST
             members.append(
                 create_local_member(
                     cluster,
                     entry.name,
-                    region,
+                    regions[entry.name],
                     _count_storage_nodes(entry),
                     port,
-                    hosts[index] if hosts else HOST,
+                    host,
+                    (aggregator_hosts or {}).get(entry.name) or [host] * (entry.aggregator_machines or 1),
                 )
             )
-            port += 2 + _count_storage_nodes(entry)
+            port += _count_member_ports(entry)
         auditor = create_auditor_home(cluster.auditor_home, cluster.auditor_home.name)
         draft = ceremony.assemble_draft([*members, auditor], settings, spec, model)
         genesis = ceremony.add_group_keys(draft, Home(cluster.auditor_home))

@@ -28,10 +28,11 @@ class Process(Document, frozen=True):
     region: str
     address: str
     autostart: bool = True
+    machine_index: int = 0
 
     @property
     def key_name(self) -> str:
-        return self.name.removeprefix(f"{self.member}-")
+        return self.name.removeprefix(f"{self.member}-") if self.role == "storage" else self.role
 
 
 class ClusterFile(Document, frozen=True):
@@ -79,9 +80,9 @@ class ClusterDirectory:
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"
 
-    def get_namespace_link(self, member: str) -> Path:
-        """Return the symbolic link to the member's network namespace, which exists only on a test network."""
-        return self.directory / "run" / f"{member}.netns"
+    def get_namespace_link(self, name: str) -> Path:
+        """Return the symbolic link to a process's network namespace, which exists only on a test network."""
+        return self.directory / "run" / f"{name}.netns"
 
     def _get_lock_path(self, name: str) -> Path:
         return self.directory / "run" / f"{name}.lock"

@@ -33,12 +33,14 @@ def _run_child(cluster: ClusterDirectory, process: Process, launching_lock: int)
             os.dup2(source.fileno(), descriptor)
     configure_logging(process.name, os.environ.get("FEDVAULT_LOG_LEVEL", "info"))
     try:
-        if (link := cluster.get_namespace_link(process.member)).is_symlink():
+        if (link := cluster.get_namespace_link(process.name)).is_symlink():
             with open(link, "rb") as namespace:
                 set_namespace(namespace.fileno())
         home = Home(cluster.get_member_home(process.member))
         data_directory = cluster.get_data_directory(process.name)
-        run_service(ServiceOptions(home, process.key_name, data_directory, process.address))
+        run_service(
+            ServiceOptions(home, process.key_name, data_directory, process.address, process.machine_index)
+        )
     except (FedvaultError, OSError) as error:
         logger.critical("%s", error)
         return 1

@@ -8,8 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
-from fedvault.local_cluster.bench.floors import compute_floors
+from fedvault.founding.transfer_times import predict_burst_seconds
+from fedvault.local_cluster.bench.floors import compute_floors, find_worst_link_ratios
+from fedvault.local_cluster.bench.topology import (
+    declare_link_rates,
+    draw_consortium_topology,
+    override_aggregators,
+)
 from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
+from fedvault.local_cluster.creation import create_default_settings
 from fedvault.local_cluster.emulation.profile import Link, draw_topology, load_profile
 from tests.support.consortium import Consortium
 
@@ -68,17 +75,75 @@ def test_first_member_revokes_when_the_last_submits():
     assert {item.revoke_seconds for item in others} == {None}
 
 
+def test_seeded_arrivals_repeat_with_the_early_members_after_the_revoking_one():
+    traffic = Traffic(arrival_seed=2, early_members=(7, 3))
+    delays = [item.submit_seconds for item in traffic.draw_schedules(40, 30.0, 9)]
+    assert sorted(delays) == sorted(item.submit_seconds for item in Traffic().draw_schedules(40, 30.0, 2))
+    assert sorted(range(40), key=delays.__getitem__)[:3] == [*traffic.draw_revocations(40, 5), 7, 3]
+
+
 def test_auditors_read_a_few_old_rounds_most():
     generator = random.Random(0)
     rounds = [Traffic().draw_audited_round(generator, 100) for _ in range(1000)]
     assert sum(number <= 5 for number in rounds) > 500 and 50 < max(rounds) <= 100
 
 
-@pytest.mark.parametrize(("aggregators", "megabytes"), [(AGGREGATORS, 1440 + 60), (REGIONS, 84 + 180 + 60)])
-def test_burst_floor_is_the_transfer_of_the_busiest_link(aggregators, megabytes):
-    config = Consortium(40).genesis.config
+def create_config(aggregators, machine_count=1, link_rates=()):
+    config, members = Consortium(40).genesis.config, []
+    for member in config.members:
+        addresses = tuple(f"{member.name}:{port}" for port in range(1, machine_count))
+        aggregator = replace(member.aggregator, other_addresses=addresses)
+        members.append(replace(member, aggregator=aggregator, link_mbit=dict(link_rates).get(member.name)))
     storage = replace(config.storage, code=replace(config.storage.code, data_shards=10, parity_shards=4))
-    config = replace(config, aggregators=tuple(aggregators), aggregator_threshold=3, storage=storage)
-    floors = compute_floors(draw_topology(load_profile("equal"), REGIONS), config, 60 * 10**6, 60 * 10**6)
+    return replace(
+        config,
+        members=tuple(members),
+        aggregators=tuple(aggregators),
+        aggregator_threshold=3,
+        storage=storage,
+    )
+
+
+@pytest.mark.parametrize(
+    ("aggregators", "machine_count", "megabytes"),
+    [(AGGREGATORS, 1, 1440 + 60), (AGGREGATORS, 4, 360 + 60), (REGIONS, 1, 84 + 180 + 60)],
+)
+def test_burst_floor_is_the_transfer_of_the_busiest_link(aggregators, machine_count, megabytes):
+    settings = override_aggregators(create_default_settings(40), ",".join(aggregators), machine_count)
+    arguments = (create_config(aggregators, machine_count), 60 * 10**6, 60 * 10**6)
+    floors = compute_floors(draw_consortium_topology(settings, load_profile("equal"), 1), *arguments)
     assert floors["burst"]["transfer_seconds"] == pytest.approx(megabytes / 125, rel=0.01)
     assert floors["close_to_model"] == pytest.approx({"seconds": 1.02, "transfer_seconds": 0.48}, rel=0.01)
+    floors = compute_floors(
+        draw_consortium_topology(settings, load_profile("equal", mtu=1500), 1), *arguments
+    )
+    assert predict_burst_seconds(*arguments) == pytest.approx(floors["burst"]["seconds"], abs=0.001)
+
+
+def test_one_fast_aggregator_relieves_the_others_of_one_round_at_most():
+    config = create_config(AGGREGATORS, link_rates={"member-00": 100_000})
+    expected = (2 * 2400 / 4 + 60) / 119.55 + 0.81
+    assert predict_burst_seconds(config, 60 * 10**6, 60 * 10**6) == pytest.approx(expected, rel=0.001)
+
+
+def test_declared_link_rates_are_the_drawn_ones_before_scaling():
+    profile = load_profile("uneven", seed=3)
+    settings = declare_link_rates(create_default_settings(40), profile)
+    links = draw_consortium_topology(settings, profile, 4).links
+    assert [entry.link_mbit for entry in settings.members] == [4 * links[name].up_mbit for name in REGIONS]
+    assert sum(entry.link_mbit < 1000 for entry in settings.members) == 20
+
+
+def test_worst_link_ratio_compares_each_member_with_its_own_link():
+    floors = {
+        "fast": {"upload_seconds": 0.8, "model_seconds": 0.8},
+        "slow": {"upload_seconds": 8, "model_seconds": 4},
+    }
+    times = {
+        "fast": {"saved_seconds": 3, "close_to_model_seconds": 1},
+        "slow": {"saved_seconds": 11, "close_to_model_seconds": 12},
+    }
+    assert find_worst_link_ratios(floors, times) == {
+        "saved": {"member": "fast", "ratio": 1.5},
+        "close_to_model": {"member": "slow", "ratio": 2.0},
+    }

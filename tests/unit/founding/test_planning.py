@@ -8,6 +8,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.founding.planning import choose_aggregators, choose_storage, compute_tolerances
 from fedvault.founding.settings import StorageSettings
 from fedvault.ledger.placement import select_nodes
+from fedvault.local_cluster.creation import create_default_settings
 from tests.support.consortium import create_genesis, create_member
 
 
@@ -52,10 +53,11 @@ def test_too_few_nodes():
         choose_storage(create_members("abcd", [1] * 4), StorageSettings())
 
 
-def test_aggregators_are_in_different_regions():
-    members = create_members("aaaaaabcde", [1] * 10)
-    assert choose_aggregators(members) == ("member-00", "member-06", "member-07", "member-08", "member-09")
-    assert choose_aggregators(members[:7]) == ("member-00", "member-06", "member-01")
+@pytest.mark.parametrize(("regions", "expected"), [("aaaaaabcde", [0, 6, 7, 8, 9]), ("aaaaaab", [0, 6, 1])])
+def test_aggregators_are_in_different_regions(regions, expected):
+    candidates = {f"member-{index:02}": region for index, region in enumerate(regions)}
+    names = choose_aggregators(create_default_settings(len(regions)), candidates)
+    assert names == tuple(f"member-{index:02}" for index in expected)
 
 
 def test_tolerances_of_forty_members():

@@ -5,6 +5,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
 from fedvault.founding.settings import read_settings
 from fedvault.local_cluster.creation import create_cluster
+from fedvault.local_cluster.directory import ClusterDirectory
 from tests.cluster.harness import SMALL_MODEL, run_cli
 
 MEMBERS = "".join(f'[[members]]\nname = "{name}"\n' for name in ("north", "east", "south", "west"))
@@ -78,6 +79,34 @@ def test_every_key_takes_effect_in_a_file_saved_on_windows(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("aggregation", "expected"),
+    [
+        ('"members"', (True, 3)),
+        (list("abcdefg"), (False, 4)),
+        (f"{list('abcdefg')}\nthreshold = 3", (False, 3)),
+    ],
+)
+def test_threshold_of_seven_aggregators(tmp_path, aggregation, expected):
+    members = "".join(f'[[members]]\nname = "{name}"\n' for name in "abcdefg")
+    config = create_genesis(tmp_path, f"[aggregation]\naggregators = {aggregation}\n{members}").config
+    assert config.aggregators == tuple("abcdefg")
+    assert (config.members_aggregate, config.aggregator_threshold) == expected
+
+
+def test_each_aggregator_machine_is_a_process_with_the_aggregator_key(tmp_path):
+    text = f'[aggregation]\naggregators = "members"\n{MEMBERS}aggregator_machines = 3\nlink_mbit = 200\n'
+    config = create_genesis(tmp_path, text).config
+    assert config.link_rates == {"north": 1000, "east": 1000, "south": 1000, "west": 200}
+    processes = ClusterDirectory(tmp_path / "cluster").select_processes()
+    assert len({process.address for process in processes}) == len(processes) == 4 * 6 + 2
+    assert [(process.name, process.key_name, process.machine_index) for process in processes[-3:]] == [
+        ("west-aggregator", "aggregator", 0),
+        ("west-aggregator-1", "aggregator", 1),
+        ("west-aggregator-2", "aggregator", 2),
+    ]
+
+
+@pytest.mark.parametrize(
     ("text", "expected_phrases"),
     [
         (
@@ -91,6 +120,16 @@ def test_every_key_takes_effect_in_a_file_saved_on_windows(tmp_path):
         ('[aggregation]\nrule = "median"\n' + MEMBERS, ["aggregation.rule", "clipped_mean, mean"]),
         ("[aggregation]\nthreshold = 1\n" + MEMBERS, ["aggregation.threshold", "2 to 3"]),
         ('[aggregation]\naggregators = ["nord"]\n' + MEMBERS, ["aggregation.aggregators", "nord"]),
+        (
+            '[aggregation]\naggregators = "all"\n' + MEMBERS,
+            ["aggregation.aggregators", '"members" or a list'],
+        ),
+        (MEMBERS + "link_mbit = 0\n", ["members[3].link_mbit", ">= 1"]),
+        (MEMBERS + "aggregator_machines = 17\n", ["members[3].aggregator_machines", "<= 16"]),
+        (
+            MEMBERS + 'aggregator_machines = 2\n[[members]]\nname = "west-aggregator-1"\n',
+            ["west-aggregator-1", "distinct"],
+        ),
         ("[aggregation]\naggregators = []\n" + MEMBERS, ["aggregation.aggregators"]),
         (
             '[aggregation]\naggregators = ["west", "west"]\n' + MEMBERS,

@@ -36,11 +36,16 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
         "bench",
         "bench --members 7 --arrivals burst --rounds 5 --json",
         "bench --network equal --arrivals uneven",
-        "bench --network uneven --seed 2 --mtu 1500 --loss-percent 0.1 --traffic plain",
+        "bench --network equal --arrivals burst --aggregators members",
+        "bench --network uneven --declare-links --seed 2 --mtu 1500 --loss-percent 0.1 --traffic plain",
     )
 )
 @click.option("--members", type=click.IntRange(4, 1000), help=f"Default: {DEFAULT_MEMBER_COUNT}.")
 @click.option("--config", type=INPUT_FILE, help="A TOML file with the members and parameters.")
+@click.option("--aggregators", metavar="members|NAME,...", help="Override the members that aggregate.")
+@click.option(
+    "--aggregator-machines", type=click.IntRange(1, 16), help="Override the machines of each aggregator."
+)
 @click.option(
     "--rounds", type=click.IntRange(1, 10**6), default=3, show_default=True, help="For each pattern."
 )
@@ -66,6 +71,7 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
 @click.option("--mtu", type=int, help="Override the network's largest packet, in bytes.")
 @click.option("--loss-percent", type=float, help="Override the network's packet loss.")
 @click.option("--seed", type=int, help="Override the seed of the network's slow links and losses.")
+@click.option("--declare-links", is_flag=True, help="Set each member's link_mbit to its rate on the network.")
 @click.option(
     "--traffic",
     type=click.Choice(list(TRAFFIC_PRESETS)),
@@ -102,6 +108,8 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
 def bench(
     members: int | None,
     config: Path | None,
+    aggregators: str | None,
+    aggregator_machines: int | None,
     rounds: int,
     arrivals: str,
     spread_seconds: float | None,
@@ -111,6 +119,7 @@ def bench(
     mtu: int | None,
     loss_percent: float | None,
     seed: int | None,
+    declare_links: bool,
     traffic: str,
     directory: Path | None,
     timeout: float,
@@ -123,20 +132,25 @@ def bench(
     from fedvault.cli.bench_text import format_report, format_round
     from fedvault.founding.settings import read_settings
     from fedvault.local_cluster.bench.scenario import Conditions, run_scenario
+    from fedvault.local_cluster.bench.topology import override_aggregators
     from fedvault.local_cluster.creation import create_default_settings
     from fedvault.local_cluster.emulation.profile import load_profile
 
     if members and config:
         raise click.UsageError("expected at most one of --members and --config")
-    if network is None and (mtu, loss_percent, seed) != (None, None, None):
-        raise click.UsageError("--mtu, --loss-percent and --seed need --network")
+    if network is None and (declare_links or (mtu, loss_percent, seed) != (None, None, None)):
+        raise click.UsageError("--mtu, --loss-percent, --seed and --declare-links need --network")
     settings = read_settings(config) if config else create_default_settings(members or DEFAULT_MEMBER_COUNT)
+    settings = override_aggregators(settings, aggregators, aggregator_machines)
     profile = (
         None if network is None else load_profile(network, mtu=mtu, loss_percent=loss_percent, seed=seed)
     )
     overrides = {field: value for field, value in traffic_fields.items() if value is not None}
     conditions = Conditions(
-        replace(TRAFFIC_PRESETS[traffic], **overrides), profile, scale or (NETWORK_SCALE if profile else 1)
+        replace(TRAFFIC_PRESETS[traffic], **overrides),
+        profile,
+        scale or (NETWORK_SCALE if profile else 1),
+        declare_links,
     )
     if spread_seconds is None:
         spread_seconds = NETWORK_SPREAD_SECONDS if profile else LOOPBACK_SPREAD_SECONDS

@@ -45,11 +45,12 @@ class LedgerObserver:
         self._client, self._validators = client, deque(validators)
         self._next_index = 0
         self.commits: list[tuple[float, str]] = []
+        self.saved_members = frozenset[str | None]()
 
     def skip_committed(self, timeout: float) -> None:
         """Restart `commits` after the records that the ledger has now."""
         self._next_index += len(self._client.list_records(first_index=self._next_index, timeout=timeout))
-        self.commits = []
+        self.commits, self.saved_members = [], frozenset()
 
     def poll_records(self) -> None:
         try:
@@ -61,6 +62,7 @@ class LedgerObserver:
             return
         now = time.time()
         self.commits += [(now, entry.kind) for entry in entries]
+        self.saved_members |= {entry.member for entry in entries if entry.kind == "update"}
         self._next_index += len(entries)
 
 

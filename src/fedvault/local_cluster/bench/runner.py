@@ -35,7 +35,8 @@ def count_auditors(traffic: Traffic) -> int:
 class Benchmark:
     """The client processes of a running cluster's members and auditors, which end with `stack`.
 
-    Round 1 has no history to audit and serves as the warm-up, so `traffic` applies from round 2.
+    Round 1 has no history to audit and serves as the warm-up, so `traffic` applies from round 2. It can be
+    replaced between rounds, by one with no more audit reads.
     """
 
     def __init__(
@@ -46,25 +47,38 @@ class Benchmark:
         traffic: Traffic,
         timeout: float,
     ) -> None:
-        self.cluster, self.network, self._traffic, self._timeout = cluster, network, traffic, timeout
+        self.cluster, self.network, self.traffic, self._timeout = cluster, network, traffic, timeout
         self._client = stack.enter_context(Client(cluster.auditor_home))
         self.genesis = self._client.home.genesis
         self._names = [member.name for member in self.genesis.config.members]
-        self._members, self._auditors = WorkerGroup(stack), WorkerGroup(stack)
-        for index, name in enumerate(self._names):
-            with self._enter_host(name):
-                self._members.start_worker(
-                    partial(SimulatedMember, cluster.get_member_home(name), index, timeout)
-                )
+        self._member_stack, self._auditors = stack.enter_context(ExitStack()), WorkerGroup(stack)
         for index in range(count_auditors(traffic)):
             with self._enter_host(AUDITOR_NAME):
                 self._auditors.start_worker(partial(SimulatedAuditor, cluster.auditor_home, index, timeout))
         self.model = self._client.get_model(timeout=timeout)
         self.member_times: list[MemberTimes] = []
-        self._ledger = LedgerObserver(self._client, sorted(self._names, key=self._rank_validator))
-        self._members.receive_results()
+        self.ledger = LedgerObserver(self._client, sorted(self._names, key=self._rank_validator))
+        self.start_members()
         self._auditors.receive_results()
+
+    def start_members(self) -> None:
+        """Start a new client process for each member, in place of any earlier one."""
+        self._member_stack.close()
+        self._members = WorkerGroup(self._member_stack)
+        for index, name in enumerate(self._names):
+            with self._enter_host(name):
+                self._members.start_worker(
+                    partial(SimulatedMember, self.cluster.get_member_home(name), index, self._timeout)
+                )
+        self._members.receive_results()
         self._check_members()
+
+    def get_member_pid(self, name: str) -> int:
+        return self._members.pids[self._names.index(name)]
+
+    def list_finished_members(self) -> set[str]:
+        """During a round, return the members that hold its model or have failed."""
+        return {name for index, name in enumerate(self._names) if self._members.has_result(index)}
 
     @property
     def next_round(self) -> int:
@@ -110,18 +124,18 @@ class Benchmark:
         `before_round` is called after the disk is synced, which can take seconds under other writes.
         """
         round_number, processes = self.next_round, list(self._list_processes())
-        traffic = self._traffic if round_number > 1 else PLAIN_TRAFFIC
+        traffic = self.traffic if round_number > 1 else PLAIN_TRAFFIC
         norm_factors = traffic.draw_norm_factors(len(self._names))
         schedules = traffic.draw_schedules(len(self._names), spread_seconds, round_number)
         self._members.send_calls("prepare_update", [(factor,) for factor in norm_factors])
         self._members.receive_results()
-        self._ledger.skip_committed(self._timeout)
+        self.ledger.skip_committed(self._timeout)
         os.sync()
         links = LinkObserver(self.network) if self.network else None
         if before_round:
             before_round()
         with (
-            poll_in_background(self._ledger.poll_records),
+            poll_in_background(self.ledger.poll_records),
             poll_in_background(links.poll_counters) if links else nullcontext(),
             usage.measure_cpu_seconds(processes) as cpu_seconds,
         ):
@@ -145,7 +159,7 @@ class Benchmark:
             "audit_request_count": len(audit_seconds),
             "audit_read_seconds": sorted(round(item, 4) for item in audit_seconds if item is not None),
             "submission_phases": figures.compute_submission_phases(times),
-            "close_events": figures.compute_close_events(times, self._ledger.commits),
+            "close_events": figures.compute_close_events(times, self.ledger.commits),
             "members": figures.summarize_members(self._names, times),
         }
         return replace(figures.summarize_times(round_number, times, cpu_seconds), details=details | link_use)

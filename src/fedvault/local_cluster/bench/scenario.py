@@ -14,13 +14,18 @@ from fedvault.formats.config import Config
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.figures import RoundFigures
-from fedvault.local_cluster.bench.floors import compute_floors
+from fedvault.local_cluster.bench.floors import compute_floors, find_worst_link_ratios
 from fedvault.local_cluster.bench.runner import Benchmark, count_auditors
+from fedvault.local_cluster.bench.topology import (
+    declare_link_rates,
+    draw_consortium_topology,
+    get_process_host,
+)
 from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
 from fedvault.local_cluster.creation import count_ports, create_cluster
-from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
+from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.local_cluster.emulation.network import Network, get_host_address, start_network
-from fedvault.local_cluster.emulation.profile import Profile, draw_topology
+from fedvault.local_cluster.emulation.profile import Profile, Topology
 from fedvault.local_cluster.ports import get_loopback_address, reserve_ports
 from fedvault.local_cluster.resources import check_resources
 from fedvault.local_cluster.synthetic import load_layout
@@ -32,11 +37,15 @@ SETTLE_SECONDS = 3.0
 
 @dataclass(frozen=True)
 class Conditions:
-    """The load and network of a benchmark: loopback without a `profile`. `scale` divides sizes and rates."""
+    """The load and network of a benchmark: loopback without a `profile`. `scale` divides sizes and rates.
+
+    With `declares_links`, the genesis states the rates of the profile's links.
+    """
 
     traffic: Traffic = PLAIN_TRAFFIC
     profile: Profile | None = None
     scale: int = 1
+    declares_links: bool = False
 
 
 PLAIN_CONDITIONS = Conditions()
@@ -55,16 +64,13 @@ def _check_config(config: Config, traffic: Traffic) -> None:
 
 
 @contextmanager
-def _connect_members(
-    cluster: ClusterDirectory, config: Config, profile: Profile, scale: int
-) -> Iterator[Network]:
+def _connect_members(cluster: ClusterDirectory, topology: Topology) -> Iterator[Network]:
     """Yield a test network, on which every later start of one of the cluster's servers takes place."""
-    regions = {member.name: member.region for member in config.members}
-    with start_network(draw_topology(profile, regions, scale, config.aggregators, [AUDITOR_NAME])) as network:
-        for name in regions:
-            path = cluster.get_namespace_link(name)
+    with start_network(topology) as network:
+        for process in cluster.read_processes():
+            path = cluster.get_namespace_link(process.name)
             path.parent.mkdir(exist_ok=True)
-            path.symlink_to(network.get_namespace_path(name))
+            path.symlink_to(network.get_namespace_path(get_process_host(topology, process)))
         yield network
 
 
@@ -83,15 +89,25 @@ def run_benchmark_cluster(
     Each member has a host of its own. With a profile, the calling thread leaves the machine's network.
     """
     profile, scale, member_count = conditions.profile, conditions.scale, len(settings.members)
-    hosts = list(map(get_host_address if profile else get_loopback_address, range(member_count)))
+    if profile and conditions.declares_links:
+        settings = declare_link_rates(settings, profile)
+    topology = draw_consortium_topology(settings, profile or Profile(), scale)
+    get_address = get_host_address if profile else get_loopback_address
+    addresses = {host: get_address(index) for index, host in enumerate(topology.links)}
+    hosts = [addresses[entry.name] for entry in settings.members]
+    aggregator_hosts = {
+        name: [addresses[host] for host in machines] for name, machines in topology.aggregator_hosts.items()
+    }
     with create_guarded_directory(directory) as path, ExitStack() as stack:
         cluster, network = ClusterDirectory(path), None
         base_port = stack.enter_context(reserve_ports(count_ports(settings)))
-        genesis = create_cluster(path, settings, *load_layout(layout, scale), base_port, hosts)
+        genesis = create_cluster(
+            path, settings, *load_layout(layout, scale), base_port, hosts, aggregator_hosts
+        )
         _check_config(genesis.config, conditions.traffic)
         check_resources(genesis, path, round_count + 1, member_count + 2 * count_auditors(conditions.traffic))
         if profile:
-            network = stack.enter_context(_connect_members(cluster, genesis.config, profile, scale))
+            network = stack.enter_context(_connect_members(cluster, topology))
         control.start_processes(cluster, timeout=timeout)
         benchmark = Benchmark(stack, cluster, network, conditions.traffic, timeout)
         on_warm_up(benchmark.run_round(0.0))
@@ -137,6 +153,11 @@ def run_scenario(
     ) as benchmark:
         for arrivals, spread_seconds in [*spreads.items()] * round_count:
             record_round(benchmark.run_round(spread_seconds), arrivals)
+        if network := _describe_network(benchmark):
+            for entry in rounds:
+                entry["worst_link_ratios"] = find_worst_link_ratios(
+                    network["floors"]["members"], entry["members"]
+                )
         return {
             "members": len(settings.members),
             "update_bytes": benchmark.genesis.update_length,
@@ -144,7 +165,7 @@ def run_scenario(
             "cores": count_usable_cores(),
             "scale": conditions.scale,
             "traffic": asdict(conditions.traffic),
-            "network": _describe_network(benchmark),
+            "network": network,
             "warm_up": rounds[0],
             "rounds": rounds[1:],
             "peak_memory_bytes": benchmark.read_peak_memory(),

@@ -7,11 +7,6 @@ from dataclasses import dataclass
 UNCLIPPED_NORM_FACTORS, CLIPPED_NORM_FACTORS = (0.8, 1.2), (4.0, 6.0)
 
 
-def _draw_arrival_quantiles(member_count: int, round_number: int) -> list[float]:
-    generator = random.Random(round_number)
-    return [generator.random() for _ in range(member_count)]
-
-
 @dataclass(frozen=True)
 class Schedule:
     """One member's delays from the start of a round. It revokes no earlier than its update is saved."""
@@ -22,13 +17,26 @@ class Schedule:
 
 @dataclass(frozen=True)
 class Traffic:
-    """The parameters of a round's load, apart from the spread of its arrivals."""
+    """The parameters of a round's load, apart from the spread of its arrivals.
+
+    `arrival_seed` gives every round the same arrivals. The members with the indexes in `early_members` take
+    the first arrivals after those that revoke, so that a later fault of theirs leaves the inputs unchanged.
+    """
 
     clipped_fraction: float = 0.25
     arrival_exponent: float = 0.5
     revocation_count: int = 1
     audit_reads_per_second: float = 1.0
     audit_zipf_exponent: float = 1.2
+    arrival_seed: int | None = None
+    early_members: tuple[int, ...] = ()
+
+    def _draw_arrival_quantiles(self, member_count: int, round_number: int) -> list[float]:
+        generator = random.Random(round_number if self.arrival_seed is None else self.arrival_seed)
+        quantiles = [generator.random() for _ in range(member_count)]
+        order = sorted(set(range(member_count)).difference(self.early_members), key=quantiles.__getitem__)
+        order[self.revocation_count : self.revocation_count] = self.early_members
+        return [quantile for _, quantile in sorted(zip(order, sorted(quantiles), strict=True))]
 
     def draw_norm_factors(self, member_count: int) -> list[float]:
         """Return the relative norm of each member's update. The same members are large in every round."""
@@ -43,12 +51,12 @@ class Traffic:
 
     def draw_revocations(self, member_count: int, round_number: int) -> list[int]:
         """Return the indexes of the members that revoke: the first to submit."""
-        quantiles = _draw_arrival_quantiles(member_count, round_number)
+        quantiles = self._draw_arrival_quantiles(member_count, round_number)
         return sorted(range(member_count), key=quantiles.__getitem__)[: self.revocation_count]
 
     def draw_schedules(self, member_count: int, spread_seconds: float, round_number: int) -> list[Schedule]:
         """Return each member's schedule. Revocations start when the last member submits."""
-        quantiles = _draw_arrival_quantiles(member_count, round_number)
+        quantiles = self._draw_arrival_quantiles(member_count, round_number)
         delays = [spread_seconds * quantile**self.arrival_exponent for quantile in quantiles]
         revoking = self.draw_revocations(member_count, round_number)
         return [

@@ -58,6 +58,9 @@ class WorkerGroup:
                 raise result
         return [results[connection] for connection in self._connections]
 
+    def has_result(self, worker_index: int) -> bool:
+        return self._connections[worker_index].poll()
+
     def send_calls(self, method_name: str, arguments: Iterable[tuple[object, ...]]) -> None:
         """Start one call in each worker, with its own item of `arguments`."""
         for connection, values in zip(self._connections, arguments, strict=True):

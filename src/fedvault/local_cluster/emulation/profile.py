@@ -2,8 +2,8 @@
 
 import random
 import tomllib
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -71,10 +71,11 @@ class Link:
 
 @dataclass(frozen=True)
 class Topology:
-    """A profile applied to named hosts."""
+    """A profile applied to named hosts. `aggregator_hosts` has the separate aggregator machines by member."""
 
     profile: Profile
     links: dict[str, Link]
+    aggregator_hosts: Mapping[str, Sequence[str]] = field(default_factory=dict)
 
     def compute_round_trips(self, host: str) -> dict[str, float]:
         """Return the seconds from `host` to each host and back. The regions lie on a line, in name order."""
@@ -99,23 +100,30 @@ def draw_topology(
     scale: int = 1,
     aggregators: Collection[str] = (),
     auditors: Collection[str] = (),
+    aggregator_hosts: Mapping[str, Sequence[str]] | None = None,
 ) -> Topology:
-    """Return the links of the members, in their order, and then of the `auditors`.
+    """Return the links of the members, in their order, then of `aggregator_hosts` and of the `auditors`.
 
     `aggregators` get no slow link, unless every member is one. An auditor's link stands for any number of
-    readers, so it has the highest rate, in the first member's region.
+    readers, so it has the highest rate, in the first member's region. An aggregator machine has the region
+    and the drawn rate of its member.
     """
     rates = dict.fromkeys(member_regions, profile.link_mbit) | dict.fromkeys(auditors, MAX_LINK_MBIT)
-    if unknown := sorted(profile.links.keys() - rates.keys()):
-        raise InvalidInputError(f"the network has links.{unknown[0]}, expected a member's or auditor's name")
+    owners = {name: name for name in member_regions}
+    owners |= {host: name for name, hosts in (aggregator_hosts or {}).items() for host in hosts}
+    owners |= {name: name for name in auditors}
+    if unknown := sorted(profile.links.keys() - owners.keys()):
+        raise InvalidInputError(
+            f"the network has links.{unknown[0]}, expected a member, an auditor or an aggregator machine"
+        )
     generator = random.Random(profile.seed)
     candidates = [name for name in member_regions if name not in aggregators] or list(member_regions)
     slow_count = min(len(candidates), round(profile.slow_fraction * len(member_regions)))
     for name in generator.sample(candidates, slow_count):
         rates[name] = round(generator.uniform(*profile.slow_mbit))
     links = {}
-    for name, rate in rates.items():
-        override = profile.links.get(name, LinkOverride())
-        region = member_regions.get(name) or next(iter(member_regions.values()))
+    for name, owner in owners.items():
+        rate, override = rates[owner], profile.links.get(name, LinkOverride())
+        region = member_regions.get(owner) or next(iter(member_regions.values()))
         links[name] = Link(region, (override.up_mbit or rate) / scale, (override.down_mbit or rate) / scale)
-    return Topology(profile, links)
+    return Topology(profile, links, aggregator_hosts or {})

@@ -1,0 +1,56 @@
+"""The hosts of a benchmark's consortium, and the settings that depend on them."""
+
+from msgspec.structs import replace
+
+from fedvault.formats.config import format_aggregator_process
+from fedvault.founding.planning import choose_aggregators
+from fedvault.founding.settings import ConsortiumSettings
+from fedvault.local_cluster.creation import assign_regions
+from fedvault.local_cluster.directory import AUDITOR_NAME, Process
+from fedvault.local_cluster.emulation.profile import Profile, Topology, draw_topology
+
+
+def _list_aggregators(settings: ConsortiumSettings) -> tuple[str, ...]:
+    return choose_aggregators(settings, assign_regions(settings))
+
+
+def override_aggregators(
+    settings: ConsortiumSettings, aggregators: str | None, machine_count: int | None
+) -> ConsortiumSettings:
+    """Apply the values that are not None. `aggregators` is "members", or names separated by commas."""
+    if aggregators is not None:
+        value = aggregators if aggregators == "members" else tuple(aggregators.split(","))
+        settings = replace(settings, aggregation=replace(settings.aggregation, aggregators=value))
+    names = _list_aggregators(settings) if machine_count else ()
+    members = tuple(
+        replace(entry, aggregator_machines=machine_count) if entry.name in names else entry
+        for entry in settings.members
+    )
+    return replace(settings, members=members)
+
+
+def draw_consortium_topology(settings: ConsortiumSettings, profile: Profile, scale: int) -> Topology:
+    """Each member is a host, and so is each machine of an aggregator that has several."""
+    aggregators = _list_aggregators(settings)
+    aggregator_hosts = {
+        entry.name: [f"{entry.name}-{format_aggregator_process(index)}" for index in range(machine_count)]
+        for entry in settings.members
+        if entry.name in aggregators and (machine_count := entry.aggregator_machines or 1) > 1
+    }
+    return draw_topology(
+        profile, assign_regions(settings), scale, aggregators, [AUDITOR_NAME], aggregator_hosts
+    )
+
+
+def declare_link_rates(settings: ConsortiumSettings, profile: Profile) -> ConsortiumSettings:
+    """Set each member's `link_mbit` to the slower direction of its drawn link, before scaling."""
+    links = draw_consortium_topology(settings, profile, 1).links
+    members = tuple(
+        replace(entry, link_mbit=round(min(links[entry.name].up_mbit, links[entry.name].down_mbit)))
+        for entry in settings.members
+    )
+    return replace(settings, members=members)
+
+
+def get_process_host(topology: Topology, process: Process) -> str:
+    return process.name if process.name in topology.links else process.member
