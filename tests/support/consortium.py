@@ -130,8 +130,10 @@ class Consortium:
 
     def create_blob(self, snapshot, member, fingerprint):
         code = snapshot.round_config.storage.code
+        shape = self.genesis.model_shape if member == MODEL_MEMBER else self.genesis.update_shape
+        size = 192 if snapshot.round_config.version == 1 else shape
         return Blob(
-            BlobHeader(snapshot.state.round.number, member, 192, code), create_digest("root", fingerprint)
+            BlobHeader(snapshot.state.round.number, member, size, code), create_digest("root", fingerprint)
         )
 
     def create_receipts(self, snapshot, blob, holders=None):

@@ -3,19 +3,13 @@
 import math
 from typing import Any, TypeAlias
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedvault.formats.encoding import Buffer
-from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.spec import DATA_ALIGNMENT, AdapterSpec, build_payload_header
 
 Array: TypeAlias = NDArray[Any]
-
-DATA_ALIGNMENT = 64
-HEADER_LENGTH_BYTES = 8
-# A spec has one of the first three. float64 is only read from members' files and converted.
-SAFETENSORS_DTYPES = {"float32": "F32", "float16": "F16", "bfloat16": "BF16", "float64": "F64"}
 
 
 def get_dtype(name: str) -> np.dtype[Any]:
@@ -43,20 +37,12 @@ class PayloadLayout:
         dtype = dtype or spec.dtype
         self.dtype = get_dtype(dtype)
         self._tensors: list[tuple[str, tuple[int, ...], int, int]] = []
-        entries = {}
         start = 0
         for tensor in spec.tensors:
             end = start + math.prod(tensor.shape)
             self._tensors.append((tensor.name, tensor.shape, start, end))
-            entries[tensor.name] = {
-                "dtype": SAFETENSORS_DTYPES[dtype],
-                "shape": tensor.shape,
-                "data_offsets": (start * self.dtype.itemsize, end * self.dtype.itemsize),
-            }
             start = end
-        text = msgspec.json.encode(entries)
-        text += b" " * (-(HEADER_LENGTH_BYTES + len(text)) % DATA_ALIGNMENT)
-        self.header = len(text).to_bytes(HEADER_LENGTH_BYTES, "little") + text
+        self.header = build_payload_header(spec, dtype)
         self.element_count = start
         self.length = len(self.header) + start * self.dtype.itemsize
 

@@ -16,9 +16,10 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
-from fedvault.adapters.payload import HEADER_LENGTH_BYTES, SAFETENSORS_DTYPES, Array, get_dtype
+from fedvault.adapters.payload import Array, get_dtype
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Unsigned
+from fedvault.formats.spec import HEADER_LENGTH_BYTES, SAFETENSORS_DTYPES
 
 MAX_HEADER_BYTES = 16 << 20
 MAX_DIMENSIONS = 8

@@ -15,10 +15,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedvault.aggregation.rules import compute_trim_count
+from fedvault.formats.blobs import SEGMENT_ELEMENTS as SEGMENT_ELEMENTS
 from fedvault.formats.encoding import Struct
 
-# Both are part of the definition of the norm. A segment is small enough for its operands to stay in cache.
-SEGMENT_ELEMENTS = 32768
+# Part of the definition of the norm, like SEGMENT_ELEMENTS.
 LANE_COUNT = 32
 DELTA_LIMIT = 128.0
 

@@ -8,7 +8,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Self, TypeVar
 
-from blake3 import blake3
 from msgspec import Meta
 from msgspec.structs import replace
 
@@ -21,6 +20,7 @@ from fedvault.home.directory import Home
 from fedvault.runtime.arguments import Adapter, RoundNumber, check_arguments
 from fedvault.runtime.loop import create_event_loop
 from fedvault.runtime.tasks import cancel_tasks, run_with_timeout
+from fedvault.shards.fingerprints import compute_fingerprint
 
 T = TypeVar("T")
 
@@ -137,18 +137,19 @@ class Client:
         session, genesis = self.session, self.session.genesis
         session.needs_buffers = False
         self.run(session.pause_repairs(round_number), timeout)
-        buffer, parent_fingerprint = session.buffers.allocate(genesis.update_length), b""
+        buffer, parents = session.buffers.allocate(genesis.update_length), list[bytes]()
         if isinstance(parent, results.Model):
-            parent_fingerprint = bytes.fromhex(parent.fingerprint)
+            parents = [bytes.fromhex(parent.fingerprint)]
         elif parent is not None:
             model_spec = replace(genesis.spec, dtype="float32")
-            parent_fingerprint = blake3(build_payload(parent, model_spec, output=buffer)).digest()
+            model = build_payload(parent, model_spec, output=buffer)
+            parents = [compute_fingerprint(model), *submission.list_version_1_fingerprints(genesis, model)]
         payload = build_payload(adapter, genesis.spec, skip_checks=skip_checks, output=buffer)
         origin = Origin(parent is not None, read_modification_time(adapter))
 
         async def submit() -> results.Certificate:
             if (number := round_number) is None:
-                number = await submission.find_round_of_parent(session, payload, parent_fingerprint)
+                number = await submission.find_round_of_parent(session, payload, parents)
             return await submission.submit_update(session, payload, number, skip_checks, origin)
 
         return self.run(submit(), timeout)

@@ -1,19 +1,16 @@
 """Verified reads of updates and models."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 from functools import partial
-
-from blake3 import blake3
 
 from fedvault.client import results
 from fedvault.client.ledger_reads import read_recent_head
 from fedvault.client.session import Session
-from fedvault.errors import IntegrityError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
-from fedvault.formats.config import Endpoint
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import State
 from fedvault.formats.statements import Manifest, Statement, StoredModel
@@ -22,50 +19,42 @@ from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import find_certified, locate_blob
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.ledger_client import LedgerClient
-from fedvault.remote.mirrors import READ_WINDOW_BYTES, assign_pieces
-from fedvault.remote.shard_reader import BlobSource, StripeDecoder, get_endpoints, read_plaintext
+from fedvault.remote.new_models import download_model, fetch_model_table
+from fedvault.remote.shard_reader import BlobSource, get_endpoints
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
-from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
+from fedvault.transfers.model_routes import ModelRoutes
 
 READ_RETRY_SECONDS = 0.5
-# Below either, the holders send a model to every member in less time than a mirror's extra hop takes.
-MIN_MIRRORED_BYTES_PER_HOLDER = 30 * 10**6
-MIN_MIRRORED_MODELS_PER_HOLDER = 1.5
 
 
-async def _read_once(
-    session: Session, decode: StripeDecoder, source: BlobSource, content_key: bytes, fingerprint: bytes
-) -> memoryview:
-    header, hasher = source.blob.header, blake3()
-    payload = session.buffers.allocate(header.length)
-    await read_plaintext(
-        decode,
-        source,
-        content_key,
-        Geometry(header).stripes,
-        payload,
-        window_bytes=READ_WINDOW_BYTES,
-        on_plaintext=hasher.update,
-    )
-    if hasher.digest() != fingerprint:
-        raise InvalidBlobError(f"{describe_blob(header)} does not match its certified fingerprint")
-    return payload
+class _EarlyDownload:
+    """The download of a round's model from its aggregators and relays, while the holders store it."""
 
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        # The attested model, once its download has begun.
+        self.model: StoredModel | None = None
 
-def _select_mirrors(
-    session: Session, blob: Blob, holders: Sequence[int]
-) -> dict[requests.ReadShard, Endpoint]:
-    """Return the mirrors for a model that every member reads now, if the holders' links would limit that."""
-    config, header = session.ledger.head.config, blob.header
-    member = config.active_members.get(session.home.name)
-    model_count = len(config.active_members) / header.code.shard_count
-    is_limited = (
-        model_count >= MIN_MIRRORED_MODELS_PER_HOLDER
-        and model_count * header.length >= MIN_MIRRORED_BYTES_PER_HOLDER
-    )
-    return assign_pieces(config, member.region, blob) if member and is_limited else {}
+    async def run(self, round_number: int) -> memoryview | None:
+        """Return the bytes of `model`, or None if they have to come from the holders."""
+        session, genesis = self._session, self._session.genesis
+        with suppress(FedvaultError):
+            head = await session.ledger.wait_for_head(decided_round=round_number)
+            if head.state.round.number != round_number:
+                return None
+            model, table = await fetch_model_table(session.downloads, genesis, head)
+            self.model, header = model, model.blob.header
+            cipher = await session.keyring.wait_for_model_cipher(session.ledger, header, model.key_generation)
+            routes, payload = (
+                ModelRoutes(genesis, head.config, head.state.absent_aggregators),
+                session.buffers.allocate(header.length),
+            )
+            await download_model(session.downloads, routes, session.home.name, cipher, table, payload)
+            cipher.verify_fingerprint(table.hashes, model.fingerprint)
+            return payload
+        return None
 
 
 async def _read_payload(
@@ -74,7 +63,6 @@ async def _read_payload(
     holders: Sequence[int],
     fingerprint: bytes,
     content_key: bytes,
-    is_new_model: bool = False,
 ) -> memoryview:
     """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again and retried."""
     header = blob.header
@@ -82,19 +70,12 @@ async def _read_payload(
     names = [*session.ledger.head.config.active_members, session.home.name]
     first_shard = names.index(session.home.name) * header.code.data_shards if header.is_model else 0
     set_stage(f"reading {describe_blob(header)}")
-    if header.is_model:
-        # The fingerprint alone proves a model, and the chunk hashes are needed only to find a lying holder.
-        with suppress(IntegrityError, UnavailableError):
-            endpoints = get_endpoints(session.ledger.head.config, holders)
-            mirrors = _select_mirrors(session, blob, holders) if is_new_model else {}
-            source = BlobSource(blob, endpoints, first_shard, mirrors)
-            decode = session.reader.decode_unverified_stripes
-            return await _read_once(session, decode, source, content_key, fingerprint)
-    is_located = False
+    payload, is_located = session.buffers.allocate(header.length), False
     while True:
         source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
         try:
-            return await _read_once(session, session.reader.decode_stripes, source, content_key, fingerprint)
+            await session.reader.read_payload(source, fingerprint, payload, content_key)
+            return payload
         except (IntegrityError, UnavailableError) as error:
             if isinstance(error, InvalidBlobError) or (is_located and isinstance(error, IntegrityError)):
                 raise
@@ -105,12 +86,9 @@ async def _read_payload(
             is_located = True
 
 
-async def read_model_payload(
-    session: Session, model: StoredModel, holders: Sequence[int], is_awaited: bool = False
-) -> memoryview:
+async def read_model_payload(session: Session, model: StoredModel, holders: Sequence[int]) -> memoryview:
     content_keys = await session.keyring.wait_for_content_keys(session.ledger, model)
-    is_new_model = is_awaited and session.ledger.head.state.round.number <= model.blob.header.round_number + 1
-    read = partial(_read_payload, session, model.blob, holders, model.fingerprint, is_new_model=is_new_model)
+    read = partial(_read_payload, session, model.blob, holders, model.fingerprint)
     return await try_content_keys(content_keys, read)
 
 
@@ -120,7 +98,7 @@ async def _wait_for_height(ledger: LedgerClient, height: int) -> None:
 
 
 async def _download_model(
-    session: Session, located: requests.LocatedRecord, is_awaited: bool = False
+    session: Session, located: requests.LocatedRecord, download: Awaitable[memoryview | None] | None = None
 ) -> tuple[Manifest, memoryview]:
     """Return the record's manifest and model. The session's head is then as new as the record's proof."""
     assert isinstance(located.proof.record, ModelRecord)
@@ -133,7 +111,10 @@ async def _download_model(
         )
     height = located.proof.anchor.commit.header.height
     async with start_tasks(_wait_for_height(session.ledger, height)) as (head_read,):
-        payload = await read_model_payload(session, model, located.holders, is_awaited)
+        set_stage(f"reading {describe_blob(model.blob.header)}")
+        payload = await download if download else None
+        if payload is None:
+            payload = await read_model_payload(session, model, located.holders)
         await head_read
     if not session.model_layout.matches(payload):
         raise IntegrityError(f"the certified model of round {round_number} does not match the adapter spec")
@@ -152,8 +133,14 @@ async def fetch_model(session: Session, round_number: int) -> results.Model:
 
 
 async def wait_for_model(session: Session, round_number: int) -> results.Model:
-    located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait=True)
-    manifest, payload = await _download_model(session, located, is_awaited=True)
+    early = _EarlyDownload(session)
+    async with start_tasks(early.run(round_number)) as (download,):
+        located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait=True)
+        assert isinstance(located.proof.record, ModelRecord)
+        is_certified_model = early.model == located.proof.record.attested.manifest.model
+        if not is_certified_model:
+            download.cancel()
+        manifest, payload = await _download_model(session, located, download if is_certified_model else None)
     session.prepare_next_submission()
     return _record_model_read(session, session.ledger.head.state, manifest, payload)
 

@@ -171,7 +171,7 @@ class Model:
 
 @dataclass(frozen=True, eq=False)
 class Update:
-    """A verified update. The BLAKE3 of `payload` is its fingerprint."""
+    """A verified update. `payload` is the canonical safetensors file that has its fingerprint."""
 
     round_number: int
     member: str

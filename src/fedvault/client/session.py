@@ -19,6 +19,7 @@ from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.shard_reader import ShardReader
 from fedvault.remote.shard_writer import rank_upload_nodes
+from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.tasks import start_background_task
 from fedvault.shards.geometry import Geometry
@@ -66,7 +67,8 @@ class Session:
             self.genesis, self.query_pool, home.name, home.directory / "cache" / "head"
         )
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
-        self.reader = ShardReader(self.pool, self.genesis.consortium_id, self.buffers)
+        self.downloads, self.uploads = Transfers(self.pool), Transfers(self.pool, UPLOAD_SLACK_SECONDS)
+        self.reader = ShardReader(self.downloads, self.genesis.consortium_id)
         self.keyring = Keyring(home, "decryption")
         # True until a submission has used its buffers, or they have been mapped for it.
         self.needs_buffers = home.identity.kind == "member"
@@ -89,7 +91,7 @@ class Session:
     def prefault_buffers(self) -> None:
         """Map the pages of a submission's payload and shards. Call it on a thread of its own."""
         length, code = self.genesis.update_length, self.ledger.head.round_config.storage.code
-        geometry = Geometry(BlobHeader(0, self.home.name, length, code))
+        geometry = Geometry(BlobHeader(0, self.home.name, self.genesis.update_shape, code))
         for size in (length, geometry.shard_count * geometry.shard_bytes):
             # memset releases the GIL. The buffer returns to the pool when the call ends.
             ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
@@ -124,8 +126,10 @@ class Session:
         if self.needs_buffers:
             self.needs_buffers = False
             await asyncio.to_thread(self.prefault_buffers)
-        nodes = [node for node in self.ledger.head.config.nodes.values() if node.state == "active"]
-        await self.pool.connect_all(node.endpoint for node in nodes[:MAX_IDLE_CONNECTIONS])
+        config = self.ledger.head.config
+        machines = [endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints]
+        nodes = [node.endpoint for node in config.nodes.values() if node.state == "active"]
+        await self.pool.connect_all((machines + nodes)[:MAX_IDLE_CONNECTIONS])
 
     async def close(self) -> None:
         await asyncio.gather(self.pool.close(), self.query_pool.close())

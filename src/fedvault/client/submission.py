@@ -2,21 +2,22 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any
 
-from blake3 import blake3
-
+from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client import results
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
 from fedvault.client.lineage import Origin, check_lineage
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
-from fedvault.formats.config import Endpoint, compute_quorum
-from fedvault.formats.encoding import Tag
+from fedvault.formats.blobs import Blob, BlobHeader, PayloadShape, Receipt, list_holders
+from fedvault.formats.config import Endpoint, StorageNode, compute_quorum
+from fedvault.formats.encoding import Tag, encode
+from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_records import EvidenceRecord, Revocation, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
@@ -29,16 +30,32 @@ from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
 from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
-from fedvault.remote.send_queue import SendQueue
 from fedvault.remote.shard_writer import Upload
+from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import set_stage, start_tasks
-from fedvault.shards.codec import encode_stripes
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.codec import encode_payload
+from fedvault.shards.fingerprints import (
+    combine_slice_hashes,
+    compute_fingerprint,
+    hash_slices,
+    read_payload_shape,
+)
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key, wrap_content_key
 
 UPLOAD_RETRY_SECONDS = 0.5
 RESERVATION_ATTEMPT_SECONDS = 15.0
+
+
+def _get_shape(genesis: Genesis, payload: memoryview) -> PayloadShape:
+    return genesis.update_shape if len(payload) == genesis.update_length else read_payload_shape(payload)
+
+
+def list_version_1_fingerprints(genesis: Genesis, payload: memoryview) -> list[bytes]:
+    """Return the fingerprint that `payload` had before the upgrade, if the consortium had version 1."""
+    return [compute_fingerprint(payload, len(payload))] if genesis.version == 1 else []
 
 
 def _load_submit_key(session: Session, head: Head) -> SigningKey:
@@ -76,9 +93,14 @@ class _Submission:
     ) -> None:
         self.session, self.ledger, self.member = session, session.ledger, session.home.name
         self.payload, self.round_number, self.skip_checks = payload, round_number, skip_checks
-        self.fingerprint, self.origin = blake3(payload).digest(), origin
+        self.origin, self._shape = origin, _get_shape(session.genesis, payload)
+        self._slice_hashes = hash_slices(self._shape, payload)
+        self.fingerprint = combine_slice_hashes(self._shape, self._slice_hashes)
         self.signed: SignedStatement | None = None
         self._is_record_sent = False
+
+    def _list_fingerprints(self) -> list[bytes]:
+        return [self.fingerprint, *list_version_1_fingerprints(self.session.genesis, self.payload)]
 
     def _sign_request(self, holders: tuple[int, ...]) -> SignedStatement:
         assert self.signed is not None
@@ -143,7 +165,7 @@ class _Submission:
         if entry is None:
             self._check_permission(head)
             return None
-        if entry.fingerprint == self.fingerprint:
+        if entry.fingerprint in self._list_fingerprints():
             return results.Certificate(round_number, self.member, entry.fingerprint.hex(), entry.ledger_index)
         if self.skip_checks and not self.signed:
             if head.state.round.number == round_number:
@@ -161,23 +183,29 @@ class _Submission:
             "conflict",
         )
 
-    async def _check_replay(self, head: Head, parent: bytes) -> None:
-        """Refuse an update of another model before it is signed, so that the member can submit a new one."""
-        query = requests.FingerprintQuery(self.member, self.fingerprint)
+    async def _check_earlier_use(self, head: Head, fingerprint: bytes, parent: bytes) -> bool:
+        """Return whether the member has submitted `fingerprint` before; raise RefusedError for a replay."""
+        query = requests.FingerprintQuery(self.member, fingerprint)
         validators = self.ledger.validators
 
         async def ask(endpoint: Endpoint, _: int) -> list[Any]:
             request = requests.RunQuery(query, head.state.record_count)
             return [await validators.call(endpoint, request, FingerprintEntry | None)]
 
-        if await validators.ask_any(ask, HEDGE_SECONDS) != [None]:
-            earlier = await self.ledger.run_query(
-                query, FingerprintEntry | None, await self.ledger.read_barrier()
-            )
-            if earlier and earlier.round_number != self.round_number:
-                authorization.check_replay(earlier, self.member, self.fingerprint, parent)
-            if earlier:
-                return
+        if await validators.ask_any(ask, HEDGE_SECONDS) == [None]:
+            return False
+        earlier = await self.ledger.run_query(
+            query, FingerprintEntry | None, await self.ledger.read_barrier()
+        )
+        if earlier and earlier.round_number != self.round_number:
+            authorization.check_replay(earlier, self.member, fingerprint, parent)
+        return earlier is not None
+
+    async def _check_replay(self, head: Head, parent: bytes) -> None:
+        """Refuse an update of another model before it is signed, so that the member can submit a new one."""
+        fingerprints = self._list_fingerprints()
+        if any([await self._check_earlier_use(head, fingerprint, parent) for fingerprint in fingerprints]):
+            return
         is_doubtful = head.state.rollbacks and not self.origin.has_known_parent
         if is_doubtful and read_reserved_fingerprint(self.session.home, self.round_number) is None:
             await check_lineage(self.session, head, self.payload, self.fingerprint, self.origin)
@@ -191,14 +219,16 @@ class _Submission:
             await self._check_replay(head, parent.fingerprint)
         loop = asyncio.get_running_loop()
         reservation = loop.run_in_executor(None, reserve_round, session.home, self.round_number, fingerprint)
-        header = BlobHeader(self.round_number, self.member, len(self.payload), round_config.storage.code)
+        header = BlobHeader(self.round_number, self.member, self._shape, round_config.storage.code)
         geometry, group_key = Geometry(header), round_config.get_group_key("updates")
         secret = session.home.load_secrets("decryption")[-1]
         content_key = derive_content_key(secret, consortium_id, header, group_key.generation, fingerprint)
         size = geometry.shard_bytes
         buffer = session.buffers.allocate(geometry.shard_count * size)
         shards = [buffer[index * size : (index + 1) * size] for index in range(geometry.shard_count)]
-        table = encode_stripes(consortium_id, header, content_key, self.payload, geometry.stripes, shards)
+        table = encode_payload(
+            BlobCipher(consortium_id, header, content_key), self.payload, self._slice_hashes, shards
+        )
         blob = Blob(header, compute_shard_root(consortium_id, header, table))
         wrapped_key = wrap_content_key(content_key, group_key.public_key, consortium_id, header)
         statement = Statement(
@@ -217,24 +247,31 @@ class _Submission:
             )
         self.signed = signed = sign_statement(self._key, consortium_id, statement)
 
-        sent_indexes: set[int] = set()
-        # Not read through the Upload: that reference cycle would keep `buffer` from being reused.
-        targets: dict[int, int] = {}
-        queue = SendQueue(session.pool)
+        holders: list[int | None] = [None] * geometry.shard_count
+        active_aggregators = {
+            machine.get_endpoint(head.config)
+            for partition in plan_partitions(session.genesis, head.config)
+            for machine in partition.committee[: head.config.aggregator_threshold]
+        }
 
-        def record_sent(index: int) -> None:
-            # The aggregators read the shards from the nodes' memory while those are made durable.
-            if index not in sent_indexes and len(sent_indexes) + 1 == geometry.data_shards:
-                holders = tuple(targets.get(index, 0) for index in range(geometry.shard_count))
-                for aggregator in head.config.active_aggregators.values():
-                    session.pool.notify(aggregator.endpoint, requests.AnnounceUpdate(statement, holders))
-            sent_indexes.add(index)
+        def announce_shard(node_id: int, index: int) -> None:
+            # The aggregators read the shard from the node's memory while the others are still being sent.
+            holders[index] = node_id
+            announcement = encode(requests.AnnounceUpdate(statement, tuple(holders)))
+            for endpoint in active_aggregators:
+                session.pool.notify(endpoint, announcement)
 
-        async def send(endpoint: Endpoint, index: int) -> Receipt:
-            request = requests.StoreShard(signed, index, table)
-            return await queue.send_shard(endpoint, request, shards[index], partial(record_sent, index))
+        async def send_shard(node: StorageNode, index: int) -> Receipt:
+            return await session.pool.call(
+                node.endpoint,
+                requests.StoreShard(signed, index, table),
+                Receipt,
+                body=shards[index],
+                on_sent=partial(announce_shard, node.node_id, index),
+                timeout=compute_transfer_timeout(size),
+            )
 
-        return Upload(consortium_id, blob, round_config.storage, session.reader.health, send, targets=targets)
+        return Upload(consortium_id, blob, round_config.storage, session.uploads, send_shard)
 
     def _is_ready(self, head: Head) -> bool:
         """Return whether `head`, which may be stale, gives no reason for a refusal."""
@@ -316,19 +353,25 @@ async def submit_update(
     return certificate
 
 
-async def find_round_of_parent(session: Session, payload: memoryview, parent: bytes) -> int:
-    """Return the round in which an update that starts from model `parent` belongs."""
+async def find_round_of_parent(session: Session, payload: memoryview, parents: Sequence[bytes]) -> int:
+    """Return the round of an update that starts from the model with the fingerprints `parents`."""
     _check_member_home(session)
-    head = await session.ledger.read_barrier()
+    head, genesis = await session.ledger.read_barrier(), session.genesis
     current = head.state.round
-    if current.parent and current.parent.fingerprint == parent:
+    if current.parent and current.parent.fingerprint in parents:
         return current.number
-    query = requests.FingerprintQuery(session.home.name, blake3(payload).digest())
-    earlier: FingerprintEntry | None = await session.ledger.run_query(query, FingerprintEntry | None, head)
-    if earlier and earlier.parent == parent:
-        return earlier.round_number
+    for fingerprint in (
+        compute_fingerprint(payload, _get_shape(genesis, payload)),
+        *list_version_1_fingerprints(genesis, payload),
+    ):
+        query = requests.FingerprintQuery(session.home.name, fingerprint)
+        earlier: FingerprintEntry | None = await session.ledger.run_query(
+            query, FingerprintEntry | None, head
+        )
+        if earlier and earlier.parent in parents:
+            return earlier.round_number
     raise RefusedError(
-        f"round {current.number} does not start from model {parent.hex()}; train on the latest model",
+        f"round {current.number} does not start from model {parents[0].hex()}; train on the latest model",
         "round_closed",
     )
 

@@ -22,7 +22,9 @@ from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.records import Record, compute_record_digest, get_record_subject
 from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.round_records import (
+    AbsenceRecord,
     CloseRecord,
+    DecisionRecord,
     EvidenceRecord,
     ExclusionRecord,
     ModelRecord,
@@ -44,12 +46,14 @@ ROUND_RECORD_TYPES = (
     EvidenceRecord,
     CloseRecord,
     ExclusionRecord,
+    AbsenceRecord,
+    DecisionRecord,
     ModelRecord,
     KeyGenerationRecord,
     UpgradeRecord,
 )
 # A round has a bounded number of these, so a member cannot use them to keep relocations postponed.
-ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, ModelRecord)
+ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, DecisionRecord, ModelRecord)
 POSTPONED_TYPES = (RelocationRecord,)
 
 

@@ -1,18 +1,23 @@
 """Identity and geometry of a stored blob: an update or a model."""
 
 from collections.abc import Iterable
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
+from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Struct, Unsigned
+from fedvault.formats.sizes import divide_rounding_up
 
 MODEL_MEMBER = ""
 MAX_SHARD_COUNT = 64
+# All three are part of the definition of the fingerprint, and the first also of the norm.
+SEGMENT_ELEMENTS = 32768
+TARGET_SLICE_COUNT = 80
+MAX_SLICE_SEGMENTS = 16
 
 
 class Code(Struct, frozen=True):
-    """The erasure code, and the upper bound of a chunk's stored size."""
+    """The erasure code, and the upper bound of a chunk's stored size in a version 1 blob."""
 
     data_shards: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT // 2)]
     parity_shards: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT // 2)]
@@ -23,13 +28,59 @@ class Code(Struct, frozen=True):
         return self.data_shards + self.parity_shards
 
 
+class PayloadShape(Struct, frozen=True):
+    """The sizes of a payload, which define its slices.
+
+    A slice is a range of the elements, followed by an equal part of the payload's header.
+    """
+
+    header_bytes: Annotated[int, Meta(ge=0, le=2**32)]
+    element_count: Annotated[int, Meta(ge=1, le=2**34)]
+    element_bytes: Literal[2, 4]
+
+    @property
+    def length(self) -> int:
+        return self.header_bytes + self.element_count * self.element_bytes
+
+    @property
+    def slice_elements(self) -> int:
+        segment_count = divide_rounding_up(self.element_count, SEGMENT_ELEMENTS)
+        nearest = (segment_count + TARGET_SLICE_COUNT // 2) // TARGET_SLICE_COUNT
+        return SEGMENT_ELEMENTS * min(max(nearest, 1), MAX_SLICE_SEGMENTS)
+
+    @property
+    def slice_count(self) -> int:
+        return divide_rounding_up(self.element_count, self.slice_elements)
+
+    def locate_slice(self, index: int) -> tuple[range, range]:
+        """Return the payload offsets of the slice's elements, and of its part of the header."""
+        data_step = self.slice_elements * self.element_bytes
+        header_step = divide_rounding_up(self.header_bytes, self.slice_count)
+        return (
+            range(self.header_bytes, self.length)[index * data_step : (index + 1) * data_step],
+            range(self.header_bytes)[index * header_step : (index + 1) * header_step],
+        )
+
+
+def get_parts(payload: Buffer, offsets: Iterable[range]) -> list[memoryview]:
+    view = memoryview(payload).cast("B")
+    return [view[part.start : part.stop] for part in offsets]
+
+
 class BlobHeader(Struct, frozen=True):
-    """What is known of a blob before it is encoded. `member` is MODEL_MEMBER for the round's model."""
+    """What is known of a blob before it is encoded. `member` is MODEL_MEMBER for the round's model.
+
+    `size` is the payload's shape, or only its length in a version 1 blob, which has no slices.
+    """
 
     round_number: Unsigned
     member: Name
-    length: Annotated[int, Meta(ge=1, le=2**36)]
+    size: Annotated[int, Meta(ge=1, le=2**36)] | PayloadShape
     code: Code
+
+    @property
+    def length(self) -> int:
+        return self.size if isinstance(self.size, int) else self.size.length
 
     @property
     def is_model(self) -> bool:

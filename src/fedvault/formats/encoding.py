@@ -81,6 +81,13 @@ class Tag(Enum):
     DAMAGE = b"fedvault/2/damage\0"
     PARITY_SEED = b"fedvault/2/parity-seed\0"
     PARITY_MASK = b"fedvault/2/parity-mask\0"
+    FINGERPRINT = b"fedvault/2/fingerprint\0"
+    SLICE_HASH_KEY = b"fedvault/2/slice-hash-key\0"
+    SLICE_KEY = b"fedvault/2/slice-key\0"
+    DECISION = b"fedvault/2/decision\0"
+    PARTITION = b"fedvault/2/partition\0"
+    ABSENCE = b"fedvault/2/absence\0"
+    SHARD_PERMIT = b"fedvault/2/shard-permit\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

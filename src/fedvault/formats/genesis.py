@@ -3,9 +3,10 @@
 from functools import cached_property
 from typing import Literal
 
+from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.config import Config, Document, Positive
 from fedvault.formats.encoding import Digest, Name, Signature, Tag, Text, compute_digest
-from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.spec import ELEMENT_BYTES, SAFETENSORS_DTYPES, AdapterSpec, build_payload_header
 
 
 class Genesis(Document, frozen=True, dict=True):
@@ -25,6 +26,20 @@ class Genesis(Document, frozen=True, dict=True):
     @cached_property
     def spec_digest(self) -> bytes:
         return compute_digest(Tag.SPEC, self.spec)
+
+    @cached_property
+    def update_shape(self) -> PayloadShape:
+        count, element_bytes = self.spec.element_count, ELEMENT_BYTES[SAFETENSORS_DTYPES[self.spec.dtype]]
+        return PayloadShape(self.update_length - count * element_bytes, count, element_bytes)
+
+    @cached_property
+    def model_shape(self) -> PayloadShape:
+        return PayloadShape(len(build_payload_header(self.spec, "float32")), self.spec.element_count, 4)
+
+    @property
+    def initial_model_size(self) -> int | PayloadShape:
+        """The size, in the sense of `BlobHeader.size`, under which model 0 has `model_fingerprint`."""
+        return self.model_shape.length if self.version == 1 else self.model_shape
 
     @property
     def max_payload_length(self) -> int:

@@ -7,11 +7,14 @@ from fedvault.formats.governance import GovernanceRecord
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
 from fedvault.formats.round_records import (
+    AbsenceRecord,
     AttestationEvidenceRecord,
     CloseRecord,
+    DecisionRecord,
     EvidenceRecord,
     ExclusionRecord,
     ModelRecord,
+    PartitionEvidenceRecord,
     RestartRecord,
     RevocationRecord,
     UpdateRecord,
@@ -23,9 +26,12 @@ Record: TypeAlias = (
     | RevocationRecord
     | CloseRecord
     | ExclusionRecord
+    | AbsenceRecord
+    | DecisionRecord
     | ModelRecord
     | EvidenceRecord
     | AttestationEvidenceRecord
+    | PartitionEvidenceRecord
     | RestartRecord
     | NodeStateRecord
     | NodeLossRecord

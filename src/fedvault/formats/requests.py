@@ -11,10 +11,10 @@ from msgspec import Meta
 from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId
-from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
+from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
 from fedvault.formats.records import Record
 from fedvault.formats.state import RevocationLink, State
-from fedvault.formats.statements import AttestedManifest, SignedStatement, Statement
+from fedvault.formats.statements import SignedStatement, Statement
 
 MAX_WAIT_MS = 60_000
 MAX_BATCH_BYTES = 4 * 2**20
@@ -39,12 +39,20 @@ class Status(Struct, frozen=True):
 
 
 class GetHead(Struct, frozen=True, tag="get_head"):
-    """Reply: HeadProof, once the committed head has `min_height` and `min_round`; else None."""
+    """Reply: HeadProof, once the committed head has `min_height` and `min_round`; else None.
+
+    With `decided_round`, that round must also have a decision or have ended.
+    """
 
     epoch: Unsigned
     min_height: Unsigned = 0
     min_round: Unsigned = 0
     wait_ms: WaitTime = 0
+    decided_round: Unsigned | None = None
+
+    def is_satisfied(self, height: int, state: State) -> bool:
+        is_decided = self.decided_round is None or state.is_decided(self.decided_round)
+        return is_decided and height >= self.min_height and state.round.number >= self.min_round
 
 
 class HeadProof(Struct, frozen=True):
@@ -87,6 +95,18 @@ class ReserveRound(Struct, frozen=True, tag="reserve_round"):
 
     signed: SignedStatement
     min_height: Unsigned
+
+
+class ReportAbsence(Struct, frozen=True, tag="report_absence"):
+    """From an aggregator. Reply: AbsenceVote if the validator's own probe of `member` fails; or None."""
+
+    round_number: Unsigned
+    member: Name
+
+
+class AbsenceVote(Struct, frozen=True):
+    validator_index: Unsigned
+    signature: Signature
 
 
 class FindRecord(Struct, frozen=True, tag="find_record"):
@@ -220,7 +240,7 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
     `authorization` names the blob, and `table` is its hash table. A repeated request succeeds.
     """
 
-    authorization: SignedStatement | AttestedManifest
+    authorization: SignedStatement
     shard_index: Unsigned
     table: bytes
 
@@ -240,10 +260,10 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
 
 
 class AnnounceUpdate(Struct, frozen=True, tag="announce_update"):
-    """From the sender to an aggregator, without a reply: `holders` are receiving the shards, in shard order.
+    """From the sender to an aggregator, without a reply: the nodes to which it has sent shards so far.
 
     It is a hint to start reading. The update counts only if the ledger certifies this very statement.
     """
 
     statement: Statement
-    holders: Annotated[tuple[Unsigned, ...], Meta(max_length=64)]
+    holders: Annotated[tuple[Unsigned | None, ...], Meta(max_length=64)]

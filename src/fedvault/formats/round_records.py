@@ -12,6 +12,7 @@ from fedvault.formats.statements import (
     Manifest,
     MemberSignature,
     MemberSignatures,
+    PartitionClaim,
     PublishedManifest,
     SignedStatement,
     ValidatorSignatures,
@@ -62,6 +63,28 @@ class ExclusionRecord(Struct, frozen=True, tag="exclusion"):
     signatures: MemberSignatures
 
 
+class AbsenceRecord(Struct, frozen=True, tag="absence"):
+    """An aggregator that is down. For this round, each of its committees gains the next ranked aggregator.
+
+    `votes` are a validator quorum's ABSENCE signatures of (epoch, round_number, member).
+    """
+
+    round_number: Unsigned
+    member: Name
+    votes: ValidatorSignatures
+
+
+class DecisionRecord(Struct, frozen=True, tag="decision"):
+    """A round's manifest without its model. The first committee signs `decision` with tag DECISION."""
+
+    decision: Manifest
+    signatures: MemberSignatures
+
+    @property
+    def round_number(self) -> int:
+        return self.decision.round_number
+
+
 class ModelRecord(Struct, frozen=True, tag="model"):
     """The record that ends a round. Without a model, it has no `receipts` and no publisher."""
 
@@ -81,6 +104,26 @@ class AttestationEvidenceRecord(Struct, frozen=True, tag="attestation_evidence")
 
     manifest: Manifest
     attestation: MemberSignature
+
+
+class PartitionEvidenceRecord(Struct, frozen=True, tag="partition_evidence"):
+    """A wrong attestation of a partition: `attestation` signs `claim` with `wrong_hash` as its `rows_hash`.
+
+    `witnesses` are the PARTITION signatures of `claim` itself by the threshold of aggregators.
+    """
+
+    claim: PartitionClaim
+    witnesses: MemberSignatures
+    wrong_hash: Digest
+    attestation: MemberSignature
+
+    @property
+    def round_number(self) -> int:
+        return self.claim.header.round_number
+
+    @property
+    def member(self) -> str:
+        return self.attestation.member
 
 
 class RestartRecord(Struct, frozen=True, tag="restart"):

@@ -1,10 +1,19 @@
 """The adapter spec: the tensors and PEFT settings that every update must have."""
 
+import math
 from typing import Literal, TypeAlias
+
+import msgspec
 
 from fedvault.formats.encoding import Struct, Unsigned
 
 Dtype: TypeAlias = Literal["float32", "float16", "bfloat16"]
+
+DATA_ALIGNMENT = 64
+HEADER_LENGTH_BYTES = 8
+# A spec has one of the first three. float64 is only read from members' files and converted.
+SAFETENSORS_DTYPES = {"float32": "F32", "float16": "F16", "bfloat16": "BF16", "float64": "F64"}
+ELEMENT_BYTES: dict[str, Literal[2, 4]] = {"F32": 4, "F16": 2, "BF16": 2}
 
 
 class TensorSpec(Struct, frozen=True):
@@ -18,3 +27,19 @@ class AdapterSpec(Struct, frozen=True):
     dtype: Dtype
     tensors: tuple[TensorSpec, ...]
     adapter_config: str
+
+    @property
+    def element_count(self) -> int:
+        return sum(math.prod(tensor.shape) for tensor in self.tensors)
+
+
+def build_payload_header(spec: AdapterSpec, dtype: str) -> bytes:
+    """Return the bytes that precede the elements in the canonical payload of `spec` with `dtype`."""
+    dtype_name, entries, start = SAFETENSORS_DTYPES[dtype], {}, 0
+    for tensor in spec.tensors:
+        end = start + math.prod(tensor.shape) * ELEMENT_BYTES[dtype_name]
+        entries[tensor.name] = {"dtype": dtype_name, "shape": tensor.shape, "data_offsets": (start, end)}
+        start = end
+    text = msgspec.json.encode(entries)
+    text += b" " * (-(HEADER_LENGTH_BYTES + len(text)) % DATA_ALIGNMENT)
+    return len(text).to_bytes(HEADER_LENGTH_BYTES, "little") + text

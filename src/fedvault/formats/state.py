@@ -94,10 +94,18 @@ class RevocationEntry(Struct, frozen=True):
     previous: RevocationLink | None
 
 
+class DecisionLink(Struct, frozen=True):
+    """A reference to a DecisionRecord: its `ledger_index`, and the DECISION digest of its decision."""
+
+    ledger_index: Unsigned
+    digest: Digest
+
+
 class State(Struct, frozen=True):
     """What a header commits to. `epoch` is that of the next block, and `record_count` the next ledger index.
 
     `rollbacks` and `last_revocation` let a reader prove that it knows every one, without the history.
+    `decision` and `absent_aggregators`, which is sorted, are those of the current round.
     """
 
     epoch: Unsigned
@@ -108,10 +116,17 @@ class State(Struct, frozen=True):
     pending_keys: tuple[PendingGroupKey, ...] = ()
     last_revocation: RevocationLink | None = None
     rollbacks: tuple[RollbackEntry, ...] = ()
+    decision: DecisionLink | None = None
+    absent_aggregators: tuple[Name, ...] = ()
+
+    def is_decided(self, round_number: int) -> bool:
+        """Return whether that round has a decision, or has ended."""
+        return round_number < self.round.number + (self.decision is not None)
 
     def get_canonical_fields(self) -> tuple[object, ...]:
-        """Omit the last two fields while they are empty, as they always are in version 1."""
-        return astuple(self) if self.last_revocation or self.rollbacks else astuple(self)[:-2]
+        """Omit the last four fields while they are empty, as they always are in version 1."""
+        fields = astuple(self)
+        return fields if any(fields[-4:]) else fields[:-4]
 
     def compute_digest(self) -> bytes:
         return compute_digest(Tag.STATE, self.get_canonical_fields())

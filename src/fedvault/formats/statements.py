@@ -4,7 +4,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
-from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob
+from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob, BlobHeader
 from fedvault.formats.config import Rule
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Tag, Unsigned
 from fedvault.formats.signatures import SigningKey
@@ -98,6 +98,20 @@ class Manifest(Struct, frozen=True):
     def unreadable_members(self) -> tuple[str, ...]:
         """The exclusion records that this outcome assumes."""
         return tuple(item.member for item in self.excluded if item.reason == "unreadable")
+
+
+class PartitionClaim(Struct, frozen=True):
+    """What an aggregator attests: the model's hash table has rows with `rows_hash` for these slices.
+
+    The other fields determine those rows. `decision` is a DECISION digest.
+    """
+
+    header: BlobHeader
+    key_generation: Unsigned
+    decision: Digest
+    first_slice: Unsigned
+    end_slice: Unsigned
+    rows_hash: Digest
 
 
 class MemberSignature(Struct, frozen=True):

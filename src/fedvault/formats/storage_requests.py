@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from fedvault.formats.blobs import Blob, ReceiptClaim
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
+from fedvault.formats.model_requests import PullModelShard, ReadModelSlice
 from fedvault.formats.repair import LossClaim
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
 
@@ -46,12 +47,6 @@ class ReadForRebuild(Struct, frozen=True, tag="read_for_rebuild"):
 
     request: ReadShard
     report: DamageReport
-
-
-class ReadMirror(Struct, frozen=True, tag="read_mirror"):
-    """From a member to the node that relays this piece of the newest model. Same reply as for `request`."""
-
-    request: ReadShard
 
 
 class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
@@ -145,7 +140,8 @@ StorageRequest: TypeAlias = (
     | PauseRepair
     | StoreShard
     | ReadShard
-    | ReadMirror
+    | PullModelShard
+    | ReadModelSlice
     | RebuildShard
     | ReadForRebuild
     | StoreRepairedShard

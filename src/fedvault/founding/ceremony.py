@@ -6,7 +6,6 @@ from itertools import count
 from pathlib import Path
 from typing import TypeVar
 
-from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.adapters.payload import PayloadLayout
@@ -32,6 +31,7 @@ from fedvault.ledger.risks import (
 from fedvault.runtime.files import create_directory, write_file
 from fedvault.services.owner_marker import DirectoryOwner, check_marker
 from fedvault.shards import keys
+from fedvault.shards.fingerprints import compute_fingerprint
 
 T = TypeVar("T")
 
@@ -122,7 +122,7 @@ def assemble_draft(
             "and aggregation.accept_exposed_updates = true accepts it"
         )
     return Genesis(
-        config.version, settings.name, config, spec, PayloadLayout(spec).length, blake3(model).digest()
+        config.version, settings.name, config, spec, PayloadLayout(spec).length, compute_fingerprint(model)
     )
 
 
@@ -185,7 +185,8 @@ def _check_group_keys(config: Config, entry: Member | Auditor, home: Home) -> No
 
 def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:
     """Raise IntegrityError unless the caller's own copy of model 0 is the one that `genesis` names."""
-    if (fingerprint := blake3(model).digest()) != genesis.model_fingerprint:
+    fingerprint = compute_fingerprint(model, len(model) if genesis.version == 1 else None)
+    if fingerprint != genesis.model_fingerprint:
         raise IntegrityError(
             f"model 0 has the fingerprint {fingerprint.hex()}, expected {genesis.model_fingerprint.hex()}"
         )

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from itertools import pairwise
 
+from fedvault.aggregation.partitions import Partition
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Config, Group
@@ -59,6 +60,18 @@ def _check_blob(genesis: Genesis, round_config: Config, blob: Blob) -> None:
         raise InvalidInputError(
             f"the payload has {blob.header.length} bytes, expected at most {genesis.max_payload_length}"
         )
+    size = blob.header.size
+    if isinstance(size, int) != (round_config.version == 1):
+        raise InvalidInputError(f"the blob does not have the format of version {round_config.version}")
+    if isinstance(size, int):
+        return
+    if blob.header.is_model and size != genesis.model_shape:
+        raise InvalidInputError(f"the model has {size}, expected {genesis.model_shape}")
+    # The header's bytes enlarge each stripe without adding any, and a stripe is read whole.
+    if size.header_bytes > (limit := 2 * genesis.update_shape.header_bytes + 2**16):
+        raise InvalidInputError(
+            f"the payload's header has {size.header_bytes} bytes, expected at most {limit}"
+        )
 
 
 def check_statement(
@@ -77,6 +90,15 @@ def check_statement(
     _check_blob(genesis, round_config, statement.blob)
 
 
+def is_signed_by_aggregator(
+    genesis: Genesis, config: Config, member: str, tag: Tag, value: object, signature: bytes
+) -> bool:
+    aggregator = config.active_aggregators.get(member)
+    return aggregator is not None and is_signature_valid(
+        aggregator.endpoint.public_key, tag, genesis.consortium_id, value, signature
+    )
+
+
 def check_aggregator_signatures(
     genesis: Genesis, config: Config, tag: Tag, value: object, signatures: Sequence[MemberSignature]
 ) -> None:
@@ -88,11 +110,15 @@ def check_aggregator_signatures(
             f"expected {tag.name} signatures of {config.aggregator_threshold} aggregators, sorted by member"
         )
     for item in signatures:
-        aggregator = config.active_aggregators.get(item.member)
-        if not aggregator or not is_signature_valid(
-            aggregator.endpoint.public_key, tag, genesis.consortium_id, value, item.signature
-        ):
+        if not is_signed_by_aggregator(genesis, config, item.member, tag, value, item.signature):
             raise RefusedError(f"the {tag.name} signature of {item.member!r} is not an aggregator's")
+
+
+def check_committee(partitions: Sequence[Partition], tag: Tag, signatures: Sequence[MemberSignature]) -> None:
+    """Check that the committee of one of `partitions` has all signers."""
+    signers = {item.member for item in signatures}
+    if not any(signers <= partition.organizations for partition in partitions):
+        raise RefusedError(f"the {tag.name} signatures are not from a committee that may sign them")
 
 
 def check_round_closed(round_state: RoundState, round_number: int) -> None:
@@ -102,12 +128,10 @@ def check_round_closed(round_state: RoundState, round_number: int) -> None:
         raise RefusedError(f"round {round_number} is not closed yet", "round_not_open")
 
 
-def check_manifest(
-    genesis: Genesis, round_state: RoundState, round_config: Config, manifest: Manifest
-) -> None:
+def check_decision(round_state: RoundState, round_config: Config, manifest: Manifest) -> None:
     """Check that `manifest` accounts for exactly the input set of the closed round."""
     check_round_closed(round_state, manifest.round_number)
-    parent, model = round_state.parent, manifest.model
+    parent = round_state.parent
     if manifest.parent != (parent and parent.fingerprint) or manifest.rule != round_config.rule:
         raise InvalidInputError("the manifest's parent or rule is not the round's")
     if manifest.unreadable_members != round_state.unreadable_members:
@@ -123,11 +147,21 @@ def check_manifest(
         excluded != [entry.member for entry in input_set if entry.member in excluded_set]
     ):
         raise InvalidInputError("the manifest's inputs and exclusions are not the round's input set")
+
+
+def check_manifest(
+    genesis: Genesis, round_state: RoundState, round_config: Config, manifest: Manifest
+) -> None:
+    """Like `check_decision`, and check the model."""
+    check_decision(round_state, round_config, manifest)
+    parent, model = round_state.parent, manifest.model
     if (model is not None) != (parent is None or len(manifest.inputs) >= round_config.rounds.min_updates):
         raise InvalidInputError(f"a model needs, and follows from, {round_config.rounds.min_updates} inputs")
     if model is None:
         return
-    if parent is None and model.fingerprint != genesis.model_fingerprint:
+    # After an upgrade in round 0, only a reader of model 0 can compare it with the version 1 fingerprint.
+    is_comparable = genesis.version == round_config.version
+    if parent is None and is_comparable and model.fingerprint != genesis.model_fingerprint:
         raise InvalidInputError("model 0 does not have the fingerprint that the genesis names")
     if not model.blob.header.is_model or model.blob.header.round_number != manifest.round_number:
         raise InvalidInputError("the manifest names a blob that is not its round's model")

@@ -6,12 +6,15 @@ Only a current key's signatures count, because a replaced key may be a thief's.
 from collections import Counter
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.config import Member
 from fedvault.formats.encoding import Tag, compute_digest
-from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
+from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, PartitionEvidenceRecord
 from fedvault.formats.state import EvidenceEntry
 from fedvault.formats.statements import CertificationRequest, Manifest
+from fedvault.ledger.authorization import check_aggregator_signatures
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition, find_config
 
@@ -87,3 +90,22 @@ def _check_disputed_manifest(transition: Transition, manifest: Manifest) -> None
 def apply_attestation_evidence(transition: Transition, record: AttestationEvidenceRecord) -> None:
     _check_disputed_manifest(transition, record.manifest)
     record_wrong_attestation(transition, record, _list_current_entries(transition, record.attestation.member))
+
+
+def apply_partition_evidence(transition: Transition, record: PartitionEvidenceRecord) -> None:
+    """The witnesses include a correct aggregator, and all correct ones compute the same rows for a claim."""
+    if not transition.has_history:
+        return
+    claim, config = record.claim, transition.config
+    if record.wrong_hash == claim.rows_hash:
+        raise InvalidInputError("the attestation does not contradict the witnesses")
+    if transition.verify_signatures:
+        check_aggregator_signatures(transition.genesis, config, Tag.PARTITION, claim, record.witnesses)
+    accused = config.active_aggregators.get(record.member)
+    keys = [accused.endpoint.public_key] if accused else []
+    wrong_claim = replace(claim, rows_hash=record.wrong_hash)
+    transition.check_signature(keys, Tag.PARTITION, wrong_claim, record.attestation.signature)
+    entry = EvidenceEntry(
+        "conflicting_attestation", record.member, record.round_number, transition.ledger_index
+    )
+    _put_evidence(transition, entry)

@@ -9,7 +9,7 @@ from fedvault.formats import round_records
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
-from fedvault.ledger import evidence, governance, group_keys, repair, restarts, rounds
+from fedvault.ledger import decisions, evidence, governance, group_keys, repair, restarts, rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
 
@@ -18,8 +18,8 @@ _COMMON_RULES: dict[type, Rule] = {
     round_records.UpdateRecord: rounds.apply_update,
     round_records.RevocationRecord: rounds.apply_revocation,
     round_records.CloseRecord: rounds.apply_close,
-    round_records.ExclusionRecord: rounds.apply_exclusion,
-    round_records.ModelRecord: rounds.apply_model,
+    round_records.ExclusionRecord: decisions.apply_exclusion,
+    round_records.ModelRecord: decisions.apply_model,
     round_records.EvidenceRecord: evidence.apply_evidence,
     round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
     round_records.RestartRecord: restarts.apply_restart,
@@ -31,6 +31,9 @@ RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
     1: _COMMON_RULES | VERSION_1_RULES,
     2: {
         **_COMMON_RULES,
+        round_records.AbsenceRecord: decisions.apply_absence,
+        round_records.DecisionRecord: decisions.apply_decision,
+        round_records.PartitionEvidenceRecord: evidence.apply_partition_evidence,
         RelocationRecord: repair.apply_relocation,
         KeyGenerationRecord: group_keys.apply_key_generation,
         SecretSharesRecord: group_keys.apply_secret_shares,

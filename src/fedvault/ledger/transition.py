@@ -124,7 +124,8 @@ class Transition:
         """End the round, and the block, with this record, and open the next round on `next_parent`."""
         ended = replace(self.state.round, phase="ended", end_index=self.ledger_index)
         opened = RoundState(ended.number + 1, self.config.digest, next_parent, self.height)
-        self.state, self.round_config = replace(self.state, round=opened), self.config
+        self.state = replace(self.state, round=opened, decision=None, absent_aggregators=())
+        self.round_config = self.config
         self.put_round(ended)
         if self.config.version > 1 and opened.number % self.config.rounds.key_rotation_rounds == 0:
             # The opened round keeps the old generations, so the aggregators have a round to replace them.

@@ -22,10 +22,13 @@ from fedvault.network.client_connection import (
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.resolver import Resolver
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
+from fedvault.runtime.tasks import gather_all
 
 __all__ = ["ANY_SERVER_KEY", "ConnectionPool", "EndpointLike", "UnexpectedServerKeyError"]
 
 T = TypeVar("T")
+
+CONCURRENT_HANDSHAKES = 8
 
 
 class EndpointLike(Protocol):
@@ -235,16 +238,23 @@ class ConnectionPool:
         """Complete the handshake with `endpoint` ahead of a call; raise UnavailableError if it fails."""
         await self._wait_for_handshake(endpoint)
 
-    async def measure_round_trip(self, endpoint: EndpointLike) -> float:
-        """Like `connect`, and return the kernel's measurement of the round trip, in seconds."""
-        return (await self._wait_for_handshake(endpoint)).read_round_trip()
+    def get_round_trip(self, endpoint: EndpointLike) -> float:
+        """Return the kernel's measurement of the round trip in seconds, or 0 without a connection."""
+        peer = self._peers.get((endpoint.address, endpoint.public_key))
+        connection = peer.connection if peer else None
+        return connection.read_round_trip() if connection and connection.is_established else 0.0
 
     async def connect_all(self, endpoints: Iterable[EndpointLike]) -> None:
-        """Connect to one endpoint after another, skipping those that fail or take over a second."""
-        for endpoint in islice(endpoints, self._limits.max_endpoints):
-            with suppress(FedvaultError, TimeoutError):
-                async with asyncio.timeout(1.0):
-                    await self.connect(endpoint)
+        """Connect to a few endpoints at a time, skipping those that fail or take over a second."""
+        remaining = islice(endpoints, self._limits.max_endpoints)
+
+        async def connect_remaining() -> None:
+            for endpoint in remaining:
+                with suppress(FedvaultError, TimeoutError):
+                    async with asyncio.timeout(1.0):
+                        await self.connect(endpoint)
+
+        await gather_all(connect_remaining() for _ in range(CONCURRENT_HANDSHAKES))
 
     async def close(self) -> None:
         """Send what the sockets take without waiting, close them, and fail every call."""

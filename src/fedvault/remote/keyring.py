@@ -17,6 +17,7 @@ from fedvault.ledger.readers import list_entitled_readers
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
 from fedvault.shards import keys
+from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError
 
 T = TypeVar("T")
@@ -73,6 +74,7 @@ class GroupSecret:
 
     def derive_model_keys(self, consortium_id: bytes, header: BlobHeader, fingerprint: bytes) -> list[bytes]:
         """Return the candidates for a model's content key. Only a version 1 generation gives several."""
+        fingerprint = fingerprint if isinstance(header.size, int) else b""
         return [
             keys.derive_content_key(secret, consortium_id, header, self.key.generation, fingerprint)
             for secret in keys.list_equivalent_secrets(self.value, self.key)
@@ -129,6 +131,14 @@ class Keyring:
             set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
             head = await ledger.wait_for_head(head.header.height + 1)
         return secret
+
+    async def wait_for_model_cipher(
+        self, ledger: LedgerClient, header: BlobHeader, generation: int
+    ) -> BlobCipher:
+        """Return the cipher of a model with slices, which need not have been computed yet."""
+        consortium_id = ledger.genesis.consortium_id
+        secret = await self.wait_for_secret(ledger, "models", generation, header.round_number)
+        return BlobCipher(consortium_id, header, secret.derive_model_keys(consortium_id, header, b"")[0])
 
     async def wait_for_content_keys(
         self, ledger: LedgerClient, stored: Statement | StoredModel

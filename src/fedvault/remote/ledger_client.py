@@ -50,9 +50,12 @@ def _is_equivalent(submitted: Record, committed: Record) -> bool:
     is_unique = get_record_kind(submitted) in (
         "revocation",
         "exclusion",
+        "absence",
+        "decision",
         "model",
         "evidence",
         "attestation_evidence",
+        "partition_evidence",
     )
     return submitted == committed or (
         is_unique
@@ -191,20 +194,22 @@ class LedgerClient:
         return self._remember_config(config)
 
     async def wait_for_head(
-        self, min_height: int = 0, min_round: int = 0, hedge_seconds: float = HEDGE_SECONDS
+        self,
+        min_height: int = 0,
+        min_round: int = 0,
+        hedge_seconds: float = HEDGE_SECONDS,
+        decided_round: int | None = None,
     ) -> Head:
-        """Fetch a head with at least `min_height` and `min_round` from any validator."""
+        """Fetch a head that satisfies a GetHead with these fields from any validator."""
+
+        def create_request(wait_ms: int) -> requests.GetHead:
+            return requests.GetHead(self.verifier.epoch, min_height, min_round, wait_ms, decided_round)
 
         def verify(proof: requests.HeadProof) -> None:
-            _require(self._verify_head(proof).height >= min_height and proof.state.round.number >= min_round)
+            _require(create_request(0).is_satisfied(self._verify_head(proof).height, proof.state))
 
         while True:
-            proof = await self._fetch(
-                lambda wait_ms: requests.GetHead(self.verifier.epoch, min_height, min_round, wait_ms),
-                requests.HeadProof,
-                verify,
-                hedge_seconds,
-            )
+            proof = await self._fetch(create_request, requests.HeadProof, verify, hedge_seconds)
             # A concurrent request can advance the epoch, which outdates this proof.
             with suppress(IntegrityError):
                 return await self._adopt_head(proof)

@@ -1,223 +1,172 @@
-"""Hedged reads of a blob from its holders."""
+"""Reads of a blob from its holders."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, TypeAlias, TypeVar
+from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
-from fedvault.formats.blobs import Blob
+from fedvault.formats.blobs import Blob, get_parts
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
-from fedvault.formats.storage_requests import ReadMirror
-from fedvault.network.pool import ConnectionPool
-from fedvault.remote.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
-from fedvault.runtime.buffers import BufferPool
-from fedvault.runtime.tasks import cancel_tasks, gather_all
-from fedvault.shards.codec import decode_stripes, decode_unverified_stripes
-from fedvault.shards.errors import describe_blob
+from fedvault.remote.transfers import Transfers, compute_transfer_timeout
+from fedvault.runtime.tasks import gather_all
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.codec import decode_stripes
+from fedvault.shards.errors import InvalidBlobError, describe_blob
+from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import VerifiedShard, verify_shard, verify_table
+from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
+from fedvault.transfers.scheduler import Job, Source
 
 T = TypeVar("T")
 
-HEDGE_SLACK_SECONDS = 0.2
-WINDOW_BYTES = 2**26
-WINDOWS_IN_FLIGHT = 3
+TABLE_HEDGE_SECONDS = 0.3
+# A window is the stripes of one request to each holder: this part of the payload, within the two bounds.
+WINDOWS_PER_BLOB = 9
+MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 2**20, 2**23
+WINDOWS_IN_FLIGHT = 4
 
 
-def get_endpoints(config: Config, holders: Sequence[int]) -> tuple[Endpoint | None, ...]:
+def get_endpoints(config: Config, holders: Sequence[int | None]) -> tuple[Endpoint | None, ...]:
     """Return the endpoint of each holder, or None for a node that `config` lacks."""
-    return tuple(node.endpoint if (node := config.nodes.get(node_id)) else None for node_id in holders)
+    return tuple(config.nodes[node_id].endpoint if node_id in config.nodes else None for node_id in holders)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class BlobSource:
     """A blob and its `holders`, in shard order. Shards are preferred from `first_shard` on, cyclically.
 
-    Only an unverified read uses `mirrors`, which names the node to ask before the holder.
+    While it `is_uploading`, the caller adds holders, and reads wait for them. `table` is kept once read.
     """
 
     blob: Blob
     holders: Sequence[Endpoint | None]
     first_shard: int = 0
-    mirrors: Mapping[ReadShard, Endpoint] = field(default_factory=dict)
-
-
-# Reads some stripes of a source, and decrypts them with a content key into their part of a payload.
-StripeDecoder: TypeAlias = Callable[[BlobSource, bytes, range, memoryview], Awaitable[None]]
-
-
-class ReadCandidate(NamedTuple):
-    endpoint: Endpoint
-    request: ReadShard
-    is_mirror: bool
+    is_uploading: bool = False
+    table: VerifiedTable | None = None
+    table_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 class ShardReader:
-    """Reads `data_shards` shards of a blob at a time, and replaces the holders that fail or are late."""
+    """Reads any `data_shards` shards of a blob, as jobs of `transfers` with the current `priority`.
 
-    def __init__(self, pool: ConnectionPool, consortium_id: bytes, buffers: BufferPool) -> None:
-        self._pool, self._consortium_id, self._buffers = pool, consortium_id, buffers
-        self.health = NodeHealth()
-
-    def route_request(self, holder: Endpoint, request: ReadShard) -> tuple[Endpoint, object]:
-        """Return where to send a request for `holder`, and in which form."""
-        return holder, request
-
-    async def _request_shard(self, candidate: ReadCandidate, data: memoryview) -> bytes:
-        endpoint, request, is_mirror = candidate
-        route = (endpoint, ReadMirror(request)) if is_mirror else self.route_request(endpoint, request)
-        return await self._pool.call(*route, bytes, into=data, timeout=compute_transfer_timeout(len(data)))
-
-    async def _read_shard(self, candidate: ReadCandidate, stripes: range, data: memoryview) -> VerifiedShard:
-        request = candidate.request
-        table = verify_table(self._consortium_id, request.blob, await self._request_shard(candidate, data))
-        return verify_shard(table, request.shard_index, stripes, data)
-
-    async def _read_unverified_shard(
-        self, candidate: ReadCandidate, stripes: range, data: memoryview
-    ) -> memoryview:
-        await self._request_shard(candidate, data)
-        return data
-
-    def _rank_candidates(
-        self, source: BlobSource, stripes: range, *, include_table: bool
-    ) -> list[ReadCandidate]:
-        """Mirrors come first. A mirror may have failed because of its holder, so other holders follow."""
-        shard_count = source.blob.header.code.shard_count
-        candidates = []
-        for index, holder in enumerate(source.holders[:shard_count]):
-            request = ReadShard(source.blob, index, stripes.start, len(stripes), include_table)
-            if holder:
-                candidates.append(ReadCandidate(holder, request, is_mirror=False))
-            if not include_table and (mirror := source.mirrors.get(request)):
-                candidates.append(ReadCandidate(mirror, request, is_mirror=True))
-        return sorted(
-            candidates,
-            key=lambda item: (
-                self.health.is_suspect(item.endpoint),
-                not item.is_mirror,
-                item.request in source.mirrors,
-                (item.request.shard_index - source.first_shard) % shard_count,
-            ),
-        )
-
-    async def read_stripes(self, source: BlobSource, stripes: range) -> list[VerifiedShard]:
-        """Return at least `data_shards` shards for `stripes`.
-
-        Raise IntegrityError if wrong bytes alone make the blob unreadable, and otherwise UnavailableError.
-        """
-        candidates = self._rank_candidates(source, stripes, include_table=True)
-        return list((await self._read_hedged(source.blob, stripes, candidates, self._read_shard)).values())
-
-    async def read_unverified_stripes(self, source: BlobSource, stripes: range) -> dict[int, memoryview]:
-        """Return the shards by index. If they prove wrong, only `read_stripes` finds the holder at fault."""
-        candidates = self._rank_candidates(source, stripes, include_table=False)
-        return await self._read_hedged(source.blob, stripes, candidates, self._read_unverified_shard)
-
-    async def decode_stripes(
-        self, source: BlobSource, content_key: bytes, stripes: range, payload: memoryview
-    ) -> None:
-        """A StripeDecoder whose InvalidBlobError proves that the sender's encoding is invalid."""
-        decode_stripes(content_key, await self.read_stripes(source, stripes), payload)
-
-    async def decode_unverified_stripes(
-        self, source: BlobSource, content_key: bytes, stripes: range, payload: memoryview
-    ) -> None:
-        """A StripeDecoder for which a wrong byte shows only as a failed decryption or a wrong fingerprint."""
-        shards = await self.read_unverified_stripes(source, stripes)
-        decode_unverified_stripes(
-            self._consortium_id, source.blob.header, content_key, stripes, shards, payload
-        )
-
-    async def _read_hedged(
-        self,
-        blob: Blob,
-        stripes: range,
-        candidates: list[ReadCandidate],
-        read_shard: Callable[[ReadCandidate, range, memoryview], Coroutine[Any, Any, T]],
-    ) -> dict[int, T]:
-        geometry = Geometry(blob.header)
-        required_count, size = geometry.data_shards, len(stripes) * geometry.chunk_bytes
-        first_buffer = self._buffers.allocate(required_count * size)
-        buffers = [first_buffer[index * size : (index + 1) * size] for index in range(required_count)]
-        pending: dict[asyncio.Task[T], tuple[ReadCandidate, memoryview]] = {}
-        shards: dict[int, T] = {}
-        errors: list[FedvaultError] = []
-        late: set[ReadCandidate] = set()
-        requested_count = required_count
-        timer = HedgeTimer(required_count, size, HEDGE_SLACK_SECONDS)
-        try:
-            while len(shards) < required_count:
-                expected_indexes = shards.keys() | {
-                    item.request.shard_index for item, _ in pending.values() if item not in late
-                }
-                for item in list(candidates):
-                    index = item.request.shard_index
-                    if len(expected_indexes) < requested_count and index not in expected_indexes:
-                        candidates.remove(item)
-                        expected_indexes.add(index)
-                        data = buffers.pop() if buffers else self._buffers.allocate(size)
-                        read = read_shard(item, stripes, data)
-                        pending[asyncio.create_task(read)] = (item, data)
-                if not pending:
-                    raise _create_read_error(blob, len(shards), errors)
-                done, _ = await asyncio.wait(
-                    pending, timeout=timer.get_timeout(), return_when=asyncio.FIRST_COMPLETED
-                )
-                if not done:
-                    if late:
-                        # A replacement is late too. Each further one would double the wait.
-                        requested_count = geometry.shard_count
-                    late.update(item for item, _ in pending.values())
-                    timer.restart()
-                for task in done:
-                    item, data = pending.pop(task)
-                    try:
-                        shards[item.request.shard_index] = task.result()
-                        timer.record_completion()
-                    except FedvaultError as error:
-                        errors.append(error)
-                        self.health.record_failure(item.endpoint)
-            for item, _ in pending.values():
-                if item in late:
-                    self.health.record_failure(item.endpoint)
-            return shards
-        finally:
-            await cancel_tasks(pending)
-
-
-async def read_plaintext(
-    decode: StripeDecoder,
-    source: BlobSource,
-    content_key: bytes,
-    stripes: range,
-    payload: memoryview,
-    *,
-    window_bytes: int = WINDOW_BYTES,
-    on_plaintext: Callable[[memoryview], object] | None = None,
-) -> None:
-    """Run `decode` on a few windows of `stripes` at a time. The caller checks the fingerprint before any use.
-
-    `on_plaintext` gets the parts of `payload` in order, while they are still in the CPU cache.
+    A read raises IntegrityError if wrong bytes alone make the blob unreadable, and else UnavailableError.
     """
-    geometry = Geometry(source.blob.header)
-    stripe_bytes = geometry.plaintext_stripe_bytes
-    windows = iter(geometry.split_stripes(stripes, window_bytes))
-    completed: dict[int, int] = {}
-    next_stripe = stripes.start
 
-    async def read_windows() -> None:
-        nonlocal next_stripe
-        for window in windows:
-            await decode(source, content_key, window, payload)
-            completed[window.start] = window.stop
-            while on_plaintext and next_stripe in completed:
-                start, next_stripe = next_stripe, completed.pop(next_stripe)
-                on_plaintext(payload[start * stripe_bytes : next_stripe * stripe_bytes])
+    def __init__(self, transfers: Transfers, consortium_id: bytes) -> None:
+        self._transfers, self._consortium_id = transfers, consortium_id
+        self.priority = 0
 
-    await gather_all(read_windows() for _ in range(WINDOWS_IN_FLIGHT))
+    def list_sources(self, blob_source: BlobSource) -> list[Source]:
+        shard_count, holders = blob_source.blob.header.code.shard_count, blob_source.holders
+        sources = [Source(index, holder) for index, holder in enumerate(holders[:shard_count]) if holder]
+        return sorted(sources, key=lambda source: (source.part - blob_source.first_shard) % shard_count)
+
+    def allocate_buffer(self, size: int) -> memoryview:
+        return memoryview(bytearray(size))
+
+    def wrap_request(self, source: Source, request: ReadShard) -> object:
+        """Return the form in which `request` goes to `source.peer`."""
+        return request
+
+    async def request_shard(self, source: Source, request: ReadShard, size: int) -> tuple[bytes, memoryview]:
+        """Return the unverified reply, and its body of `size` bytes."""
+        data, message = self.allocate_buffer(size), self.wrap_request(source, request)
+        timeout = compute_transfer_timeout(size)
+        return await self._transfers.pool.call(source.peer, message, bytes, into=data, timeout=timeout), data
+
+    async def _run_job(
+        self,
+        blob_source: BlobSource,
+        required_count: int,
+        size: int,
+        read: Callable[[Source], Coroutine[Any, Any, T]],
+    ) -> dict[int, T]:
+        job = Job(
+            required_count,
+            size,
+            lambda _: self.list_sources(blob_source),
+            TABLE_HEDGE_SECONDS,
+            lambda: self.priority,
+            lambda: blob_source.is_uploading,
+        )
+        errors: list[FedvaultError] = []
+        results = await self._transfers.run_job(job, read, lambda _, error: errors.append(error))
+        if len(results) < required_count:
+            raise _create_read_error(blob_source.blob, len(results), errors)
+        return results
+
+    async def read_table(self, blob_source: BlobSource) -> VerifiedTable:
+        async def read(source: Source) -> VerifiedTable:
+            table, _ = await self.request_shard(
+                source, ReadShard(blob_source.blob, source.part, 0, 0, True), 0
+            )
+            return verify_table(self._consortium_id, blob_source.blob, table)
+
+        async with blob_source.table_lock:
+            if blob_source.table is None:
+                (blob_source.table,) = (await self._run_job(blob_source, 1, 0, read)).values()
+            return blob_source.table
+
+    async def _read_chunks(
+        self, blob_source: BlobSource, stripes: range, check: Callable[[int, memoryview], T]
+    ) -> dict[int, T]:
+        geometry = Geometry(blob_source.blob.header)
+        size = len(stripes) * geometry.chunk_bytes
+
+        async def read(source: Source) -> T:
+            request = ReadShard(blob_source.blob, source.part, stripes.start, len(stripes), False)
+            return check(source.part, (await self.request_shard(source, request, size))[1])
+
+        return await self._run_job(blob_source, geometry.data_shards, size, read)
+
+    async def read_stripes(self, blob_source: BlobSource, stripes: range) -> list[VerifiedShard]:
+        table = await self.read_table(blob_source)
+        shards = await self._read_chunks(
+            blob_source, stripes, lambda index, data: verify_shard(table, index, stripes, data)
+        )
+        return list(shards.values())
+
+    async def read_unverified_stripes(self, blob_source: BlobSource, stripes: range) -> dict[int, memoryview]:
+        """Return the shards by index. If they prove wrong, only `read_stripes` finds the holder at fault."""
+        return await self._read_chunks(blob_source, stripes, lambda _, data: data)
+
+    async def read_windows(
+        self,
+        blob_source: BlobSource,
+        stripes: range,
+        consume: Callable[[list[VerifiedShard]], Awaitable[None]],
+    ) -> None:
+        """Pass the shards of each window of `stripes` to `consume`, a few windows at a time."""
+        header = blob_source.blob.header
+        window_bytes = min(max(header.length // WINDOWS_PER_BLOB, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
+        windows = Geometry(header).split_stripes(stripes, window_bytes)
+        remaining = iter(windows)
+
+        async def read_remaining() -> None:
+            for window in remaining:
+                await consume(await self.read_stripes(blob_source, window))
+
+        await gather_all(read_remaining() for _ in windows[:WINDOWS_IN_FLIGHT])
+
+    async def read_payload(
+        self, blob_source: BlobSource, fingerprint: bytes, payload: memoryview, content_key: bytes
+    ) -> None:
+        """Fill `payload` with the bytes that have `fingerprint`; raise InvalidBlobError if there are none."""
+        header = blob_source.blob.header
+        cipher = BlobCipher(self._consortium_id, header, content_key)
+
+        async def decode_window(shards: list[VerifiedShard]) -> None:
+            decode_stripes(
+                cipher, shards, lambda stripe: get_parts(payload, cipher.geometry.locate_plaintext(stripe))
+            )
+
+        if not isinstance(header.size, int):
+            cipher.verify_fingerprint((await self.read_table(blob_source)).hashes, fingerprint)
+        await self.read_windows(blob_source, cipher.geometry.stripes, decode_window)
+        if isinstance(header.size, int) and compute_fingerprint(payload, header.size) != fingerprint:
+            raise InvalidBlobError(f"{describe_blob(header)} does not match its certified fingerprint")
 
 
 def _create_read_error(blob: Blob, shard_count: int, errors: Sequence[FedvaultError]) -> FedvaultError:

@@ -1,71 +1,65 @@
 """Uploads of a blob's shards to the best nodes within the caps, replacing those that fail or are slow."""
 
-import asyncio
-from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
-from fedvault.formats.config import Config, Endpoint, StorageParameters
-from fedvault.formats.requests import StoreShard
+from fedvault.formats.config import Config, StorageNode, StorageParameters
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes, select_nodes
-from fedvault.network.pool import ConnectionPool
 from fedvault.network.sockets import parse_address
-from fedvault.remote.hedging import HedgeTimer, NodeHealth, compute_transfer_timeout
-from fedvault.runtime.tasks import cancel_tasks
+from fedvault.remote.transfers import Transfers
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
+from fedvault.transfers.scheduler import Job, Source
 
-HEDGE_SLACK_SECONDS = 0.5
 # Avoiding the aggregators' hosts may put this much more data on the other nodes.
-MAX_ADDED_SHARE = 0.125
-# With this many late nodes and no receipt, later uploads avoid the whole region.
-MIN_SILENT_NODES = 2
+MAX_ADDED_SHARE = 0.15
+# Faster links are preferred among this many ranked nodes for each shard, which bounds their disk use.
+CANDIDATES_PER_SHARD = 2
+
+
+def _sort_candidates(config: Config, ranking: list[int], key: Callable[[int], int]) -> None:
+    count = CANDIDATES_PER_SHARD * config.storage.code.shard_count
+    ranking[:count] = sorted(ranking[:count], key=key)
 
 
 def rank_upload_nodes(config: Config, consortium_id: bytes, round_number: int, member: str) -> list[int]:
-    """Like `rank_nodes`, but an update avoids the nodes that share a host with an active aggregator.
+    """Like `rank_nodes`, but prefer fast links, because an upload waits for its slowest shard.
 
-    The aggregator's reads fill that link while updates arrive, and the upload waits for its slowest shard.
+    An update also avoids the nodes that share a host with an aggregator, whose reads fill that link.
     """
     ranking = rank_nodes(config, consortium_id, round_number, member)
-    aggregators = list(config.active_aggregators.values())[: config.aggregator_threshold]
-    hosts = {parse_address(item.endpoint.address)[0] for item in aggregators}
-    if member == MODEL_MEMBER:
-        return ranking
+    machines = (endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints)
+    hosts = {parse_address(endpoint.address)[0] for endpoint in machines}
     avoided = {item for item in ranking if parse_address(config.nodes[item].endpoint.address)[0] in hosts}
-    if len(avoided) <= MAX_ADDED_SHARE * (len(ranking) - len(avoided)):
+    if member != MODEL_MEMBER and len(avoided) <= MAX_ADDED_SHARE * (len(ranking) - len(avoided)):
         ranking.sort(key=avoided.__contains__)
+    _sort_candidates(config, ranking, lambda node_id: -config.link_rates[config.node_owners[node_id].name])
     return ranking
 
 
-async def send_shard(
-    pool: ConnectionPool,
-    endpoint: Endpoint,
-    request: StoreShard,
-    shard: memoryview,
-    on_sent: Callable[[], object] | None = None,
-) -> Receipt:
-    receipt: Receipt = await pool.call(
-        endpoint, request, Receipt, body=shard, on_sent=on_sent, timeout=compute_transfer_timeout(len(shard))
-    )
-    return receipt
+def _get_node_id(source: Source) -> int:
+    assert isinstance(source.route, int)
+    return source.route
 
 
 @dataclass(slots=True)
 class Upload:
-    """`send(endpoint, shard_index)` transfers one shard. `receipts` persists across calls of `complete`."""
+    """`send(node, shard_index)` transfers one shard. `receipts` persists across calls of `complete`.
+
+    If the nodes pull their shards from elsewhere, `uses_own_link` is False, and all are asked at once.
+    """
 
     consortium_id: bytes
     blob: Blob
     storage: StorageParameters
-    health: NodeHealth
-    send: Callable[[Endpoint, int], Awaitable[Receipt]]
+    transfers: Transfers
+    send: Callable[[StorageNode, int], Awaitable[Receipt]]
+    uses_own_link: bool = True
     receipts: dict[int, Receipt] = field(default_factory=dict)
-    # The node that each shard was last sent to.
-    targets: dict[int, int] = field(default_factory=dict)
     # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
     _avoided_members: set[str] = field(default_factory=set)
 
@@ -83,23 +77,46 @@ class Upload:
                 self._avoided_members.add(config.node_owners[receipt.node_id].name)
         return len(self.receipts) < previous_count
 
-    async def _store_shard(self, config: Config, node_id: int, shard_index: int) -> Receipt:
-        reply = await self.send(config.nodes[node_id].endpoint, shard_index)
-        receipt = Receipt(node_id, reply.signature)
-        self._check_receipt(config, shard_index, receipt)
-        return receipt
+    async def _store_shard(self, config: Config, source: Source) -> None:
+        node = config.nodes[_get_node_id(source)]
+        receipt = Receipt(node.node_id, (await self.send(node, source.part)).signature)
+        self._check_receipt(config, source.part, receipt)
+        self.receipts.setdefault(source.part, receipt)
 
-    def _get_answering_regions(self, config: Config) -> set[str]:
-        return {config.node_owners[receipt.node_id].region for receipt in self.receipts.values()}
+    def _rank_nodes(self, config: Config) -> list[int]:
+        header, transfers = self.blob.header, self.transfers
+        ranking = rank_upload_nodes(config, self.consortium_id, header.round_number, header.member)
+        _sort_candidates(config, ranking, lambda node_id: transfers.is_slow(config.nodes[node_id].endpoint))
+        ranking.sort(key=lambda node_id: transfers.is_suspect(config.nodes[node_id].endpoint))
+        ranking.sort(key=lambda node_id: config.node_owners[node_id].name in self._avoided_members)
+        return ranking
 
-    def _record_silent_regions(self, config: Config, late_nodes: Iterable[int]) -> None:
-        """A region that is cut off sends no resets, so each of its nodes would cost another hedge."""
-        late_counts = Counter(config.node_owners[node_id].region for node_id in late_nodes)
-        silent_regions = {region for region, count in late_counts.items() if count >= MIN_SILENT_NODES}
-        silent_regions -= self._get_answering_regions(config)
-        for node_id, owner in config.node_owners.items():
-            if owner.region in silent_regions:
-                self.health.record_failure(config.nodes[node_id].endpoint)
+    def _list_sources(self, config: Config, ranking: list[int], job: Job) -> list[Source]:
+        """Return the next shard to send, with its node. Unsent shards precede the late ones."""
+        tried, started = set(map(_get_node_id, job.tried)), {source.part for source in job.running}
+        missing = (
+            set(range(self.blob.header.code.shard_count)) - job.list_covered_parts() - self.receipts.keys()
+        )
+        # A region that is cut off sends no resets, so each of its nodes would cost another timeout.
+        late_regions = {
+            config.node_owners[_get_node_id(source)].region
+            for source, item in job.running.items()
+            if item.is_late
+        }
+        untried = [node_id for node_id in ranking if node_id not in tried]
+        untried.sort(key=lambda node_id: config.node_owners[node_id].region in late_regions)
+        for shard_index in [*sorted(missing - started)[:1], *sorted(missing & started)]:
+            # Any attempt for another shard may win, so each one counts against the caps.
+            holders = [receipt.node_id for receipt in self.receipts.values()]
+            holders += [_get_node_id(source) for source in job.running if source.part != shard_index]
+            node_ids = select_nodes(config, self.storage, holders, untried, max(1, len(missing - started)))
+            sources = [
+                Source(shard_index, config.nodes[node_id].endpoint, route=node_id) for node_id in node_ids
+            ]
+            if sources:
+                # A distant node that started last would finish alone on an idle link (journal/38).
+                return [max(sources, key=lambda source: self.transfers.pool.get_round_trip(source.peer))]
+        return []
 
     async def complete(self, config: Config) -> tuple[Receipt, ...]:
         """Return a valid receipt for every shard.
@@ -108,65 +125,27 @@ class Upload:
         RefusedError; it has no proof, so the caller must check it against the ledger.
         """
         self.discard_invalid_receipts(config)
-        header, receipts = self.blob.header, self.receipts
-        shard_indexes = range(header.code.shard_count)
-        ranking = rank_upload_nodes(config, self.consortium_id, header.round_number, header.member)
-        ranking.sort(key=lambda node_id: self.health.is_suspect(config.nodes[node_id].endpoint))
-        ranking.sort(key=lambda node_id: config.node_owners[node_id].name in self._avoided_members)
-        pending: dict[asyncio.Task[Receipt], tuple[int, int]] = {}
-        late_nodes: set[int] = set()
-        errors: list[FedvaultError] = []
-        timer = HedgeTimer(
-            len(shard_indexes) - len(receipts), Geometry(header).shard_bytes, HEDGE_SLACK_SECONDS
+        header, errors = self.blob.header, list[FedvaultError]()
+
+        def record_error(source: Source, error: FedvaultError) -> None:
+            errors.append(error)
+            # Also after a refusal: a retry with the same nodes would end before any receipt.
+            self.transfers.record_failure(source.peer)
+            if (
+                sum(isinstance(item, RefusedError | InvalidInputError) for item in errors)
+                > header.code.parity_shards
+            ):
+                raise error
+
+        size = Geometry(header).shard_bytes
+        list_sources = partial(self._list_sources, config, self._rank_nodes(config))
+        job = Job(
+            header.code.shard_count - len(self.receipts), size, list_sources, uses_link=self.uses_own_link
         )
-        try:
-            while len(receipts) < len(shard_indexes):
-                for shard_index in shard_indexes:
-                    if shard_index in receipts or any(
-                        index == shard_index and node_id not in late_nodes
-                        for index, node_id in pending.values()
-                    ):
-                        continue
-                    # Any attempt for another shard may win, so each one counts against the caps.
-                    holders = [receipt.node_id for receipt in receipts.values()]
-                    holders += [node_id for index, node_id in pending.values() if index != shard_index]
-                    for node_id in select_nodes(config, self.storage, holders, ranking, 1):
-                        ranking.remove(node_id)
-                        self.targets[shard_index] = node_id
-                        task = asyncio.create_task(self._store_shard(config, node_id, shard_index))
-                        pending[task] = (shard_index, node_id)
-                if not pending:
-                    raise self._create_error(errors)
-                done, _ = await asyncio.wait(
-                    pending, timeout=timer.get_timeout(), return_when=asyncio.FIRST_COMPLETED
-                )
-                if not done:
-                    late_nodes.update(node_id for _, node_id in pending.values())
-                    timer.restart()
-                    regions = self._get_answering_regions(config)
-                    ranking.sort(key=lambda node_id: config.node_owners[node_id].region not in regions)
-                for task in done:
-                    shard_index, node_id = pending.pop(task)
-                    try:
-                        receipts.setdefault(shard_index, task.result())
-                        timer.record_completion()
-                    except FedvaultError as error:
-                        errors.append(error)
-                        # Also after a refusal: a retry with the same nodes would end before any receipt.
-                        self.health.record_failure(config.nodes[node_id].endpoint)
-                redundant_tasks = [task for task, (index, _) in pending.items() if index in receipts]
-                for task in redundant_tasks:
-                    if (node_id := pending.pop(task)[1]) in late_nodes:
-                        self.health.record_failure(config.nodes[node_id].endpoint)
-                await cancel_tasks(redundant_tasks)
-                refusals = [error for error in errors if isinstance(error, RefusedError | InvalidInputError)]
-                if len(refusals) > header.code.parity_shards:
-                    raise refusals[-1]
-            if late_nodes:
-                self._record_silent_regions(config, late_nodes)
-            return tuple(receipts[shard_index] for shard_index in shard_indexes)
-        finally:
-            await cancel_tasks(pending)
+        await self.transfers.run_job(job, partial(self._store_shard, config), record_error)
+        if len(self.receipts) < header.code.shard_count:
+            raise self._create_error(errors)
+        return tuple(self.receipts[shard_index] for shard_index in range(header.code.shard_count))
 
     def _create_error(self, errors: list[FedvaultError]) -> UnavailableError:
         header = self.blob.header

@@ -1,17 +1,19 @@
 """Requests to validators, any f of which may be down, slow or lying. Only a cancellation ends the retries."""
 
 import asyncio
-import itertools
+import math
 import time
 import zlib
 from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from typing import Any, TypeVar
 
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint, compute_fault_limit
 from fedvault.network.pool import ConnectionPool, UnexpectedServerKeyError
-from fedvault.runtime.tasks import cancel_tasks, start_tasks
+from fedvault.remote.transfers import Transfers
+from fedvault.runtime.tasks import start_tasks
+from fedvault.transfers.scheduler import Job, Source
 
 T = TypeVar("T")
 
@@ -49,6 +51,7 @@ class ValidatorPool:
         refresh_config: Callable[[str], Awaitable[None]],
     ) -> None:
         self.pool, self._organization, self._refresh_config = pool, organization, refresh_config
+        self._requests = Transfers(pool)
         self._owners: dict[Endpoint, str] = {}
         self.endpoints: list[Endpoint] = []
         self.set_config(config)
@@ -80,35 +83,38 @@ class ValidatorPool:
         attempts are long polls, so that a long wait does not occupy every validator.
         """
         refusals = Refusals(refusal_count or self.honest_count)
-        pending: dict[asyncio.Future[T | None], tuple[Endpoint, int]] = {}
-        cycle_start = time.monotonic()
-        try:
-            for step in itertools.count():
-                position = step % len(self.endpoints)
-                if step and position == 0:
-                    await asyncio.sleep(cycle_start + RETRY_SECONDS - time.monotonic())
-                    cycle_start = time.monotonic()
-                endpoint, waits = self.endpoints[position], dict(pending.values())
-                if endpoint not in waits:
-                    is_long = list(waits.values()).count(LONG_POLL_MS) < LONG_POLL_COUNT
-                    wait_ms = LONG_POLL_MS if is_long else int(hedge_seconds * 1000)
-                    pending[asyncio.ensure_future(attempt(endpoint, wait_ms))] = (endpoint, wait_ms)
-                done, _ = await asyncio.wait(
-                    pending, timeout=hedge_seconds, return_when=asyncio.FIRST_COMPLETED
+        ask_times: dict[Endpoint, float] = {}
+        long_polls: set[Endpoint] = set()
+
+        def list_sources(job: Job) -> list[Source]:
+            """Return the idle validator that was asked longest ago, also if it has been tried."""
+            job.tried.clear()
+            idle = [item for item in self.endpoints if not job.running or Source(0, item) not in job.running]
+            return [Source(0, min(idle, key=lambda item: ask_times.get(item, -math.inf)))] if idle else []
+
+        async def ask_validator(source: Source) -> T:
+            endpoint, now = source.peer, time.monotonic()
+            ask_times[endpoint] = max(now, ask_times.get(endpoint, -math.inf) + RETRY_SECONDS)
+            if ask_times[endpoint] > now:
+                await asyncio.sleep(ask_times[endpoint] - now)
+            if len(long_polls) < LONG_POLL_COUNT:
+                long_polls.add(endpoint)
+            try:
+                result = await attempt(
+                    endpoint, LONG_POLL_MS if endpoint in long_polls else int(hedge_seconds * 1000)
                 )
-                for task in done:
-                    endpoint, _ = pending.pop(task)
-                    try:
-                        result = task.result()
-                    except FedvaultError as error:
-                        refusals.add(endpoint, error)
-                        continue
-                    if result is not None:
-                        self.endpoints = sorted(self.endpoints, key=lambda other: other != endpoint)
-                        return result
-            raise AssertionError("unreachable")
-        finally:
-            await cancel_tasks(pending)
+            finally:
+                long_polls.discard(endpoint)
+            if result is None:
+                raise UnavailableError(f"{endpoint.address} has no answer yet")
+            self.endpoints = sorted(self.endpoints, key=lambda other: other != endpoint)
+            return result
+
+        job = Job(1, 0, list_sources, hedge_seconds)
+        results = await self._requests.run_job(
+            job, ask_validator, lambda source, error: refusals.add(source.peer, error)
+        )
+        return results[0]
 
     async def call(self, endpoint: Endpoint, request: Any, response_type: Any, wait_ms: int = 0) -> Any:
         """Call the validator that has, or had, `endpoint`."""

@@ -1,71 +1,19 @@
 """Encoding, decoding and rebuilding of a range of a blob's stripes, in the caller's buffers.
 
-`shards[i]` holds shard i's chunks for exactly `stripes`. `payload` and `payload_out` hold the whole blob,
-and only the part that belongs to `stripes` is accessed, so disjoint ranges can run in parallel. Each stripe
+`shards[i]` holds shard i's chunks for exactly `stripes`, so disjoint ranges can run in parallel. Each stripe
 passes through all steps while it is in the CPU cache.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-
-from fedvault.formats.blobs import BlobHeader
-from fedvault.formats.encoding import Buffer, Tag, encode
-from fedvault.shards.errors import InvalidBlobError, describe_blob
+from fedvault.formats.blobs import get_parts
+from fedvault.formats.encoding import Buffer
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.errors import create_invalid_blob_error, describe_blob
 from fedvault.shards.galois import compute_coding_matrix
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, hash_chunk
 from fedvault.shards.multiply import multiply_chunks
-
-NONCE_BYTES = 12
-
-
-def _create_invalid_blob_error(header: BlobHeader) -> InvalidBlobError:
-    # One message for every cause: which check fails first depends on the shards and stripes that were read.
-    return InvalidBlobError(f"the shards of {describe_blob(header)} are not a valid encoding of a payload")
-
-
-class _ChunkCipher:
-    """AES-256-GCM between data chunk number n, which is also the nonce, and its part of `payload`."""
-
-    def __init__(self, consortium_id: bytes, header: BlobHeader, content_key: bytes, payload: Buffer) -> None:
-        self._header = header
-        self._cipher = AESGCM(content_key)
-        self._associated_data = Tag.CHUNK.value + encode((consortium_id, header))
-        self._plaintext_bytes = Geometry(header).plaintext_chunk_bytes
-        self._payload = memoryview(payload).cast("B")
-        if len(self._payload) != header.length:
-            raise AssertionError(f"payload has {len(self._payload)} bytes, expected {header.length}")
-
-    def _get_plaintext(self, chunk_number: int) -> memoryview:
-        offset = chunk_number * self._plaintext_bytes
-        return self._payload[offset : offset + self._plaintext_bytes]
-
-    def encrypt_chunk(self, chunk_number: int, chunk: memoryview) -> None:
-        plaintext: Buffer = self._get_plaintext(chunk_number)
-        if len(plaintext) < self._plaintext_bytes:
-            plaintext = bytes(plaintext).ljust(self._plaintext_bytes, b"\0")
-        self._cipher.encrypt_into(chunk_number.to_bytes(NONCE_BYTES), plaintext, self._associated_data, chunk)
-
-    def decrypt_stripe(self, stripe: int, chunks: Mapping[int, memoryview]) -> None:
-        data_shards = self._header.code.data_shards
-        for index in range(data_shards):
-            self._decrypt_chunk(stripe * data_shards + index, chunks[index])
-
-    def _decrypt_chunk(self, chunk_number: int, chunk: memoryview) -> None:
-        nonce = chunk_number.to_bytes(NONCE_BYTES)
-        output = self._get_plaintext(chunk_number)
-        try:
-            if len(output) == self._plaintext_bytes:
-                self._cipher.decrypt_into(nonce, chunk, self._associated_data, output)
-                return
-            padded = self._cipher.decrypt(nonce, chunk, self._associated_data)
-        except InvalidTag:
-            raise _create_invalid_blob_error(self._header) from None
-        if padded[len(output) :] != bytes(len(padded) - len(output)):
-            raise _create_invalid_blob_error(self._header)
-        output[:] = padded[: len(output)]
 
 
 def _check_buffers(geometry: Geometry, stripes: range, shards: Iterable[tuple[int, memoryview]]) -> None:
@@ -114,66 +62,52 @@ def _unpack_shards(shards: Sequence[VerifiedShard]) -> tuple[VerifiedTable, rang
     return table, stripes, {shard.index: shard.data for shard in shards}
 
 
-def encode_stripes(
-    consortium_id: bytes,
-    header: BlobHeader,
-    content_key: bytes,
-    payload: Buffer,
-    stripes: range,
-    shards: Sequence[memoryview],
+def encode_stripe(
+    cipher: BlobCipher,
+    stripe: int,
+    parts: Sequence[memoryview],
+    slice_hash: bytes,
+    chunks: Sequence[memoryview],
 ) -> bytes:
-    """Fill all `shards`, and return the part of the hash table that belongs to `stripes`."""
-    geometry = Geometry(header)
-    _check_buffers(geometry, stripes, enumerate(shards))
-    data_shards = geometry.data_shards
-    matrix = compute_coding_matrix(tuple(range(data_shards)), tuple(range(data_shards, geometry.shard_count)))
-    cipher = _ChunkCipher(consortium_id, header, content_key, payload)
-    hashes = []
-    for position, stripe in enumerate(stripes):
-        chunks = [geometry.get_chunk(shard, position) for shard in shards]
-        for index in range(data_shards):
-            cipher.encrypt_chunk(stripe * data_shards + index, chunks[index])
-            hashes.append(hash_chunk(chunks[index]))
-        multiply_chunks(matrix, chunks[:data_shards], chunks[data_shards:])
-        hashes.extend(hash_chunk(chunk) for chunk in chunks[data_shards:])
-    return b"".join(hashes)
+    """Fill all `chunks` from the slice in `parts`, and return the stripe's row of the hash table."""
+    data_shards, sealed_hash = cipher.geometry.data_shards, cipher.seal_hash(stripe, slice_hash)
+    matrix = compute_coding_matrix(tuple(range(data_shards)), tuple(range(data_shards, len(chunks))))
+    cipher.encrypt_stripe(stripe, sealed_hash, parts, chunks[:data_shards])
+    multiply_chunks(matrix, chunks[:data_shards], chunks[data_shards:])
+    return b"".join((*map(hash_chunk, chunks), sealed_hash))
 
 
-def decode_unverified_stripes(
-    consortium_id: bytes,
-    header: BlobHeader,
-    content_key: bytes,
-    stripes: range,
-    shards: Mapping[int, memoryview],
-    payload_out: bytearray | memoryview,
-) -> None:
-    """Decrypt `stripes` into `payload_out`, from at least `data_shards` shards.
-
-    Raises InvalidBlobError, of which a holder may be the cause; `payload_out` then holds arbitrary bytes.
-    """
-    geometry, cipher = Geometry(header), _ChunkCipher(consortium_id, header, content_key, payload_out)
-    for stripe, chunks, derived in _derive_chunks(geometry, stripes, shards, geometry.data_shards):
-        cipher.decrypt_stripe(stripe, chunks | derived)
+def encode_payload(
+    cipher: BlobCipher, payload: Buffer, slice_hashes: Sequence[bytes], shards: Sequence[memoryview]
+) -> bytes:
+    """Fill all `shards`, and return the hash table."""
+    geometry, rows = cipher.geometry, []
+    _check_buffers(geometry, geometry.stripes, enumerate(shards))
+    for stripe, slice_hash in zip(geometry.stripes, slice_hashes, strict=True):
+        parts = get_parts(payload, geometry.locate_plaintext(stripe))
+        chunks = [geometry.get_chunk(shard, stripe) for shard in shards]
+        rows.append(encode_stripe(cipher, stripe, parts, slice_hash, chunks))
+    return b"".join(rows)
 
 
 def decode_stripes(
-    content_key: bytes, shards: Sequence[VerifiedShard], payload_out: bytearray | memoryview
+    cipher: BlobCipher, shards: Sequence[VerifiedShard], get_outputs: Callable[[int], Sequence[memoryview]]
 ) -> None:
-    """Like `decode_unverified_stripes`, but an InvalidBlobError is the sender's fault.
+    """Decrypt each stripe into the parts `get_outputs(stripe)`. An InvalidBlobError is the sender's fault.
 
     An update's other chunks are encoded again and compared with the table, so the outcome is the same for
     every choice of shards. A model needs no such check, because a correct aggregator has attested its root.
     """
-    table, stripes, buffers = _unpack_shards(shards)
-    consortium_id, header = table.consortium_id, table.blob.header
-    if header.is_model:
-        decode_unverified_stripes(consortium_id, header, content_key, stripes, buffers, payload_out)
-        return
-    geometry, cipher = Geometry(header), _ChunkCipher(consortium_id, header, content_key, payload_out)
-    for stripe, chunks, derived in _derive_chunks(geometry, stripes, buffers, geometry.shard_count):
-        if not _matches_table(geometry, table, stripe, derived):
-            raise _create_invalid_blob_error(header)
-        cipher.decrypt_stripe(stripe, chunks | derived)
+    (table, stripes, buffers), geometry = _unpack_shards(shards), cipher.geometry
+    is_model, data_indexes = cipher.header.is_model, range(geometry.data_shards)
+    shard_count = geometry.data_shards if is_model else geometry.shard_count
+    for stripe, chunks, derived in _derive_chunks(geometry, stripes, buffers, shard_count):
+        if not is_model and not _matches_table(geometry, table, stripe, derived):
+            raise create_invalid_blob_error(cipher.header)
+        chunks |= derived
+        cipher.decrypt_stripe(
+            table.hashes, stripe, [chunks[index] for index in data_indexes], get_outputs(stripe)
+        )
 
 
 def try_rebuild_stripes(
@@ -200,4 +134,4 @@ def rebuild_stripes(shards: Sequence[VerifiedShard], outputs: Mapping[int, memor
     """Like `try_rebuild_stripes`, but a mismatch is the sender's fault, and raises InvalidBlobError."""
     table, stripes, buffers = _unpack_shards(shards)
     if not try_rebuild_stripes(table, stripes, buffers, outputs):
-        raise _create_invalid_blob_error(table.blob.header)
+        raise create_invalid_blob_error(table.blob.header)

@@ -17,3 +17,8 @@ def describe_blob(header: BlobHeader) -> str:
     if header.is_model:
         return f"the model of round {header.round_number}"
     return f"the update of {header.member} in round {header.round_number}"
+
+
+def create_invalid_blob_error(header: BlobHeader) -> InvalidBlobError:
+    # One message for every cause: which check fails first depends on the shards and stripes that were read.
+    return InvalidBlobError(f"the shards of {describe_blob(header)} are not a valid encoding of a payload")

@@ -7,29 +7,36 @@ from fedvault.formats.sizes import divide_rounding_up, round_up
 AUTHENTICATION_TAG_BYTES = 16
 CHUNK_ALIGNMENT = 64
 HASH_BYTES = 32
+SEALED_HASH_BYTES = HASH_BYTES + AUTHENTICATION_TAG_BYTES
 
 
 class Geometry:
-    """A blob has the fewest stripes whose chunks fit `code.max_chunk_bytes`, and all its chunks are one size.
+    """The layout of a blob. All its chunks have one size, and a shard is its chunk of every stripe, in order.
 
-    Data chunk `stripe * data_shards + shard_index` is `plaintext_chunk_bytes` of the zero-padded payload,
-    encrypted, followed by its authentication tag. A shard is its chunk of every stripe, in order.
+    A stripe's plaintext is one slice. A version 1 blob has the fewest stripes whose chunks fit
+    `code.max_chunk_bytes`. A data chunk is `plaintext_chunk_bytes` of the zero-padded plaintext, encrypted,
+    followed by its authentication tag. A row of the table has a stripe's chunk hashes and its sealed hash.
     """
 
     def __init__(self, header: BlobHeader) -> None:
-        code = header.code
+        code, self._size = header.code, header.size
         self.data_shards = code.data_shards
         self.shard_count = code.shard_count
-        max_stripe_plaintext = code.data_shards * (code.max_chunk_bytes - AUTHENTICATION_TAG_BYTES)
-        self.stripe_count = divide_rounding_up(header.length, max_stripe_plaintext)
-        min_chunk_bytes = (
-            divide_rounding_up(header.length, self.stripe_count * code.data_shards) + AUTHENTICATION_TAG_BYTES
-        )
+        self.row_bytes = self.shard_count * HASH_BYTES
+        if isinstance(self._size, int):
+            max_stripe_plaintext = code.data_shards * (code.max_chunk_bytes - AUTHENTICATION_TAG_BYTES)
+            self.stripe_count = divide_rounding_up(self._size, max_stripe_plaintext)
+            stripe_bytes = divide_rounding_up(self._size, self.stripe_count)
+        else:
+            self.stripe_count = self._size.slice_count
+            stripe_bytes = sum(map(len, self._size.locate_slice(0)))
+            self.row_bytes += SEALED_HASH_BYTES
+        min_chunk_bytes = divide_rounding_up(stripe_bytes, code.data_shards) + AUTHENTICATION_TAG_BYTES
         self.chunk_bytes = round_up(min_chunk_bytes, CHUNK_ALIGNMENT)
         self.plaintext_chunk_bytes = self.chunk_bytes - AUTHENTICATION_TAG_BYTES
         self.plaintext_stripe_bytes = self.plaintext_chunk_bytes * code.data_shards
         self.shard_bytes = self.stripe_count * self.chunk_bytes
-        self.table_bytes = self.stripe_count * self.shard_count * HASH_BYTES
+        self.table_bytes = self.stripe_count * self.row_bytes
 
     @property
     def stripes(self) -> range:
@@ -39,14 +46,31 @@ class Geometry:
         return stripes.step == 1 and 0 <= stripes.start <= stripes.stop <= self.stripe_count
 
     def split_stripes(self, stripes: range, window_bytes: int) -> list[range]:
-        """Return consecutive windows with at most `window_bytes` of plaintext, or with one stripe."""
-        step = max(1, window_bytes // self.plaintext_stripe_bytes)
-        return [stripes[start : start + step] for start in range(0, len(stripes), step)]
+        """Return the fewest nearly equal windows with at most `window_bytes` of plaintext, or one stripe."""
+        count = divide_rounding_up(len(stripes), max(1, window_bytes // self.plaintext_stripe_bytes))
+        return [
+            stripes[index * len(stripes) // count : (index + 1) * len(stripes) // count]
+            for index in range(count)
+        ]
+
+    def locate_plaintext(self, stripe: int) -> tuple[range, ...]:
+        """Return the payload offsets of the consecutive parts of the stripe's plaintext."""
+        if isinstance(self._size, int):
+            step = self.plaintext_stripe_bytes
+            return (range(self._size)[stripe * step : (stripe + 1) * step],)
+        return self._size.locate_slice(stripe)
+
+    def split_chunks(self, data: memoryview) -> list[memoryview]:
+        return [self.get_chunk(data, position) for position in range(len(data) // self.chunk_bytes)]
 
     def get_chunk(self, data: memoryview, position: int) -> memoryview:
         """Return chunk number `position` of a buffer of consecutive chunks."""
         return data[position * self.chunk_bytes : (position + 1) * self.chunk_bytes]
 
     def get_chunk_hash(self, table: Buffer, stripe: int, shard_index: int) -> bytes:
-        offset = (stripe * self.shard_count + shard_index) * HASH_BYTES
+        offset = stripe * self.row_bytes + shard_index * HASH_BYTES
         return bytes(table[offset : offset + HASH_BYTES])
+
+    def get_sealed_hash(self, table: bytes, stripe: int) -> bytes:
+        """Return the encrypted hash of the stripe's slice; empty in a version 1 blob."""
+        return table[stripe * self.row_bytes + self.shard_count * HASH_BYTES : (stripe + 1) * self.row_bytes]

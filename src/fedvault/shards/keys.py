@@ -30,7 +30,7 @@ _WRAP_NONCE = bytes(bindings.crypto_box_NONCEBYTES)
 def derive_content_key(
     secret: bytes, consortium_id: bytes, header: BlobHeader, key_generation: int, fingerprint: bytes
 ) -> bytes:
-    """The key depends on the payload's `fingerprint` and geometry, so it never encrypts two plaintexts."""
+    """`fingerprint` is empty for a model with slices, whose partitions are encrypted before it is known."""
     context = Tag.CONTENT_KEY.value + encode((consortium_id, header, key_generation, fingerprint))
     return blake3(context, key=secret).digest()
 

@@ -12,11 +12,11 @@ from hypothesis import strategies as st
 
 from fedvault.adapters.config import check_config
 from fedvault.adapters.names import normalize_name
-from fedvault.adapters.payload import SAFETENSORS_DTYPES, PayloadLayout, get_dtype
+from fedvault.adapters.payload import PayloadLayout, get_dtype
 from fedvault.adapters.reader import build_payload, create_spec
 from fedvault.adapters.sources import open_tensor_file
 from fedvault.errors import InvalidInputError
-from fedvault.formats.spec import AdapterSpec, TensorSpec
+from fedvault.formats.spec import SAFETENSORS_DTYPES, AdapterSpec, TensorSpec
 
 CORPUS = Path(__file__).parents[2] / "data" / "adapters"
 TRAINED = CORPUS / "llama_f32" / "trained"

@@ -29,7 +29,10 @@ async def _repeat_when_due(
         head, name = context.ledger.head, context.home.name
         try:
             if head.config.version > 1 and name in head.config.aggregators and await is_due(head):
-                await asyncio.sleep(head.config.aggregators.index(name) * STAGGER_SECONDS)
+                names = head.config.aggregators
+                await asyncio.sleep(
+                    (context.machine.machine_index * len(names) + names.index(name)) * STAGGER_SECONDS
+                )
                 await action()
             if context.ledger.head is head:
                 await wait_for_change()

@@ -8,6 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
+from fedvault.formats.aggregator_requests import ConfirmGroupKey
 from fedvault.formats.config import GROUPS, Endpoint, GroupKey
 from fedvault.formats.encoding import Signature, Tag
 from fedvault.formats.key_records import KeyGenerationRecord
@@ -17,7 +18,6 @@ from fedvault.ledger.readers import list_reader_keys
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import KEY_BYTES, build_group_key
 
 CONFIRMATION_TIMEOUT_SECONDS = 10.0

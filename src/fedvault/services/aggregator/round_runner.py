@@ -1,158 +1,220 @@
-"""One round on one aggregator: from the parent model to the attested outcome."""
+"""The driver of one round's Coordinator: it runs the jobs, and sends the reports."""
 
 import asyncio
 import logging
+import time
+from collections.abc import Callable, Mapping
 from functools import partial
 
-from fedvault.aggregation.outcome import decide_outcome
-from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.adapters.payload import Array
+from fedvault.aggregation.outcome import get_multiplier
+from fedvault.aggregation.partitions import Machine
+from fedvault.aggregation.rules import compute_divisor
+from fedvault.coordination import jobs
+from fedvault.coordination.coordinator import Coordinator
+from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
+from fedvault.formats.aggregator_requests import RoundReport
+from fedvault.formats.blobs import Blob
 from fedvault.formats.requests import AnnounceUpdate
-from fedvault.formats.state import ModelReference, RoundState
-from fedvault.home.directory import INITIAL_MODEL_FILE_NAME
+from fedvault.formats.round_records import DecisionRecord, UpdateRecord
+from fedvault.formats.statements import StoredModel
 from fedvault.ledger.authorization import check_statement
-from fedvault.ledger.rounds import is_round_complete
 from fedvault.remote.ledger_client import Head
-from fedvault.runtime.tasks import cancel_tasks
-from fedvault.services.aggregator import commands
-from fedvault.services.aggregator.accumulator import Accumulator
-from fedvault.services.aggregator.attestations import Attestations
+from fedvault.runtime.tasks import ConditionWaiters, gather_all, open_task_group, wait_at_most
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.exclusions import Exclusions
-from fedvault.services.aggregator.inputs import Inputs
-from fedvault.services.aggregator.loader import BlobLoader
-from fedvault.services.aggregator.publication import Candidate, Publisher, encode_model
-from fedvault.services.aggregator.standby_policy import StandbyPolicy
-from fedvault.services.aggregator.worker_pool import WorkerPool
+from fedvault.services.aggregator.input_reader import InputReader
+from fedvault.services.aggregator.parents import ParentLoader
+from fedvault.services.aggregator.publication import certify_model
+from fedvault.services.aggregator.workspace import ModelSlice, Workspace
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.errors import describe_blob
+from fedvault.shards.hashes import compute_shard_root
+
+POLL_SECONDS = 0.1
+RETRY_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
 
 class RoundRunner:
-    """`models` maps each of the two model offsets to the fingerprint that it holds, and outlives the round.
+    """One round on this machine. It keeps its part of the model after `run` is cancelled at the round's end.
 
-    The caller passes each new head of the round to `handle_head`, and cancels `tasks` when the round ends.
+    `known_slices` has the previous model's slices by hash. `progress` is notified after each poll.
     """
 
     def __init__(
         self,
         context: AggregatorContext,
-        workers: WorkerPool,
-        attestations: Attestations,
-        models: dict[int, bytes],
         head: Head,
-        tasks: asyncio.TaskGroup,
+        known_slices: Mapping[bytes, Array],
+        progress: ConditionWaiters,
     ) -> None:
-        self._context, self._workers = context, workers
-        self._models, self._tasks, self._config = models, tasks, head.round_config
-        self._round_number, parent = head.state.round.number, head.state.round.parent
-        offsets = workers.model_offsets
-        is_second = parent is not None and models.get(offsets[1]) == parent.fingerprint
-        self._parent_offset, self._model_offset = offsets[::-1] if is_second else offsets
-        self._closed = asyncio.Event()
-        self.standby_policy = StandbyPolicy(context, self._closed)
-        self.publisher = Publisher(context, workers, attestations, self.standby_policy)
-        self._preparation = tasks.create_task(self._prepare(parent))
-        self._accumulator = Accumulator(
-            workers,
-            self.standby_policy,
-            self._config,
-            self._parent_offset,
-            self._preparation,
-            lambda member: self.exclusions.start_probe(member),
+        genesis, parent = context.home.genesis, head.state.round.parent
+        self._context, self._progress = context, progress
+        self.coordinator = Coordinator(genesis, context.key, context.machine, head)
+        self._workspace = Workspace(genesis, context.data_directory)
+        self._parent = ParentLoader(
+            context, parent.round_number if parent else None, known_slices, self._workspace.parents
         )
-        self._inputs = Inputs(context, workers, self._accumulator, self._round_number, tasks)
-        self.exclusions: Exclusions = Exclusions(
-            context, workers, self._round_number, self._inputs.create_loader, tasks
+        self._inputs = InputReader(context, self._workspace)
+        # By decision digest and partition.
+        self._results: dict[tuple[bytes, range], list[ModelSlice]] = {}
+        self._tasks: dict[jobs.Job, asyncio.Task[None]] = {}
+        self._is_changed = asyncio.Event()
+        self._logged_errors: set[str] = set()
+
+    def set_head(self, head: Head) -> None:
+        self.coordinator.set_head(head)
+        self._is_changed.set()
+
+    def add_report(self, organization: str, report: RoundReport) -> None:
+        self.coordinator.board.add_report(Machine(organization, report.machine_index), report)
+        self._is_changed.set()
+
+    def add_announcement(self, announcement: AnnounceUpdate) -> None:
+        view, statement = self.coordinator.view, announcement.statement
+        check_statement(view.genesis, view.round, view.round_config, statement)
+        if self.coordinator.inputs.add_announced(statement):
+            self._inputs.set_holders(statement, announcement.holders, is_uploading=True)
+            self._is_changed.set()
+
+    def list_published_slices(self) -> dict[int, ModelSlice]:
+        """Return, by index, the slices that this machine has of the decided model."""
+        link = self.coordinator.view.state.decision
+        return {
+            index: result
+            for (digest, slices), results in self._results.items()
+            if link and digest == link.digest and self.coordinator.get_published_rows(slices)
+            for index, result in zip(slices, results, strict=True)
+        }
+
+    def may_compute(self, slice_index: int) -> bool:
+        """Return whether a request for the slice should wait, because the round may yet produce it."""
+        return not self.coordinator.is_decided or any(
+            isinstance(job, jobs.ComputePartition) and slice_index in job.slices for job in self._tasks
         )
-        self._publication: asyncio.Task[None] | None = None
-        self._publication_inputs: tuple[list[str], tuple[str, ...]] | None = None
 
-    async def _prepare(self, parent: ModelReference | None) -> None:
-        await self._workers.broadcast(commands.ResetSums())
-        if parent and self._models.get(self._parent_offset) != parent.fingerprint:
-            self._models.pop(self._parent_offset, None)
-            await self.standby_policy.wait_for_activation()
-            located = await self._context.ledger.find_record(parent.round_number, MODEL_MEMBER)
-            loader = BlobLoader.from_record(self._context, self._workers, located)
-            await loader.retry(partial(loader.read, self._parent_offset), on_failure=lambda: None)
-            self._models[self._parent_offset] = parent.fingerprint
+    def _log_once(self, message: str) -> None:
+        if message not in self._logged_errors:
+            self._logged_errors.add(message)
+            logger.warning("round %d: %s", self.coordinator.view.round.number, message)
 
-    def handle_announcement(self, announcement: AnnounceUpdate) -> None:
-        head, statement = self._context.ledger.head, announcement.statement
-        if (
-            head.state.round.number == self._round_number
-            and not self._publication_inputs
-            and not self._inputs.has_started(statement.member)
-        ):
-            check_statement(self._workers.genesis, head.state.round, self._config, statement)
-            self.standby_policy.expect_reports()
-            self._inputs.start_prefetch(announcement)
-
-    def handle_head(self, head: Head) -> None:
-        round_state = head.state.round
-        input_set = [entry.member for entry in round_state.get_input_set()]
-        members = [member for member in input_set if member not in round_state.unreadable_members]
-        self._inputs.set_members(members)
-        if round_state.phase == "closed":
-            logger.debug("saw the close")
-            self._closed.set()
-        # A complete round almost always closes unchanged, so its model is computed while the close commits.
-        is_final = self._closed.is_set() or is_round_complete(round_state, self._config, head.config)
-        inputs = (input_set, round_state.unreadable_members) if is_final else None
-        if inputs != self._publication_inputs:
-            previous, self._publication_inputs = self._publication, inputs
-            if previous:
-                # In this very step: the close has just woken it, and it would attest the outdated outcome.
-                previous.cancel()
-            self._publication = self._tasks.create_task(
-                self._publish_outcome(round_state if is_final else None, members, previous)
-            )
-
-    async def _publish_outcome(
-        self, round_state: RoundState | None, members: list[str], previous: "asyncio.Task[None] | None"
-    ) -> None:
-        await cancel_tasks([previous] if previous else [])
-        if round_state is None:
-            return
-        results = await self._inputs.wait_for_assessments(members)
-        await asyncio.shield(self._preparation)
-        outcome = decide_outcome(
-            round_state, self._config, {member: item for member, (_, item) in results.items()}
+    async def _wait_for_model_cipher(self) -> BlobCipher:
+        context, view = self._context, self.coordinator.view
+        return await context.keyring.wait_for_model_cipher(
+            context.ledger, view.model_header, view.model_key_generation
         )
-        for exclusion in outcome.excluded:
-            logger.warning("round %d excludes %s: %s", self._round_number, exclusion.member, exclusion.reason)
-        if not outcome.has_model:
-            candidate = Candidate(outcome, outcome.create_manifest(None))
-        else:
-            offset, workers = self._model_offset, self._workers
-            self._models.pop(offset, None)
-            if round_state.parent:
-                await self._accumulator.write_model(
-                    outcome, {member: item for member, (item, _) in results.items()}, offset
-                )
-            elif not await self._load_initial_model():
-                return
-            logger.debug("computed the model")
-            fingerprint = self._models[offset] = await workers.compute_fingerprint(
-                offset, workers.model_layout.length
-            )
-            candidate = await encode_model(self._context, workers, outcome, offset, fingerprint)
-        logger.debug("encoded the model")
-        await self._closed.wait()
-        await self.publisher.publish(candidate)
 
-    async def _load_initial_model(self) -> bool:
-        home, offset, length = self._context.home, self._model_offset, self._workers.model_layout.length
-        path = home.directory / INITIAL_MODEL_FILE_NAME
+    async def _read_input(self, job: jobs.ReadInput) -> None:
+        # Only a failure to read the update itself may count towards its exclusion.
+        await self._parent.load_slices(job.slices)
         try:
-            with path.open("rb") as file:
-                file.readinto(self._workers.memory[offset : offset + length])
-        except OSError as error:
-            logger.error("cannot publish model 0: %s", error)
-            return False
-        if await self._workers.compute_fingerprint(offset, length) != home.genesis.model_fingerprint:
-            logger.error(
-                "cannot publish model 0: %s does not have the fingerprint that the genesis names", path
-            )
-            return False
-        return True
+            measurement = await self._inputs.measure_input(job)
+        except (IntegrityError, UnavailableError) as error:
+            if not job.is_retry:
+                logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
+            self.coordinator.inputs.add_read_failure(job, time.monotonic())
+        else:
+            self.coordinator.inputs.add_measurement(job, measurement, time.monotonic())
+
+    def _select_rule(self, job: jobs.ComputePartition) -> Callable[[int], Array]:
+        """Return the function from a slice's index to its elements in the model."""
+        workspace, inputs = self._workspace, job.decision.inputs
+        if job.decision.parent is None:
+            return workspace.parents.__getitem__
+        if job.decision.rule == "trimmed_mean":
+            return partial(workspace.compute_trimmed_mean, job.statements)
+        unclipped = [get_multiplier(self.coordinator.view.round_config, item.member) for item in inputs]
+        clipped = (value * item.clip_factor for value, item in zip(unclipped, inputs, strict=True))
+        return partial(
+            workspace.compute_mean,
+            dict(zip(job.statements, clipped, strict=True)),
+            compute_divisor(unclipped),
+        )
+
+    async def _compute_partition(self, job: jobs.ComputePartition) -> None:
+        await self._parent.load_slices(job.slices)
+        cipher, compute_elements = await self._wait_for_model_cipher(), self._select_rule(job)
+
+        def compute_slice(index: int) -> ModelSlice:
+            return self._workspace.encode_slice(cipher, index, compute_elements(index))
+
+        results = await gather_all(
+            self._context.run_in_thread(partial(compute_slice, index)) for index in job.slices
+        )
+        self._results[job.decision_digest, job.slices] = results
+        self.coordinator.add_rows(job, b"".join(item.row for item in results), time.monotonic())
+
+    async def run_job(self, job: jobs.Job) -> None:
+        coordinator, view, ledger = self.coordinator, self.coordinator.view, self._context.ledger
+        match job:
+            case jobs.LocateInput(member):
+                located = await ledger.find_record(view.round.number, member)
+                assert isinstance(located.proof.record, UpdateRecord)
+                statement = located.proof.record.signed.statement
+                self._inputs.set_holders(statement, located.holders, is_uploading=False)
+                coordinator.inputs.add_certified(statement)
+            case jobs.ReadInput():
+                await self._read_input(job)
+            case jobs.SumInputs(slices, statements):
+                multipliers = {item: get_multiplier(view.round_config, item.member) for item in statements}
+                for index in slices:
+                    await self._context.run_in_thread(partial(self._workspace.set_sum, multipliers, index))
+                coordinator.add_sum(job)
+            case jobs.FetchDecision(ledger_index):
+                record = (await ledger.get_record(ledger_index)).record
+                assert isinstance(record, DecisionRecord)
+                coordinator.add_decision(record.decision)
+            case jobs.ComputePartition():
+                await self._compute_partition(job)
+            case jobs.DescribeModel(hashes):
+                fingerprint, header = (
+                    (await self._wait_for_model_cipher()).read_fingerprint(hashes),
+                    view.model_header,
+                )
+                blob = Blob(header, compute_shard_root(view.genesis.consortium_id, header, hashes))
+                coordinator.add_model(job, StoredModel(fingerprint, blob, view.model_key_generation))
+            case jobs.CertifyModel(table):
+                for item in table.attested.manifest.excluded:
+                    self._log_once(f"the model excludes {item.member}: {item.reason}")
+                await certify_model(self._context, view.round_config.storage, table)
+                await asyncio.sleep(RETRY_SECONDS)
+            case jobs.SubmitRecord():
+                await ledger.submit_record(job.record)
+                # The job is required until the head has the record.
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _run_once(self, job: jobs.Job) -> None:
+        try:
+            logger.debug("started %s %s", type(job).__name__, getattr(job, "slices", ""))
+            await self.run_job(job)
+            logger.debug("finished %s %s", type(job).__name__, getattr(job, "slices", ""))
+        except (FedvaultError, OSError) as error:
+            self._log_once(f"{type(job).__name__} failed and will be retried: {error}")
+            await asyncio.sleep(RETRY_SECONDS)
+        self._is_changed.set()
+
+    def _poll_coordinator(self, group: asyncio.TaskGroup) -> None:
+        effects, previous = self.coordinator.poll(time.monotonic()), self._tasks
+        for machine, report in effects.reports:
+            self._context.pool.notify(machine.get_endpoint(self.coordinator.view.config), report)
+        self._tasks = {}
+        for job in effects.jobs:
+            task = previous.pop(job, None) or self._tasks.get(job)
+            self._tasks[job] = task if task and not task.done() else group.create_task(self._run_once(job))
+            if isinstance(job, jobs.ReadInput):
+                self._inputs.set_priority(job)
+        for task in previous.values():
+            task.cancel()
+
+    async def run(self) -> None:
+        """Work until cancelled."""
+        try:
+            async with open_task_group() as group:
+                while True:
+                    self._is_changed.clear()
+                    self._poll_coordinator(group)
+                    self._progress.notify()
+                    await wait_at_most(self._is_changed.wait(), POLL_SECONDS)
+        finally:
+            self._context.threads.submit(self._workspace.close)

@@ -4,34 +4,31 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 
-from fedvault.errors import FedvaultError, RefusedError, UnavailableError
+from fedvault.aggregation.partitions import Machine
+from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.aggregator_requests import AggregatorRequest, ConfirmGroupKey, ForwardShard, RoundReport
 from fedvault.formats.config import Endpoint, Identity
+from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
+from fedvault.formats.records import get_record_subject
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
-from fedvault.remote.hedging import NodeHealth
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.runtime.tasks import open_task_group
-from fedvault.services.aggregator import commands
-from fedvault.services.aggregator.attestations import Attestations
+from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
+from fedvault.runtime.host_resources import count_usable_cores
+from fedvault.runtime.tasks import ConditionWaiters, open_task_group
+from fedvault.services.aggregator.absences import report_absences
 from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.distribution import ModelServer
+from fedvault.services.aggregator.forwarding import ShardForwarder
 from fedvault.services.aggregator.key_maintenance import maintain_group_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
-from fedvault.services.aggregator.messages import (
-    AggregatorHeartbeat,
-    AggregatorRequest,
-    ConfirmGroupKey,
-    RelayShard,
-    ReportUnreadable,
-    ShareAttestation,
-    StoreModelShard,
-)
-from fedvault.services.aggregator.relay import Relay
 from fedvault.services.aggregator.round_runner import RoundRunner
-from fedvault.services.aggregator.worker_pool import WorkerLostError, WorkerPool
 from fedvault.services.lifecycle import (
     ServerIdentity,
     ServiceOptions,
@@ -41,12 +38,10 @@ from fedvault.services.lifecycle import (
 )
 
 RETRY_SECONDS = 1.0
+# More threads only contend for the interpreter lock. More machines, also on one host, use more cores.
+MAX_THREAD_COUNT = 4
 
 logger = logging.getLogger(__name__)
-
-
-class _RoundEndedError(Exception):
-    """Cancels the tasks of a round's task group."""
 
 
 async def _wait_for_head(ledger: LedgerClient, min_height: int | None) -> Head:
@@ -64,8 +59,11 @@ class AggregatorService:
 
     def __init__(self, context: AggregatorContext, on_head: Callable[[], None] = lambda: None) -> None:
         self._context, self._on_head = context, on_head
-        self._attestations, self._relay = Attestations(context), Relay(context)
-        self._runner: RoundRunner | None = None
+        # The current round and the one before it, whose model members may still be reading.
+        self._runners: dict[int, RoundRunner] = {}
+        self._progress = ConditionWaiters()
+        self._models = ModelServer(context, self._runners, self._progress)
+        self._forwarder = ShardForwarder(context)
         self._is_ready = False
         self._head_changed = asyncio.Event()
 
@@ -82,27 +80,24 @@ class AggregatorService:
                 time.time(),
             )
         identity = head.config.identities[call.peer_key]
-        if isinstance(request, AnnounceUpdate):
-            if self._runner and (identity.role, identity.name) == ("member", request.statement.member):
-                self._runner.handle_announcement(request)
-            return None
-        if identity.role != "aggregator":
-            raise RefusedError(f"{identity.name} is not an aggregator")
         match request:
-            case ShareAttestation():
-                self._attestations.add(identity.organization, request)
-            case ReportUnreadable() if self._runner:
-                self._runner.exclusions.handle_report(identity.organization, request)
-            case AggregatorHeartbeat() if self._runner:
-                self._runner.standby_policy.handle_report(identity.organization, request.is_busy)
-            case StoreModelShard():
-                if self._runner is None:
-                    raise UnavailableError("the aggregator is between rounds")
-                return self._runner.publisher.handle_store_request(request)
+            case AnnounceUpdate(statement) if (identity.role, identity.name) == ("member", statement.member):
+                if runner := self._runners.get(head.state.round.number):
+                    runner.add_announcement(request)
+            case GetModelTable():
+                return self._models.read_table(identity, request)
+            case ReadModelSlice():
+                return self._models.read_slice(identity, request)
+            case ReadModelShard():
+                return self._models.read_shard(call.peer_key, request)
+            case _ if identity.role != "aggregator":
+                raise RefusedError(f"{identity.name} is not an aggregator")
+            case RoundReport() if request.round_number in self._runners:
+                self._runners[request.round_number].add_report(identity.organization, request)
             case ConfirmGroupKey():
                 return confirm_group_key(self._context, identity.organization, request)
-            case RelayShard():
-                return self._relay.forward(identity.organization, request)
+            case ForwardShard():
+                return self._forwarder.forward(identity.organization, request)
         return None
 
     async def wait_for_head(self, min_height: int | None) -> Head:
@@ -116,64 +111,82 @@ class AggregatorService:
         """Return with the next result of `wait_for_head`."""
         await self._head_changed.wait()
 
-    async def run_round(self, workers: WorkerPool, models: dict[int, bytes]) -> None:
+    async def run_round(self) -> None:
         """Work on the current round, and return when it has ended."""
         context, head = self._context, self._context.ledger.head
         while head.round_config.awaits_keys:
             head = await self.wait_for_head(head.header.height + 1)
         round_number = head.state.round.number
-        try:
-            async with open_task_group() as tasks:
-                runner = self._runner = RoundRunner(context, workers, self._attestations, models, head, tasks)
-                while head.state.round.number == round_number:
-                    runner.handle_head(head)
-                    head = await self.wait_for_head(head.header.height + 1)
-                self._runner = None
-                raise _RoundEndedError
-        except* _RoundEndedError:
-            logger.info("round %d has ended", round_number)
-        finally:
-            self._runner = None
+        for number in sorted(self._runners)[:-1]:
+            del self._runners[number]
+        results = (
+            item for runner in self._runners.values() for item in runner.list_published_slices().values()
+        )
+        known_slices = {item.slice_hash: item.elements for item in results}
+        runner = self._runners[round_number] = RoundRunner(context, head, known_slices, self._progress)
+        async with open_task_group() as tasks:
+            task = tasks.create_task(runner.run())
+            while (
+                head := await self.wait_for_head(head.header.height + 1)
+            ).state.round.number == round_number:
+                runner.set_head(head)
+            task.cancel()
+        logger.info("round %d has ended", round_number)
 
-    async def _run_workers(self) -> None:
-        workers, models = WorkerPool(self._context.home.genesis), dict[int, bytes]()
-        async with workers.start_workers(self._context.key), open_task_group() as tasks:
-            tasks.create_task(workers.watch_workers())
-            tasks.create_task(self._attestations.report_disagreements())
-            head = await self.wait_for_head(None)
-            self._is_ready = True
-            endpoints = tuple(node.endpoint for node in head.config.nodes.values() if node.state != "lost")
-            for worker in workers.workers:
-                tasks.create_task(worker.call(commands.Connect(endpoints)))
-            while True:
-                await self.run_round(workers, models)
+    async def _submit_evidence(self, runner: RoundRunner) -> None:
+        """Submit the evidence of an ended round now, and once more for the reports that were under way."""
+        submitted = set()
+        for _ in range(2):
+            for record in list(runner.coordinator.iterate_evidence()):
+                if (subject := get_record_subject(record)) not in submitted:
+                    logger.warning("%s attested a wrong outcome of round %d", subject[1], subject[0])
+                    with suppress(FedvaultError):
+                        await self._context.ledger.submit_record(record)
+                        submitted.add(subject)
+            await asyncio.sleep(RETRY_SECONDS)
 
     async def run(self) -> None:
-        while True:
-            try:
-                await self._run_workers()
-            except* (WorkerLostError, FedvaultError) as errors:
-                self._is_ready = False
-                logger.error("starting the round again with new workers", exc_info=errors)
-            await asyncio.sleep(RETRY_SECONDS)
+        config = (await self.wait_for_head(None)).config
+        self._is_ready = True
+        machines = [endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints]
+        nodes = [node.endpoint for node in config.nodes.values() if node.state != "lost"]
+        async with open_task_group() as tasks:
+            tasks.create_task(self._context.pool.connect_all(machines + nodes))
+            while True:
+                await self.run_round()
+                tasks.create_task(self._submit_evidence(self._runners[max(self._runners)]))
 
 
 async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerClient) -> None:
     def get_endpoint() -> Endpoint | None:
         member = ledger.head.config.members_by_name.get(options.home.name)
-        return member.aggregator.endpoint if member and member.aggregator else None
+        endpoints = member.aggregator.endpoints if member and member.aggregator else ()
+        return endpoints[options.machine_index] if options.machine_index < len(endpoints) else None
 
     identity = ServerIdentity(options, get_endpoint)
     home, key = options.home, identity.key
-    context = AggregatorContext(home, key, pool, ledger, Keyring(home, "aggregator-decryption"), NodeHealth())
-    aggregator = AggregatorService(context, identity.notify_commit)
-    await run_server(
-        Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity),
-        identity,
-        identity.wait_for_replacement,
-        partial(maintain_group_keys, context, aggregator.wait_for_change),
-        aggregator.run,
-    )
+    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, count_usable_cores())) as threads:
+        context = AggregatorContext(
+            home,
+            key,
+            pool,
+            ledger,
+            Keyring(home, "aggregator-decryption"),
+            Transfers(pool),
+            Transfers(pool, UPLOAD_SLACK_SECONDS),
+            threads,
+            Machine(home.name, options.machine_index),
+            options.data_directory,
+        )
+        aggregator = AggregatorService(context, identity.notify_commit)
+        await run_server(
+            Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity),
+            identity,
+            identity.wait_for_replacement,
+            partial(maintain_group_keys, context, aggregator.wait_for_change),
+            partial(report_absences, context),
+            aggregator.run,
+        )
 
 
 async def run_aggregator(options: ServiceOptions) -> None:

@@ -56,8 +56,7 @@ def _may_read(node: NodeContext, peer: Identity, blob: Blob, report: DamageRepor
             # A replica that knows a new aggregator has reached the round of its appointment.
             return is_current
         case "storage":
-            is_mirror = header.is_model and is_current and peer.organization in config.active_members
-            return is_mirror or _find_due_repair(node, peer.name, blob, report) is not None
+            return _find_due_repair(node, peer.name, blob, report) is not None
     return False
 
 

@@ -16,6 +16,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.transfers import Transfers
 from fedvault.runtime.loop import stop_process
 from fedvault.runtime.tasks import run_with_timeout, wait_uninterrupted
 from fedvault.services.storage.assignments import Position, get_position
@@ -52,6 +53,7 @@ class NodeContext:
         self.genesis, self.database = replica.genesis, replica.database
         self.consortium_id = self.genesis.consortium_id
         self.pool = ConnectionPool(key, load_keys=load_keys)
+        self.downloads = Transfers(self.pool)
         self.ledger = self._create_ledger_client(self.pool)
         self.follower = LedgerFollower(self.ledger, replica)
         self.cache, self.pacer, self.quota = ShardCache(), Pacer(), DiskQuota(replica, files)

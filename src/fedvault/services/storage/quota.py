@@ -5,7 +5,7 @@ import os
 from typing import Literal, TypeAlias
 
 from fedvault.errors import UnavailableError
-from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, PayloadShape
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles, compute_file_size
 
@@ -28,8 +28,8 @@ class DiskQuota:
     @property
     def max_file_bytes(self) -> int:
         """The size of the largest shard file under the current code."""
-        length, code = self._replica.genesis.max_payload_length, self._replica.config.storage.code
-        return compute_file_size(BlobHeader(0, MODEL_MEMBER, length, code))
+        shape = PayloadShape(0, self._replica.genesis.max_payload_length // 4, 4)
+        return compute_file_size(BlobHeader(0, MODEL_MEMBER, shape, self._replica.config.storage.code))
 
     def get_usage(self) -> tuple[int, int]:
         """Return the used and the free bytes."""

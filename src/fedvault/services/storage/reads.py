@@ -114,13 +114,10 @@ class Reads:
             node.counters["read_bytes"] += end - start
             return Reply(image.table.hashes if request.include_table else b"", image.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
-        # Another node reads the current model as a mirror, and its whole region waits for that. It may also
-        # be a repairer, so the read is not delayed but does not pause this node's repairs either.
-        is_repair = peer.role == "storage" and not blob.header.is_model
-        is_round_traffic = not is_repair and is_in_use(blob, node.replica.state.round)
-        if is_round_traffic and peer.role != "storage":
+        is_round_traffic = peer.role != "storage" and is_in_use(blob, node.replica.state.round)
+        if is_round_traffic:
             node.pacer.record_round_traffic()
-        elif not is_round_traffic and peer.role == "storage":
+        elif peer.role == "storage" and stripes:
             # The reply releases a window of this size from every source.
             window_bytes = (end - start) * geometry.data_shards
             await node.pacer.wait_for_budget(window_bytes, MAX_REPAIR_READ_DELAY_SECONDS)

@@ -2,71 +2,66 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Collection
+from collections.abc import Collection
 from contextlib import suppress
-from typing import TypeVar
+
+from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
-from fedvault.remote.hedging import NodeHealth, compute_transfer_timeout
-from fedvault.remote.shard_reader import BlobSource, ReadCandidate, ShardReader
+from fedvault.remote.shard_reader import BlobSource, ShardReader
+from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.read_window import ReadWindow
-from fedvault.services.storage.shard_files import ShardImage, ShardKey
+from fedvault.services.storage.shard_files import ShardImage
 from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import VerifiedShard, verify_table
+from fedvault.shards.hashes import verify_table
+from fedvault.transfers.scheduler import Source
 
-T = TypeVar("T")
+# The round's transfers have priority 0.
+REPAIR_PRIORITY = 1
 
 
 class _SourceReader(ShardReader):
     """The reads of one repair. `report` authorizes them if no shard has to move."""
 
-    def __init__(
-        self, node: NodeContext, window: ReadWindow, health: NodeHealth, report: DamageReport | None
-    ) -> None:
-        super().__init__(node.pool, node.consortium_id, node.window_buffers)
-        self._node, self._window, self.health, self._report = node, window, health, report
+    def __init__(self, node: NodeContext, window: ReadWindow, report: DamageReport | None) -> None:
+        super().__init__(node.downloads, node.consortium_id)
+        self._node, self._window, self._report = node, window, report
+        self.priority = REPAIR_PRIORITY
+        # A holder verifies its own shard, and so finds its damage, only for a read that includes the table.
+        self.is_source_wrong = False
 
-    def route_request(self, holder: Endpoint, request: ReadShard) -> tuple[Endpoint, object]:
-        return holder, ReadForRebuild(request, self._report) if self._report else request
+    def allocate_buffer(self, size: int) -> memoryview:
+        return self._node.window_buffers.allocate(size) if size else super().allocate_buffer(size)
 
-    def _find_local_file(self, candidate: ReadCandidate) -> ShardKey | None:
-        if candidate.endpoint.public_key != self._node.key.public_key:
-            return None
-        assignment = self._node.database.find_assignment(get_position(candidate.request.blob.header))
-        return assignment.key if assignment else None
+    def wrap_request(self, source: Source, request: ReadShard) -> object:
+        return ReadForRebuild(request, self._report) if self._report else request
 
-    async def _measure_read(self, read: Awaitable[T]) -> T:
-        start_time = time.monotonic()
-        result = await read
-        self._window.record_read(time.monotonic() - start_time)
-        return result
-
-    async def _read_shard(self, candidate: ReadCandidate, stripes: range, data: memoryview) -> VerifiedShard:
-        if key := self._find_local_file(candidate):
-            return await self._node.read_shard(candidate.request.blob, key, stripes)
-        return await self._measure_read(super()._read_shard(candidate, stripes, data))
-
-    async def _read_unverified_shard(
-        self, candidate: ReadCandidate, stripes: range, data: memoryview
-    ) -> memoryview:
-        if key := self._find_local_file(candidate):
-            data[:] = await self._node.read_unverified_shard(candidate.request.blob, key, stripes)
-            return data
-        return await self._measure_read(super()._read_unverified_shard(candidate, stripes, data))
+    async def request_shard(self, source: Source, request: ReadShard, size: int) -> tuple[bytes, memoryview]:
+        node, blob, start_time = self._node, request.blob, time.monotonic()
+        is_local = source.peer.public_key == node.key.public_key
+        if is_local and (assignment := node.database.find_assignment(get_position(blob.header))):
+            stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
+            shard = await node.read_shard(blob, assignment.key, stripes)
+            return shard.table.hashes, shard.data
+        request = replace(request, include_table=request.include_table or self.is_source_wrong)
+        reply = await super().request_shard(source, request, size)
+        if size:
+            self._window.record_read(time.monotonic() - start_time)
+        return reply
 
 
 class Rebuilder:
-    """A node's reads for repairs, which share one read window and one record of failed sources."""
+    """A node's reads for repairs, which share one read window."""
 
     def __init__(self, node: NodeContext) -> None:
-        self._node, self._window, self.health = node, ReadWindow(), NodeHealth()
+        self._node, self._window = node, ReadWindow()
 
     async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
@@ -90,12 +85,12 @@ class Rebuilder:
             holder = node.replica.config.nodes[node_id]
             if holder.state == "lost":
                 # A node that was declared lost may have returned with its data, so it is the last resort.
-                self.health.record_failure(holder.endpoint)
+                self._node.downloads.record_failure(holder.endpoint)
             holders.append(
                 None if assignment.is_damaged and index == assignment.shard_index else holder.endpoint
             )
         source = BlobSource(blob, holders, first_shard=assignment.shard_index)
-        reader = _SourceReader(node, self._window, self.health, report)
+        reader = _SourceReader(node, self._window, report)
 
         def get_outputs(stripes: range) -> dict[int, memoryview]:
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
@@ -105,22 +100,15 @@ class Rebuilder:
             sources = await reader.read_unverified_stripes(source, stripes)
             return await asyncio.to_thread(try_rebuild_stripes, table, stripes, sources, get_outputs(stripes))
 
-        # The first window is one stripe, and verified: it yields the table. Every rebuilt chunk is compared
-        # with the table, so later sources are hashed only to find the one at fault (journal/28).
-        stripes, is_source_wrong = range(1), False
-        await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
-        shards = await reader.read_stripes(source, stripes)
-        table = shards[0].table
+        # Every rebuilt chunk is compared with the table, so sources are hashed only to find the one at fault.
+        table, stripes = await reader.read_table(source), range(0)
         images = {index: node.files.create_image(table, index) for index in indexes}
-        await asyncio.to_thread(rebuild_stripes, shards, get_outputs(stripes))
-        # The next window reuses the buffer.
-        del shards
         while remaining := geometry.stripes[stripes.stop :]:
             await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
             stripe_count = 1 if node.pacer.is_busy else self._window.get_chunk_count(geometry.chunk_bytes)
             stripes = remaining[:stripe_count]
-            is_source_wrong = is_source_wrong or not await try_rebuild_window(stripes)
-            if is_source_wrong:
+            reader.is_source_wrong = reader.is_source_wrong or not await try_rebuild_window(stripes)
+            if reader.is_source_wrong:
                 await asyncio.to_thread(
                     rebuild_stripes, await reader.read_stripes(source, stripes), get_outputs(stripes)
                 )
@@ -136,14 +124,14 @@ class Rebuilder:
         entry, nodes = assignment.entry, self._node.replica.config.nodes
         holders = {index: nodes[entry.holders[index]] for index in indexes}
         if all(holder.state == "draining" for holder in holders.values()) and not any(
-            self.health.is_suspect(holder.endpoint) for holder in holders.values()
+            self._node.downloads.is_suspect(holder.endpoint) for holder in holders.values()
         ):
             images = {}
             for index, holder in holders.items():
                 with suppress(FedvaultError):
                     images[index] = await self._download_shard(entry.blob, index, holder.endpoint)
                 if index not in images:
-                    self.health.record_failure(holder.endpoint)
+                    self._node.downloads.record_failure(holder.endpoint)
             if len(images) == len(indexes):
                 return images
         async with self._window.hold_reader_slot():

@@ -14,7 +14,7 @@ from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import repair
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes
-from fedvault.remote.hedging import NodeHealth, compute_transfer_timeout
+from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.node import NodeContext
@@ -33,8 +33,8 @@ logger = logging.getLogger(__name__)
 class Relocator:
     """`pending` has the relocations whose shards are durable on their new holders, until they commit."""
 
-    def __init__(self, node: NodeContext, health: NodeHealth) -> None:
-        self._node, self._health = node, health
+    def __init__(self, node: NodeContext) -> None:
+        self._node = node
         self.pending: dict[Position, Relocation] = {}
         self.has_more_work = False
         self._has_pending = asyncio.Event()
@@ -51,7 +51,7 @@ class Relocator:
             for node_id in ranking
             if node_id not in failed_nodes and config.node_owners[node_id].name not in excluded
         ]
-        ranking.sort(key=lambda node_id: self._health.is_suspect(config.nodes[node_id].endpoint))
+        ranking.sort(key=lambda node_id: self._node.downloads.is_suspect(config.nodes[node_id].endpoint))
         # One member can have more nodes that time out than `relocate` has attempts.
         failed_members = [config.node_owners[node_id].name for node_id in failed_nodes]
         ranking.sort(key=lambda node_id: failed_members.count(config.node_owners[node_id].name))
@@ -74,7 +74,7 @@ class Relocator:
             check_receipt(node.consortium_id, node.replica.config, claim, receipt)
         except FedvaultError as error:
             logger.info("node %d did not take a repaired shard: %s", node_id, error)
-            self._health.record_failure(endpoint)
+            self._node.downloads.record_failure(endpoint)
             return None
         return receipt
 

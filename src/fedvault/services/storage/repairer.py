@@ -55,7 +55,7 @@ class Repairer:
         self._read_clock, self._read_wall_clock = read_clock, read_wall_clock
         self._node, self._database = node, node.database
         self.rebuilder = Rebuilder(node)
-        self.relocator = Relocator(node, self.rebuilder.health)
+        self.relocator = Relocator(node)
         self.restorer = Restorer(node, self.rebuilder)
         self.election = RepairerElection(node)
         self._running: set[Position] = set()

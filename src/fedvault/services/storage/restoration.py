@@ -13,7 +13,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.storage_requests import DamageReport, RebuildShard
 from fedvault.ledger.repairers import is_former_reader, select_repairers
 from fedvault.network.server import Reply
-from fedvault.remote.hedging import compute_transfer_timeout
+from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.services.storage.access import authorize_rebuild
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.node import NodeContext

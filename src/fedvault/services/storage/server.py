@@ -11,15 +11,17 @@ from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, Unav
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.blocks import Block
 from fedvault.formats.config import Identity
+from fedvault.formats.model_requests import PullModelShard, ReadModelSlice
 from fedvault.formats.requests import GetStatus, ReadShard, Status, StoreShard
 from fedvault.network.server import Call, Server
 from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.follower import LAZY_INTERVAL_SECONDS
-from fedvault.services.storage.mirror import Mirror
+from fedvault.services.storage.model_pulls import ModelPulls
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.relay import Relay
 from fedvault.services.storage.repairer import Repairer
 from fedvault.services.storage.scrubber import Scrubber
 from fedvault.services.storage.uploads import Uploads
@@ -51,7 +53,8 @@ class StorageServer:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._is_ready = asyncio.Event()
-        self._uploads, self._reads, self._mirror = Uploads(node), Reads(node), Mirror(node)
+        self._uploads, self._reads, self._relay = Uploads(node), Reads(node), Relay(node)
+        self._model_pulls = ModelPulls(node, self._uploads)
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
         self._collector = Collector(node)
         self._last_round_state = node.replica.state.round
@@ -69,6 +72,7 @@ class StorageServer:
     def start_serving(self) -> None:
         """Call once the replica has caught up past a read barrier."""
         self._is_ready.set()
+        self._node.follower.listeners.append(lambda blocks: self._relay.observe_ledger())
         for step in (
             self._scrubber.run_inventory,
             self._scrubber.scrub_next_shard,
@@ -148,8 +152,10 @@ class StorageServer:
                 return await self._reads.read_shard(peer, request.request, request.report)
             case storage.RebuildShard():
                 return await self._repairer.restorer.answer_request(peer, request)
-            case storage.ReadMirror():
-                return await self._mirror.read_piece(peer, request)
+            case ReadModelSlice():
+                return await self._relay.read_slice(peer, request)
+            case PullModelShard():
+                return await self._model_pulls.answer_request(peer, request)
             case storage.ChallengeShard():
                 return await self._reads.answer_challenge(peer, request)
             case storage.ChallengeParity():

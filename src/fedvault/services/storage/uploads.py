@@ -6,13 +6,15 @@ import time
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import TypeAlias
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
+from fedvault.formats.model_requests import PullModelShard
 from fedvault.formats.requests import StoreShard
-from fedvault.formats.statements import AttestedManifest, SignedStatement
+from fedvault.formats.statements import SignedStatement
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import authorization
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
@@ -23,7 +25,7 @@ from fedvault.services.storage.quota import Purpose
 from fedvault.services.storage.shard_files import ShardImage, ShardKey, compute_file_size
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_table
+from fedvault.shards.hashes import VerifiedTable, verify_table
 
 # For each purpose, so that a member's repairs never hold up its update. Its four nodes repair 12 blobs.
 MAX_UPLOADS_PER_MEMBER = 12
@@ -33,6 +35,8 @@ MAX_UNCOMMITTED_SHARDS_PER_MEMBER = 256
 MODEL_WAIT_SECONDS = 10.0
 COLLECTION_DELAY_SECONDS = 5.0
 RELOCATION_CHECK_SECONDS = 600.0
+
+UploadRequest: TypeAlias = StoreShard | PullModelShard | StoreRepairedShard
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,15 +48,15 @@ class _Upload:
     purpose: Purpose
 
 
-def get_claim(request: StoreShard | StoreRepairedShard) -> tuple[ReceiptClaim, Purpose]:
+def get_claim(request: UploadRequest) -> tuple[ReceiptClaim, Purpose]:
     """Return what the receipt for `request` states, and the purpose whose quota the upload uses."""
     if isinstance(request, StoreRepairedShard):
         return request.claim, "repair"
-    if isinstance(request.authorization, SignedStatement):
+    if isinstance(request, StoreShard):
         return ReceiptClaim(request.authorization.statement.blob, request.shard_index, 0), "update"
-    if request.authorization.manifest.model is None:
+    if (model := request.table.attested.manifest.model) is None:
         raise InvalidInputError("the manifest names no model")
-    return ReceiptClaim(request.authorization.manifest.model.blob, request.shard_index, 0), "model"
+    return ReceiptClaim(model.blob, request.shard_index, 0), "model"
 
 
 def _get_account(peer: Identity, purpose: Purpose) -> str:
@@ -77,10 +81,17 @@ class Uploads:
         authorization.check_sender(replica.genesis, replica.config, signed)
         authorization.check_statement(replica.genesis, replica.state.round, replica.round_config, statement)
 
-    def _check_manifest(self, peer: Identity, attested: AttestedManifest) -> None:
+    def _check_manifest(self, peer: Identity, request: PullModelShard) -> None:
         """The threshold includes a correct aggregator, so the node need not have seen the close itself."""
-        replica, manifest = self._replica, attested.manifest
-        if peer.role != "aggregator":
+        replica, attested, permit = self._replica, request.table.attested, request.permit
+        manifest = attested.manifest
+        value = (manifest.round_number, request.shard_index, self._node.key.public_key)
+        if (peer.role, peer.organization) != (
+            "aggregator",
+            permit.member,
+        ) or not authorization.is_signed_by_aggregator(
+            replica.genesis, replica.config, permit.member, Tag.SHARD_PERMIT, value, permit.signature
+        ):
             raise RefusedError(f"{peer.name} may not upload a model")
         authorization.check_aggregator_signatures(
             replica.genesis, replica.config, Tag.ATTESTATION, manifest, attested.attestations
@@ -88,15 +99,13 @@ class Uploads:
         if manifest.round_number != replica.state.round.number:
             authorization.check_round_closed(replica.state.round, manifest.round_number)
 
-    def _find_refusal(
-        self, peer: Identity, request: StoreShard | StoreRepairedShard, key: ShardKey
-    ) -> FedvaultError | None:
+    def _find_refusal(self, peer: Identity, request: UploadRequest, key: ShardKey) -> FedvaultError | None:
         try:
             match request:
-                case StoreShard(SignedStatement() as signed):
+                case StoreShard(signed):
                     self._check_statement(peer, signed)
-                case StoreShard(AttestedManifest() as attested):
-                    self._check_manifest(peer, attested)
+                case PullModelShard():
+                    self._check_manifest(peer, request)
         except FedvaultError as error:
             is_repeated = self._replica.is_assigned(get_position(get_claim(request)[0].blob.header), key)
             return None if is_repeated and error.code == "round_closed" else error
@@ -119,18 +128,10 @@ class Uploads:
             message = f"{account} already has {len(sizes) - 1} shards here that the ledger has not assigned"
             raise UnavailableError(message, "no_capacity")
 
-    async def admit(
-        self, peer: Identity, request: StoreShard | StoreRepairedShard, length: int
-    ) -> memoryview:
-        """Return the buffer for the shard's `length` bytes, or raise FedvaultError."""
-        node, (claim, purpose) = self._node, get_claim(request)
-        blob, key = claim.blob, ShardKey.from_blob(claim.blob, claim.shard_index, claim.generation)
-        geometry, size = Geometry(blob.header), compute_file_size(blob.header)
-        if claim.shard_index >= geometry.shard_count or length != geometry.shard_bytes:
-            raise InvalidInputError(
-                f"got shard_index={claim.shard_index} with {length} bytes, "
-                f"expected an index below {geometry.shard_count} and {geometry.shard_bytes} bytes"
-            )
+    async def authorize(self, peer: Identity, request: UploadRequest) -> VerifiedTable:
+        """Return the request's hash table if `peer` may store that shard here, or raise FedvaultError."""
+        node, (claim, _) = self._node, get_claim(request)
+        key = ShardKey.from_blob(claim.blob, claim.shard_index, claim.generation)
         if isinstance(request, StoreRepairedShard):
             await self._move_admission.check_move(peer, request)
         # Every refusal but round_closed may come from a replica that is a moment behind.
@@ -144,6 +145,29 @@ class Uploads:
             refusal = self._find_refusal(peer, request, key)
         if refusal:
             raise refusal
+        try:
+            hashes = request.table.hashes if isinstance(request, PullModelShard) else request.table
+            return verify_table(node.consortium_id, claim.blob, hashes)
+        except ShardHashError as error:
+            raise InvalidInputError(str(error)) from None
+
+    def is_stored(self, claim: ReceiptClaim) -> bool:
+        """Return whether this process has written or verified the shard, and its file still exists."""
+        node, key = self._node, ShardKey.from_blob(claim.blob, claim.shard_index, claim.generation)
+        is_cached = node.cache.get(claim.blob, claim.shard_index) is not None
+        return is_cached and node.files.get_size(key) == compute_file_size(claim.blob.header)
+
+    async def admit(self, peer: Identity, request: UploadRequest, length: int) -> memoryview:
+        """Return the buffer for the shard's `length` bytes, or raise FedvaultError."""
+        node, (claim, purpose) = self._node, get_claim(request)
+        blob, key = claim.blob, ShardKey.from_blob(claim.blob, claim.shard_index, claim.generation)
+        geometry, size = Geometry(blob.header), compute_file_size(blob.header)
+        if claim.shard_index >= geometry.shard_count or length != geometry.shard_bytes:
+            raise InvalidInputError(
+                f"got shard_index={claim.shard_index} with {length} bytes, "
+                f"expected an index below {geometry.shard_count} and {geometry.shard_bytes} bytes"
+            )
+        table = await self.authorize(peer, request)
         if purpose != "repair":
             node.pacer.record_round_traffic()
         if key not in node.incoming and node.files.get_size(key) is None:
@@ -151,13 +175,10 @@ class Uploads:
         account = _get_account(peer, purpose)
         self._check_sender_limit(account, key, size, purpose)
         try:
-            table = verify_table(node.consortium_id, blob, request.table)
             image = node.files.create_image(table, claim.shard_index)
             if not self._replica.is_assigned(get_position(blob.header), key):
                 delay = RELOCATION_CHECK_SECONDS if purpose == "repair" else COLLECTION_DELAY_SECONDS
                 node.database.add_unassigned(key, size, account, time.time() + delay)
-        except ShardHashError as error:
-            raise InvalidInputError(str(error)) from None
         except sqlite3.OperationalError as error:
             raise UnavailableError(f"the node cannot record the shard: {error}", "no_capacity") from None
         if purpose == "model" and key not in node.incoming:
@@ -197,8 +218,7 @@ class Uploads:
         try:
             while key in self._writing:
                 await self._writing[key].wait()
-            is_cached = node.cache.get(image.blob, key.shard_index) is not None
-            if not is_cached or node.files.get_size(key) != len(image.contents):
+            if not self.is_stored(upload.claim):
                 self._writing[key] = asyncio.Event()
                 try:
                     shard = await node.write_shard(image, key.generation)

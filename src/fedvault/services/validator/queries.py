@@ -47,13 +47,9 @@ class LedgerQueries:
     async def answer(self, request: requests.LedgerRead) -> object:
         ledger = self.ledger
         match request:
-            case requests.GetHead(epoch, min_height, min_round, wait_ms):
+            case requests.GetHead(epoch, wait_ms=wait_ms):
                 is_reached = await self.wait_until(
-                    lambda: (
-                        ledger.head.header.height >= min_height
-                        and ledger.head.state.round.number >= min_round
-                    ),
-                    wait_ms,
+                    lambda: request.is_satisfied(ledger.head.header.height, ledger.head.state), wait_ms
                 )
                 return prover.create_head_proof(ledger, epoch) if is_reached else None
             case requests.GetConfig(digest):

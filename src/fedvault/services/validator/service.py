@@ -32,6 +32,7 @@ from fedvault.services.lifecycle import (
     run_with_restarts,
 )
 from fedvault.services.validator import data_directory as files
+from fedvault.services.validator.absences import AbsenceVoter
 from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
@@ -48,6 +49,7 @@ MAX_CORRUPT_DATABASE_COUNT = 3
 ClientRequest = (
     requests.SubmitRecord
     | requests.ReserveRound
+    | requests.ReportAbsence
     | requests.ReadBarrier
     | requests.LedgerRead
     | StorageLedgerRequest
@@ -137,6 +139,7 @@ class Validator:
         self._peers.set_config(self._config)
         self._queries = LedgerQueries(ledger)
         self._reservations = Reservations(ledger)
+        self._absences = AbsenceVoter(ledger, self.identity.key)
         self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
         self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
         self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -156,6 +159,7 @@ class Validator:
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
             stack.push_async_callback(self._storage.close)
+            stack.push_async_callback(self._absences.close)
             await run_server(
                 server,
                 self.identity,
@@ -217,6 +221,8 @@ class Validator:
                 case requests.ReserveRound(signed, min_height):
                     await self._queries.wait_for_height(min_height)
                     return self._reservations.reserve_round(sender, signed)
+                case requests.ReportAbsence():
+                    return await self._absences.answer_report(sender, request)
                 case requests.ReadBarrier(epoch):
                     await self._driver.wait_for_barrier()
                     return prover.create_head_proof(ledger, epoch)

@@ -1,0 +1,119 @@
+"""Which aggregator machines compute which slices (journal/175).
+
+The aggregators form a ring, and a slice's committee is consecutive organizations of it. So membership depends
+only on names and regions. Link rates and machine counts decide who is active, and on which machine.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import groupby
+from typing import NamedTuple
+
+from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.genesis import Genesis
+
+
+class Machine(NamedTuple):
+    """One process of an organization's aggregator."""
+
+    organization: str
+    machine_index: int
+
+    def get_endpoint(self, config: Config) -> Endpoint:
+        return config.active_aggregators[self.organization].endpoints[self.machine_index]
+
+
+@dataclass(frozen=True, slots=True)
+class Partition:
+    """Consecutive slices with one committee: the active machines, then the standbys in order of takeover."""
+
+    slices: range
+    committee: tuple[Machine, ...]
+
+    @property
+    def organizations(self) -> set[str]:
+        return {machine.organization for machine in self.committee}
+
+
+class _Organization(NamedTuple):
+    region: str
+    name: str
+    machine_count: int
+    total_mbit: int
+
+
+def _build_ring(organizations: Iterable[_Organization]) -> list[_Organization]:
+    """Spread the organizations of each region evenly around the ring."""
+    positions: dict[_Organization, float] = {}
+    for _, group in groupby(sorted(organizations), key=lambda item: item.region):
+        members = list(group)
+        positions |= {item: (2 * index + 1) / (2 * len(members)) for index, item in enumerate(members)}
+    return sorted(positions, key=positions.__getitem__)
+
+
+def _balance_load(committees: Sequence[list[_Organization]], threshold: int) -> None:
+    """Swap an active member with a standby, in each slice's committee, while that evens the load."""
+    loads = Counter(item for committee in committees for item in committee[:threshold])
+    is_changed = len(committees[0]) > threshold
+    while is_changed:
+        is_changed = False
+        for committee in committees:
+            active = max(committee[:threshold], key=lambda item: loads[item] / item.total_mbit)
+            standby = min(committee[threshold:], key=lambda item: (loads[item] + 1) / item.total_mbit)
+            if (loads[standby] + 1) * active.total_mbit < loads[active] * standby.total_mbit:
+                left, right = committee.index(active), committee.index(standby)
+                committee[left], committee[right], is_changed = standby, active, True
+                loads.update({active: -1, standby: 1})
+
+
+@lru_cache(maxsize=8)
+def _plan_partitions(
+    organizations: tuple[_Organization, ...], threshold: int, slice_count: int, absent: tuple[str, ...]
+) -> tuple[Partition, ...]:
+    ring = _build_ring(organizations)
+    size = min(len(ring), 2 * threshold - 1)
+    starts = [index * len(ring) // slice_count for index in range(slice_count)]
+    committees = [(ring + ring)[start : start + size] for start in starts]
+    _balance_load(committees, threshold)
+    partitions: list[Partition] = []
+    # Sorting makes the slices with the same members and the same active ones consecutive.
+    for run_index, ((start, committee), run) in enumerate(
+        groupby(sorted(zip(starts, committees, strict=True)))
+    ):
+        successors = [
+            item for item in (ring + ring)[start + size : start + len(ring)] if item.name not in absent
+        ]
+        substitutes = tuple(
+            Machine(item.name, run_index % item.machine_count)
+            for item in successors[: sum(item.name in absent for item in committee)]
+        )
+        run_length = len(list(run))
+        machines_by_slice = [
+            tuple(
+                Machine(
+                    item.name, (run_index + position * item.machine_count // run_length) % item.machine_count
+                )
+                for item in committee
+            )
+            for position in range(run_length)
+        ]
+        for machines, group in groupby(machines_by_slice):
+            first = partitions[-1].slices.stop if partitions else 0
+            partitions.append(Partition(range(first, first + len(list(group))), machines + substitutes))
+    return tuple(partitions)
+
+
+def plan_partitions(genesis: Genesis, config: Config, absent: tuple[str, ...] = ()) -> tuple[Partition, ...]:
+    """Return the partitions in slice order. `absent` adds machines to committees, and changes nothing else.
+
+    The first partition's committee also signs the round's decision and manifest.
+    """
+    organizations = []
+    for name, aggregator in config.active_aggregators.items():
+        count = 1 + len(aggregator.other_addresses)
+        region = config.members_by_name[name].region
+        organizations.append(_Organization(region, name, count, count * config.link_rates[name]))
+    slice_count = genesis.update_shape.slice_count
+    return _plan_partitions(tuple(organizations), config.aggregator_threshold, slice_count, absent)

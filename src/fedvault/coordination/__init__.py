@@ -1,0 +1,1 @@
+"""One round on one aggregator machine, as a state machine. Pure."""

@@ -1,0 +1,91 @@
+"""The work that a Coordinator requires. Its driver runs each job for as long as `poll` lists an equal one.
+
+A job reports its result through the Coordinator method that its docstring names. After another failure, the
+driver pauses and starts it again.
+"""
+
+from dataclasses import dataclass, field
+from typing import TypeAlias
+
+from fedvault.formats.model_requests import ModelTable
+from fedvault.formats.records import Record
+from fedvault.formats.statements import Manifest, Statement
+
+
+@dataclass(frozen=True, slots=True)
+class LocateInput:
+    """Fetch the member's certified statement: `add_certified`."""
+
+    member: str
+
+
+@dataclass(frozen=True, slots=True)
+class ReadInput:
+    """Read, keep and measure those slices: `add_measurement`, or `add_read_failure` if the store fails.
+
+    A lower `priority` goes first. With `is_retry`, other aggregators may forward the shards.
+    """
+
+    statement: Statement
+    slices: range
+    priority: int = field(compare=False)
+    is_retry: bool = field(compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class SumInputs:
+    """Make the slices' running sums those of exactly `statements`, unclipped: `add_sum`."""
+
+    slices: range
+    statements: tuple[Statement, ...] = field(compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class FetchDecision:
+    """Fetch the DecisionRecord at `ledger_index`: `add_decision`."""
+
+    ledger_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class ComputePartition:
+    """Compute, encode and keep the model's slices: `add_rows`. `statements` are those of the inputs."""
+
+    slices: range
+    decision_digest: bytes
+    decision: Manifest = field(compare=False)
+    statements: tuple[Statement, ...] = field(compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class DescribeModel:
+    """Derive the StoredModel from the model's complete hash table: `add_model`."""
+
+    hashes: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class CertifyModel:
+    """Have holders store the model, if there is one, and submit the ModelRecord."""
+
+    table: ModelTable = field(compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class SubmitRecord:
+    """Submit `record`. Records with one `subject` are equivalent, whoever has signed them."""
+
+    subject: object
+    record: Record = field(compare=False)
+
+
+Job: TypeAlias = (
+    LocateInput
+    | ReadInput
+    | SumInputs
+    | FetchDecision
+    | ComputePartition
+    | DescribeModel
+    | CertifyModel
+    | SubmitRecord
+)

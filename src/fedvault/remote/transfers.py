@@ -1,0 +1,131 @@
+"""Runs the jobs of a transfer scheduler on the event loop."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, TypeVar
+
+from fedvault.errors import FedvaultError, RefusedError, UnavailableError
+from fedvault.formats.config import Endpoint
+from fedvault.network.pool import ConnectionPool
+from fedvault.runtime.tasks import cancel_tasks
+from fedvault.transfers.scheduler import Job, Scheduler, Source
+
+T = TypeVar("T")
+
+DOWNLOAD_SLACK_SECONDS = 0.2
+# An upload includes the holder's write to its disk.
+UPLOAD_SLACK_SECONDS = 0.5
+MIN_TRANSFER_BYTES_PER_SECOND = 100_000
+# The event loop rounds its timers to this.
+TIMER_RESOLUTION_SECONDS = 0.001
+
+
+def compute_transfer_timeout(byte_count: int) -> float:
+    """Return the time after which a transfer has failed. The scheduler replaces a slow one much sooner."""
+    return 20.0 + byte_count / MIN_TRANSFER_BYTES_PER_SECOND
+
+
+@dataclass(slots=True)
+class _Run:
+    transfer: Callable[[Source], Coroutine[Any, Any, Any]]
+    on_error: Callable[[Source, FedvaultError], object]
+    ended: "asyncio.Future[None]"
+    tasks: dict[Source, "asyncio.Task[Any]"] = field(default_factory=dict)
+    results: dict[int, Any] = field(default_factory=dict)
+
+
+class Transfers:
+    """The transfers of one process in one direction."""
+
+    def __init__(self, pool: ConnectionPool, slack_seconds: float = DOWNLOAD_SLACK_SECONDS) -> None:
+        self.pool, self._scheduler = pool, Scheduler(pool.get_round_trip, slack_seconds)
+        self._runs: dict[Job, _Run] = {}
+        self._timer: asyncio.Handle | None = None
+        self._is_poll_due = False
+
+    def record_failure(self, peer: Endpoint) -> None:
+        self._scheduler.estimates.record_failure(peer, time.monotonic())
+
+    def is_suspect(self, peer: Endpoint) -> bool:
+        return self._scheduler.estimates.has_failed(peer, time.monotonic())
+
+    def is_slow(self, peer: Endpoint) -> bool:
+        return self._scheduler.estimates.get_cost(peer, time.monotonic()) > 1
+
+    def request_poll(self) -> None:
+        """Call when the sources or the priority of a running job have changed."""
+        if not self._is_poll_due:
+            self._is_poll_due = True
+            asyncio.get_running_loop().call_soon(self._poll_scheduler)
+
+    def _poll_scheduler(self) -> None:
+        self._is_poll_due, now = False, time.monotonic()
+        decisions = self._scheduler.poll(now)
+        for job, source in decisions.started:
+            run = self._runs[job]
+            task = run.tasks[source] = asyncio.create_task(run.transfer(source))
+            task.add_done_callback(partial(self._finish_transfer, job, source))
+        for job in decisions.ended:
+            if not (ended := self._runs[job].ended).done():
+                ended.set_result(None)
+        if self._timer:
+            self._timer.cancel()
+        if decisions.deadline < math.inf:
+            delay = decisions.deadline - now + TIMER_RESOLUTION_SECONDS
+            self._timer = asyncio.get_running_loop().call_later(delay, self.request_poll)
+
+    def _record_outcome(self, job: Job, source: Source, run: _Run, task: "asyncio.Task[Any]") -> None:
+        now = time.monotonic()
+        if isinstance(error := task.exception(), FedvaultError):
+            self._scheduler.record_failure(
+                job, source, now, is_peer_at_fault=not isinstance(error, RefusedError)
+            )
+            run.on_error(source, error)
+            return
+        run.results[source.part] = task.result()
+        for redundant in self._scheduler.record_completion(job, source, now):
+            run.tasks[redundant].cancel()
+
+    def _finish_transfer(self, job: Job, source: Source, task: "asyncio.Task[Any]") -> None:
+        if source not in job.running or task.cancelled() or (run := self._runs[job]).ended.done():
+            return
+        try:
+            self._record_outcome(job, source, run, run.tasks.pop(source))
+        except Exception as error:
+            self._scheduler.remove_job(job, time.monotonic())
+            run.ended.set_exception(error)
+        self.request_poll()
+
+    async def run_job(
+        self,
+        job: Job,
+        transfer: Callable[[Source], Coroutine[Any, Any, T]],
+        on_error: Callable[[Source, FedvaultError], object],
+    ) -> dict[int, T]:
+        """Return the results of `transfer` by part: fewer than the job requires if no source is left.
+
+        `transfer` verifies what it returns. `on_error` gets each FedvaultError, and may raise to end the job.
+        """
+        run = self._runs[job] = _Run(transfer, on_error, asyncio.get_running_loop().create_future())
+        self._scheduler.add_job(job)
+        self.request_poll()
+        try:
+            await run.ended
+            return run.results
+        finally:
+            del self._runs[job]
+            if job.running:
+                self.request_poll()
+            self._scheduler.remove_job(job, time.monotonic())
+            await cancel_tasks(run.tasks.values())
+
+    async def fetch_one(self, job: Job, transfer: Callable[[Source], Coroutine[Any, Any, T]]) -> T:
+        """Return the result of a job that requires one part, or raise the error of its last source."""
+        errors: list[FedvaultError] = [UnavailableError("the transfer has no source")]
+        for result in (await self.run_job(job, transfer, lambda _, error: errors.append(error))).values():
+            return result
+        raise errors[-1]

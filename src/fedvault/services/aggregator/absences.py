@@ -1,0 +1,84 @@
+"""Reporting aggregators that are down, so that the validators extend their committees."""
+
+import asyncio
+import logging
+from contextlib import aclosing, suppress
+
+from fedvault.errors import FedvaultError
+from fedvault.formats.config import compute_quorum
+from fedvault.formats.encoding import Tag
+from fedvault.formats.requests import AbsenceVote, ReportAbsence
+from fedvault.formats.round_records import AbsenceRecord
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.statements import ValidatorSignatures
+from fedvault.remote.aggregator_probes import PROBE_TIMEOUT_SECONDS, is_aggregator_ready
+from fedvault.remote.ledger_client import Head
+from fedvault.runtime.tasks import open_task_group
+from fedvault.services.aggregator.context import AggregatorContext
+
+CHECK_INTERVAL_SECONDS = 1.0
+REPORT_TIMEOUT_SECONDS = 5 * PROBE_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
+
+
+async def _collect_votes(context: AggregatorContext, head: Head, name: str) -> ValidatorSignatures | None:
+    keys, validators, votes = head.config.validator_keys, context.ledger.validators, dict[int, bytes]()
+    value, refusal_count = (head.state.epoch, head.state.round.number, name), 0
+    async with aclosing(validators.ask_all(ReportAbsence(*value[1:]), AbsenceVote | None)) as replies:
+        async for vote in replies:
+            if (
+                vote
+                and vote.validator_index < len(keys)
+                and is_signature_valid(
+                    keys[vote.validator_index],
+                    Tag.ABSENCE,
+                    context.home.genesis.consortium_id,
+                    value,
+                    vote.signature,
+                )
+            ):
+                votes[vote.validator_index] = vote.signature
+            elif (refusal_count := refusal_count + 1) == validators.honest_count:
+                break
+            if len(votes) == compute_quorum(len(keys)):
+                return ValidatorSignatures.from_mapping(votes)
+    return None
+
+
+async def _report_absence(context: AggregatorContext, head: Head, name: str) -> None:
+    with suppress(FedvaultError, TimeoutError):
+        async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
+            if votes := await _collect_votes(context, head, name):
+                logger.warning("the aggregator of %s is down in round %d", name, head.state.round.number)
+                await context.ledger.submit_record(AbsenceRecord(head.state.round.number, name, votes))
+
+
+async def _check_neighbors(context: AggregatorContext, head: Head) -> None:
+    """Probe the next aggregators until the threshold has answered, so that a correct one probes each."""
+    aggregators = head.config.active_aggregators
+    names, ready_count = list(aggregators), 0
+    start = names.index(context.home.name)
+    async with open_task_group() as reports:
+        for name in names[start + 1 :] + names[:start]:
+            if ready_count == head.config.aggregator_threshold:
+                break
+            if name in head.state.absent_aggregators:
+                continue
+            if await is_aggregator_ready(context.pool, aggregators[name]):
+                ready_count += 1
+            else:
+                reports.create_task(_report_absence(context, head, name))
+
+
+async def report_absences(context: AggregatorContext) -> None:
+    """Run until cancelled. Only a round that stays closed causes probes, and only if committees can grow."""
+    closed_round = None
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        head = context.ledger.head
+        config, round_state = head.config, head.state.round
+        can_grow = len(config.active_aggregators) >= 2 * config.aggregator_threshold
+        if closed_round == round_state.number and can_grow and context.home.name in config.active_aggregators:
+            await _check_neighbors(context, head)
+        closed_round = round_state.number if round_state.phase == "closed" else None

@@ -1,0 +1,125 @@
+"""Serving a decided round's model to members, relays and holders."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from typing import TypeVar
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.config import Identity
+from fedvault.formats.encoding import Tag
+from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelShard, ReadModelSlice
+from fedvault.network.server import Reply
+from fedvault.runtime.tasks import ConditionWaiters
+from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.round_runner import RoundRunner
+from fedvault.shards.geometry import Geometry
+
+T = TypeVar("T")
+
+WAIT_SECONDS = 15.0
+MAX_REPLIES_PER_HOLDER = 2
+# A lying aggregator could otherwise have every node pull every shard over the others' links.
+MODELS_PER_PERMIT_PERIOD = 3
+PERMIT_PERIOD_SECONDS = 10.0
+
+
+class ModelServer:
+    """The handler of the requests for the model of any of `runners`, which the service keeps by round."""
+
+    def __init__(
+        self, context: AggregatorContext, runners: Mapping[int, RoundRunner], progress: ConditionWaiters
+    ) -> None:
+        self._context, self._runners, self._progress = context, runners, progress
+        self._reply_slots: defaultdict[bytes, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_REPLIES_PER_HOLDER)
+        )
+        self._period = (0, 0.0)
+        # By signer: its permits that have been used in this period.
+        self._permits: defaultdict[str, set[tuple[int, bytes]]] = defaultdict(set)
+
+    def _authorize_reader(self, peer: Identity) -> None:
+        is_relay = (
+            peer.role == "storage" and peer.organization in self._context.ledger.head.config.active_members
+        )
+        if peer.role not in ("member", "auditor") and not is_relay:
+            raise RefusedError(f"{peer.name} may not read a model")
+
+    async def _wait_for_result(
+        self,
+        round_number: int,
+        get_result: Callable[[RoundRunner], T | None],
+        is_expected: Callable[[RoundRunner], bool],
+    ) -> T:
+        """The reader may have seen the round's decision before this machine has."""
+
+        def is_settled() -> bool:
+            if any(number > round_number for number in self._runners):
+                return True
+            runner = self._runners.get(round_number)
+            return runner is not None and (not is_expected(runner) or get_result(runner) is not None)
+
+        await self._progress.wait_until(is_settled, WAIT_SECONDS)
+        runner = self._runners.get(round_number)
+        if runner is None or (result := get_result(runner)) is None:
+            raise RefusedError(
+                f"this aggregator lacks that part of the model of round {round_number}", "not_found"
+            )
+        return result
+
+    async def _wait_for_chunks(self, round_number: int, slices: range) -> tuple[Geometry, list[memoryview]]:
+        def get_chunks(runner: RoundRunner) -> tuple[Geometry, list[memoryview]] | None:
+            published = runner.list_published_slices()
+            if not all(index in published for index in slices):
+                return None
+            return Geometry(runner.coordinator.view.model_header), [
+                published[index].chunks for index in slices
+            ]
+
+        return await self._wait_for_result(
+            round_number, get_chunks, lambda runner: runner.may_compute(slices.start)
+        )
+
+    async def read_table(self, peer: Identity, request: GetModelTable) -> ModelTable:
+        self._authorize_reader(peer)
+        return await self._wait_for_result(
+            request.round_number, lambda runner: runner.coordinator.model_table, bool
+        )
+
+    async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
+        self._authorize_reader(peer)
+        slices = range(request.slice_index, request.slice_index + 1)
+        geometry, (chunks,) = await self._wait_for_chunks(request.round_number, slices)
+        return Reply(None, chunks[: geometry.data_shards * geometry.chunk_bytes])
+
+    def _check_permit(self, peer_key: bytes, request: ReadModelShard) -> None:
+        permit, value = request.permit, (request.round_number, request.shard_index, peer_key)
+        if not self._context.is_signed_by(permit.member, Tag.SHARD_PERMIT, value, permit.signature):
+            raise RefusedError(f"no aggregator has permitted this node to read shard {request.shard_index}")
+        head = self._context.ledger.head
+        if (period := (head.state.round.number, time.monotonic() // PERMIT_PERIOD_SECONDS)) != self._period:
+            self._period = period
+            self._permits.clear()
+        used, limit = (
+            self._permits[permit.member],
+            MODELS_PER_PERMIT_PERIOD * head.round_config.storage.code.shard_count,
+        )
+        if value[1:] not in used and len(used) >= limit:
+            raise RefusedError(f"{permit.member} has already permitted {limit} reads of a shard")
+        used.add(value[1:])
+
+    async def read_shard(self, peer_key: bytes, request: ReadModelShard) -> Reply:
+        self._check_permit(peer_key, request)
+        slices = range(request.first_slice, request.end_slice)
+        geometry, stripes = await self._wait_for_chunks(request.round_number, slices)
+        if request.shard_index >= geometry.shard_count:
+            raise InvalidInputError(f"shard_index={request.shard_index} is not below {geometry.shard_count}")
+        # The reply is a copy, so a reader that does not take it must not get any number of them.
+        slots = self._reply_slots[peer_key]
+        await slots.acquire()
+        return Reply(
+            None,
+            b"".join(geometry.get_chunk(chunks, request.shard_index) for chunks in stripes),
+            slots.release,
+        )

@@ -1,0 +1,84 @@
+"""Reads through another aggregator, for one that cannot reach the holders. The reader verifies the shards."""
+
+import asyncio
+from collections import defaultdict
+from typing import Self
+
+from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.formats.aggregator_requests import ForwardShard
+from fedvault.formats.config import Endpoint
+from fedvault.formats.requests import ReadShard
+from fedvault.network.server import Reply
+from fedvault.remote.blob_lookup import locate_blob
+from fedvault.remote.shard_reader import MAX_WINDOW_BYTES, BlobSource, ShardReader, get_endpoints
+from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.shards.geometry import AUTHENTICATION_TAG_BYTES, Geometry
+from fedvault.transfers.estimates import FAILURE_COST
+from fedvault.transfers.scheduler import Source
+
+MAX_FORWARDED_READS_PER_PEER = 16
+# A peer is asked before a holder that has just failed, and after any other.
+FORWARDING_COST = FAILURE_COST / 4
+
+
+class ShardForwarder:
+    """The handler of ForwardShard."""
+
+    def __init__(self, context: AggregatorContext) -> None:
+        self._context = context
+        self._slots: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_FORWARDED_READS_PER_PEER)
+        )
+
+    async def forward(self, sender: str, message: ForwardShard) -> Reply:
+        nodes, request = self._context.ledger.head.config.nodes.values(), message.request
+        holder = next(
+            (node.endpoint for node in nodes if node.endpoint.public_key == message.holder_key), None
+        )
+        if holder is None:
+            raise UnavailableError("holder_key is not the key of a storage node")
+        geometry = Geometry(request.blob.header)
+        size = request.stripe_count * geometry.chunk_bytes
+        if size > MAX_WINDOW_BYTES + request.stripe_count * AUTHENTICATION_TAG_BYTES:
+            raise InvalidInputError(f"stripe_count={request.stripe_count} exceeds a read window")
+        slots = self._slots[sender]
+        await slots.acquire()
+        try:
+            data = memoryview(bytearray(size))
+            table = await self._context.pool.call(
+                holder, request, bytes, into=data, timeout=compute_transfer_timeout(size)
+            )
+        except BaseException:
+            slots.release()
+            raise
+        return Reply(table, data, slots.release)
+
+
+class ForwardingReader(ShardReader):
+    """A ShardReader that can also read each shard through each of `peers`."""
+
+    def __init__(self, context: AggregatorContext, peers: list[Endpoint]) -> None:
+        super().__init__(context.downloads, context.home.genesis.consortium_id)
+        self._peers = peers
+
+    @classmethod
+    async def open(cls, context: AggregatorContext, source: BlobSource, is_retry: bool) -> Self:
+        """Return a reader for one attempt. A retry uses the peers, and the blob's current holders."""
+        if not is_retry:
+            return cls(context, [])
+        header = source.blob.header
+        head, entry = await locate_blob(context.ledger, header.round_number, header.member)
+        source.holders = get_endpoints(head.config, entry.holders)
+        return cls(context, context.get_peers())
+
+    def list_sources(self, blob_source: BlobSource) -> list[Source]:
+        holders = super().list_sources(blob_source)
+        return holders + [
+            Source(item.part, peer, FORWARDING_COST, item.peer.public_key)
+            for peer in self._peers
+            for item in holders
+        ]
+
+    def wrap_request(self, source: Source, request: ReadShard) -> object:
+        return ForwardShard(source.route, request) if isinstance(source.route, bytes) else request

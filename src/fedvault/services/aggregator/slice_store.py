@@ -1,0 +1,64 @@
+"""The plaintext slices that an aggregator keeps until their round ends."""
+
+import os
+import tempfile
+import threading
+from collections.abc import Hashable
+from functools import cached_property
+from pathlib import Path
+from typing import IO
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from fedvault.runtime.host_resources import read_memory_limit
+from fedvault.shards.cipher import NONCE_BYTES
+
+MAX_MEMORY_BYTES = 2500 * 10**6
+MAX_MEMORY_FRACTION = 0.25
+
+
+class SliceStore:
+    """A thread-safe map to slices. Beyond its memory limit they go, encrypted, to an unnamed file."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory, self._lock = directory, threading.Lock()
+        self._free_bytes = min(MAX_MEMORY_BYTES, int(MAX_MEMORY_FRACTION * read_memory_limit()))
+        # A range is the slice's offsets in the file.
+        self._slices: dict[Hashable, memoryview | range] = {}
+        self._cipher, self._file_bytes = AESGCM(AESGCM.generate_key(256)), 0
+
+    @cached_property
+    def _file(self) -> IO[bytes]:
+        return tempfile.TemporaryFile(dir=self._directory)
+
+    def put(self, key: Hashable, data: memoryview) -> None:
+        """Keep `data`, unless `key` already has a slice. Raise OSError if the disk fails."""
+        with self._lock:
+            if key in self._slices:
+                return
+            if len(data) <= self._free_bytes:
+                self._free_bytes -= len(data)
+                self._slices[key] = data
+                return
+            nonce = os.urandom(NONCE_BYTES)
+            self._file.seek(self._file_bytes)
+            self._file.writelines((nonce, self._cipher.encrypt(nonce, data, None)))
+            self._file.flush()
+            self._slices[key], self._file_bytes = (
+                range(self._file_bytes, self._file.tell()),
+                self._file.tell(),
+            )
+
+    def get(self, key: Hashable) -> memoryview:
+        if isinstance(entry := self._slices[key], memoryview):
+            return entry
+        stored = memoryview(os.pread(self._file.fileno(), len(entry), entry.start))
+        return memoryview(self._cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None))
+
+    def close(self) -> None:
+        """Free the slices one by one, so that other threads run in between."""
+        with self._lock:
+            while self._slices:
+                self._slices.popitem()
+            if self._file_bytes:
+                self._file.close()

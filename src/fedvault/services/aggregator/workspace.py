@@ -1,0 +1,122 @@
+"""The arithmetic of one round, a slice at a time. Every method may run on any thread."""
+
+import threading
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from fedvault.adapters.payload import Array, PayloadLayout, allocate_buffer
+from fedvault.aggregation import kernels
+from fedvault.formats.aggregator_requests import InputMeasurement
+from fedvault.formats.blobs import get_parts
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.statements import Statement
+from fedvault.services.aggregator.slice_store import SliceStore
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.codec import decode_stripes, encode_stripe
+from fedvault.shards.fingerprints import hash_slice
+from fedvault.shards.hashes import VerifiedShard
+
+
+@dataclass(frozen=True, slots=True)
+class ModelSlice:
+    """A computed slice. `chunks` has all its chunks in shard order, and `row` its row of the hash table."""
+
+    elements: Array
+    slice_hash: bytes
+    chunks: memoryview
+    row: bytes
+
+
+@dataclass(slots=True)
+class _RunningSum:
+    """The integer sums of a slice, which include each update of `multipliers`."""
+
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    values: Array | None = None
+    multipliers: Mapping[Statement, float] = field(default_factory=dict)
+
+
+def decode_slices(cipher: BlobCipher, shards: Sequence[VerifiedShard]) -> dict[int, list[memoryview]]:
+    """Return the elements and the header's part of each slice of `shards`; raise InvalidBlobError."""
+    slices = {
+        index: [allocate_buffer(len(part)) for part in cipher.geometry.locate_plaintext(index)]
+        for index in shards[0].stripes
+    }
+    decode_stripes(cipher, shards, slices.__getitem__)
+    return slices
+
+
+class Workspace:
+    """The slices of a round's updates and their running sums. The caller fills `parents` before their use."""
+
+    def __init__(self, genesis: Genesis, directory: Path) -> None:
+        self._genesis, self._store = genesis, SliceStore(directory)
+        self._update_layout = PayloadLayout(genesis.spec)
+        self._model_header = PayloadLayout(genesis.spec, "float32").header
+        self._sums = [_RunningSum() for _ in range(genesis.model_shape.slice_count)]
+        self.parents: dict[int, Array] = {}
+
+    def close(self) -> None:
+        self._store.close()
+        self._sums.clear()
+        self.parents.clear()
+
+    def _get_elements(self, statement: Statement, index: int) -> Array:
+        return np.frombuffer(self._store.get((statement, index)), self._update_layout.dtype)
+
+    def add_window(
+        self, statement: Statement, cipher: BlobCipher, shards: Sequence[VerifiedShard]
+    ) -> list[InputMeasurement]:
+        """Decode, keep and measure the slices of `shards`; raise InvalidBlobError."""
+        measurements = []
+        for index, (data, header_part) in decode_slices(cipher, shards).items():
+            offsets = self._genesis.update_shape.locate_slice(index)[1:]
+            if [header_part] != get_parts(self._update_layout.header, offsets):
+                measurements.append(InputMeasurement("spec_mismatch"))
+                continue
+            self._store.put((statement, index), data)
+            result = kernels.measure_update(
+                self.parents[index], np.frombuffer(data, self._update_layout.dtype)
+            )
+            measurements.append(InputMeasurement(kernels.merge_measurements([result])[1], result.square_sums))
+        return measurements
+
+    def _update_sum(self, index: int, multipliers: Mapping[Statement, float]) -> Array:
+        state, parent = self._sums[index], self.parents[index]
+        if state.values is None:
+            state.values = np.zeros(len(parent), np.int64)
+        terms = [(item, -value) for item, value in state.multipliers.items() - multipliers.items()]
+        terms += multipliers.items() - state.multipliers.items()
+        updates = [(self._get_elements(statement, index), value) for statement, value in terms]
+        kernels.accumulate_updates(state.values, parent, updates)
+        state.multipliers = multipliers
+        return state.values
+
+    def set_sum(self, multipliers: Mapping[Statement, float], index: int) -> None:
+        with self._sums[index].lock:
+            self._update_sum(index, multipliers)
+
+    def compute_mean(self, multipliers: Mapping[Statement, float], divisor: float, index: int) -> Array:
+        output = np.empty_like(self.parents[index])
+        with self._sums[index].lock:
+            kernels.finalize_mean(self._update_sum(index, multipliers), self.parents[index], divisor, output)
+        return output
+
+    def compute_trimmed_mean(self, statements: Sequence[Statement], index: int) -> Array:
+        output = np.empty_like(self.parents[index])
+        updates = [self._get_elements(statement, index) for statement in statements]
+        kernels.compute_trimmed_mean(self.parents[index], updates, output)
+        return output
+
+    def encode_slice(self, cipher: BlobCipher, index: int, elements: Array) -> ModelSlice:
+        geometry = cipher.geometry
+        parts = [
+            elements.view(np.uint8).data,
+            *get_parts(self._model_header, geometry.locate_plaintext(index)[1:]),
+        ]
+        chunks, slice_hash = allocate_buffer(geometry.shard_count * geometry.chunk_bytes), hash_slice(parts)
+        row = encode_stripe(cipher, index, parts, slice_hash, geometry.split_chunks(chunks))
+        return ModelSlice(elements, slice_hash, chunks, row)

@@ -1,0 +1,106 @@
+"""Reading a shard of a new model from the aggregators that have computed its partitions."""
+
+import asyncio
+from dataclasses import dataclass, field
+from functools import partial
+
+from fedvault.aggregation.partitions import Partition, plan_partitions
+from fedvault.errors import FedvaultError
+from fedvault.formats.blobs import Receipt, ReceiptClaim
+from fedvault.formats.config import Config, Identity
+from fedvault.formats.model_requests import PullModelShard, ReadModelShard
+from fedvault.formats.statements import MemberSignature
+from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.runtime.tasks import gather_all
+from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.uploads import Uploads, get_claim
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import VerifiedTable, verify_shard, verify_table
+from fedvault.transfers.model_routes import list_committee_sources
+from fedvault.transfers.scheduler import Job, Source
+
+
+@dataclass(slots=True)
+class _Pull:
+    """One shard being pulled. Each requester adds its permit, because a liar's may have been used up."""
+
+    result: "asyncio.Future[Receipt | FedvaultError]"
+    permits: dict[str, MemberSignature] = field(default_factory=dict)
+
+
+class ModelPulls:
+    """The handler of PullModelShard. The requests of several aggregators for one shard share one pull."""
+
+    def __init__(self, node: NodeContext, uploads: Uploads) -> None:
+        self._node, self._uploads = node, uploads
+        self._pulls: dict[ReceiptClaim, _Pull] = {}
+
+    async def _read_partition(
+        self,
+        pull: _Pull,
+        config: Config,
+        table: VerifiedTable,
+        shard_index: int,
+        shard: memoryview,
+        rotation: int,
+        partition: Partition,
+    ) -> None:
+        node, header, slices = self._node, table.blob.header, partition.slices
+        chunk_bytes = Geometry(header).chunk_bytes
+        output = shard[slices.start * chunk_bytes : slices.stop * chunk_bytes]
+        machines = list_committee_sources(config, partition, rotation)
+
+        def list_sources(job: Job) -> list[Source]:
+            return [source._replace(route=signer) for signer in pull.permits for source in machines]
+
+        async def read(source: Source) -> memoryview:
+            permit, data = pull.permits[str(source.route)], memoryview(bytearray(len(output)))
+            request = ReadModelShard(header.round_number, shard_index, slices.start, slices.stop, permit)
+            await node.pool.call(
+                source.peer, request, None, into=data, timeout=compute_transfer_timeout(len(data))
+            )
+            return verify_shard(table, shard_index, slices, data).data
+
+        output[:] = await node.downloads.fetch_one(Job(1, len(output), list_sources), read)
+
+    async def _pull_shard(
+        self, peer: Identity, request: PullModelShard, claim: ReceiptClaim, pull: _Pull
+    ) -> Receipt:
+        node = self._node
+        shard = await self._uploads.admit(peer, request, Geometry(claim.blob.header).shard_bytes)
+        try:
+            config, table = (
+                node.replica.config,
+                verify_table(node.consortium_id, claim.blob, request.table.hashes),
+            )
+            read = partial(self._read_partition, pull, config, table, claim.shard_index, shard)
+            partitions = plan_partitions(node.genesis, config, node.replica.state.absent_aggregators)
+            await gather_all(read(*item) for item in enumerate(partitions, claim.shard_index))
+        except BaseException:
+            self._uploads.end_upload(shard)
+            raise
+        return await self._uploads.store(shard)
+
+    async def _run_pull(
+        self, peer: Identity, request: PullModelShard, claim: ReceiptClaim, pull: _Pull
+    ) -> None:
+        try:
+            pull.result.set_result(await self._pull_shard(peer, request, claim, pull))
+        except FedvaultError as error:
+            pull.result.set_result(error)
+        finally:
+            del self._pulls[claim]
+
+    async def answer_request(self, peer: Identity, request: PullModelShard) -> Receipt:
+        node, (claim, _) = self._node, get_claim(request)
+        await self._uploads.authorize(peer, request)
+        if (pull := self._pulls.get(claim)) is None:
+            if self._uploads.is_stored(claim):
+                return node.sign_receipt(claim)
+            pull = self._pulls[claim] = _Pull(asyncio.get_running_loop().create_future())
+            node.start_task(self._run_pull(peer, request, claim, pull))
+        pull.permits[request.permit.member] = request.permit
+        node.downloads.request_poll()
+        if isinstance(result := await asyncio.shield(pull.result), FedvaultError):
+            raise result
+        return result

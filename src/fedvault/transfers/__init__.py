@@ -1,0 +1,1 @@
+"""Which transfer starts when, and from which peer. Pure."""

@@ -1,0 +1,108 @@
+"""From whom a member reads each slice of a new model (journal/178).
+
+A few aggregators cannot send the model to every trainer in the time that one download takes. So the first
+active storage node of each member is a relay: it reads a share of the slices once, and serves it to all.
+"""
+
+import math
+from bisect import bisect_right
+from collections import Counter
+from itertools import accumulate
+
+from fedvault.aggregation.partitions import Partition, plan_partitions
+from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.genesis import Genesis
+from fedvault.transfers.scheduler import Source
+
+# Below either, the aggregators send the model to every trainer in less time than the extra hop takes.
+MIN_RELAYED_BYTES_PER_MACHINE = 8 * 10**6
+MIN_RELAY_CAPACITY_RATIO = 1.5
+# The models that the aggregators together send to the relays and to the holders.
+AGGREGATOR_MODEL_COUNT = 3
+# Each fallback uses a link that has a full share of its own.
+SECOND_RELAY_COST, COMMITTEE_COST, STANDBY_COST = 3.0, 8.0, 64.0
+
+
+def list_committee_sources(config: Config, partition: Partition, rotation: int) -> list[Source]:
+    """Return the partition's machines. Readers with different values of `rotation` prefer different ones."""
+    endpoints = [machine.get_endpoint(config) for machine in partition.committee]
+    threshold = config.aggregator_threshold
+    active = [
+        Source(0, endpoints[(rotation + index) % threshold], COMMITTEE_COST) for index in range(threshold)
+    ]
+    return active + [Source(0, endpoint, STANDBY_COST) for endpoint in endpoints[threshold:]]
+
+
+def _weigh_relays(genesis: Genesis, config: Config) -> dict[Endpoint, float]:
+    """Return the number of models that each relay sends, so that all links finish together."""
+    relays = {}
+    for name, member in config.active_members.items():
+        if node := next((node for node in member.storage_nodes if node.state == "active"), None):
+            relays[name] = node.endpoint
+    rates, trainer_count = config.link_rates, len(config.trainers)
+    machine_counts = {name: len(item.endpoints) for name, item in config.active_aggregators.items()}
+    relay_rate = sum(rates[name] for name in relays)
+    aggregator_rate = sum(rates[name] * count for name, count in machine_counts.items())
+    if (
+        relay_rate < MIN_RELAY_CAPACITY_RATIO * aggregator_rate
+        or trainer_count * genesis.model_shape.length
+        < MIN_RELAYED_BYTES_PER_MACHINE * sum(machine_counts.values())
+    ):
+        return {}
+    share, aggregator_share = (
+        (trainer_count + AGGREGATOR_MODEL_COUNT) / relay_rate,
+        AGGREGATOR_MODEL_COUNT / aggregator_rate,
+    )
+    weights = {
+        endpoint: rates[name] * (share - aggregator_share * (name in machine_counts))
+        for name, endpoint in relays.items()
+    }
+    return {endpoint: weight for endpoint, weight in weights.items() if weight > 0}
+
+
+class ModelRoutes:
+    """The routes under one config. Each relay has a part of the line of all pairs (slice, receiver)."""
+
+    def __init__(self, genesis: Genesis, config: Config, absent: tuple[str, ...]) -> None:
+        self._config, self._slice_count = config, genesis.model_shape.slice_count
+        self._partitions = [item for item in plan_partitions(genesis, config, absent) for _ in item.slices]
+        weights = _weigh_relays(genesis, config)
+        self.relays, total_weight = list(weights), sum(weights.values())
+        # The position, in slices, at which each relay's part starts, and then the end of the last part.
+        self._bounds = [value / total_weight * self._slice_count for value in accumulate(weights.values())]
+        self._bounds = [0.0, *self._bounds[:-1], self._slice_count]
+        self._receiver_indexes = {name: index for index, name in enumerate(config.trainers)}
+
+    def _get_offset(self, receiver: str) -> float:
+        return self._receiver_indexes.get(receiver, 0) / len(self._receiver_indexes)
+
+    def _find_relay(self, slice_index: int, receiver: str) -> int:
+        return bisect_right(self._bounds, slice_index + self._get_offset(receiver)) - 1
+
+    def list_relayed_slices(self, relay: Endpoint, *, as_fallback: bool = False) -> range:
+        """Return the slices that receivers ask `relay` for first or, `as_fallback`, second."""
+        if relay not in self.relays:
+            return range(0)
+        index = (self.relays.index(relay) - as_fallback) % len(self.relays)
+        return range(math.floor(self._bounds[index]), math.ceil(self._bounds[index + 1]))
+
+    def list_aggregators(self, slice_index: int, rotation: int) -> list[Source]:
+        return list_committee_sources(self._config, self._partitions[slice_index], rotation)
+
+    def list_sources(self, slice_index: int, receiver: str) -> list[Source]:
+        sources = self.list_aggregators(slice_index, self._receiver_indexes.get(receiver, 0))
+        if not self.relays:
+            return sources
+        index = self._find_relay(slice_index, receiver)
+        fallback = self.relays[(index + 1) % len(self.relays)]
+        return [Source(0, self.relays[index]), Source(0, fallback, SECOND_RELAY_COST), *sources]
+
+    def order_slices(self, receiver: str) -> list[int]:
+        """Return the order of the reads: one slice from each relay in turn, from a start of its own."""
+        start = int(self._get_offset(receiver) * self._slice_count)
+        keys, counts = {}, Counter[int]()
+        for index in range(self._slice_count):
+            relay_index = self._find_relay(index, receiver) if self.relays else index
+            keys[index] = counts[relay_index], (index - start) % self._slice_count
+            counts[relay_index] += 1
+        return sorted(keys, key=keys.__getitem__)
