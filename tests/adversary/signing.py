@@ -1,5 +1,6 @@
 """The signatures that one member can put on any message."""
 
+from fedvault.services.aggregator.messages import ReportUnreadable, ShareAttestation
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
@@ -12,7 +13,6 @@ from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.ledger.governance_checks import prove_possession
 from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.repair import create_move_claim
-from fedvault.services.aggregator.messages import ReportUnreadable, ShareAttestation
 from tests.adversary.mutation import UNSIGNED
 
 # For each type with one `signature`: the key name, the tag and the signed value.
