@@ -168,7 +168,9 @@ def check_risks(config: Config) -> Iterator[Finding]:
 def _check_own_server(probe: Probe, head: Head) -> Iterator[Finding]:
     server, status = probe.server, probe.status
     if status is None:
-        fix = f"Start `fedvault serve {server.key_name}`, and check that {server.endpoint.address} reaches it"
+        fix = (
+            f"Start `fedvault serve {server.short_name}`, and check that {server.endpoint.address} reaches it"
+        )
         yield Finding("servers", "error", f"{server.name} does not answer: {probe.error}", fix)
         return
     lag = head.header.height - status.height
@@ -208,7 +210,10 @@ def _check_other_servers(probes: Sequence[Probe], head: Head, has_quorum: bool) 
     else:
         message = f"a quorum confirms height {head.header.height} and round {head.state.round.number}"
         yield Finding("ledger", "ok", message)
-    required_counts = {"aggregator": config.aggregator_threshold, "storage": config.storage.code.shard_count}
+    yield from check_reachability(probes, config)
+
+
+def check_reachability(probes: Sequence[Probe], config: Config) -> Iterator[Finding]:
     for role in ("validator", "storage", "aggregator"):
         selected = [probe for probe in probes if probe.server.role == role]
         failed = [probe for probe in selected if probe.state != "ready"]
@@ -218,7 +223,11 @@ def _check_other_servers(probes: Sequence[Probe], head: Head, has_quorum: bool) 
             continue
         message += f"; not {_join_names([probe.server.name for probe in failed])}"
         message += f" ({failed[0].error})" if failed[0].error else ""
-        is_fatal = len(selected) - len(failed) < required_counts.get(role, 0)
+        is_fatal = role == "storage" and len(selected) - len(failed) < config.storage.code.shard_count
+        if role == "aggregator":
+            # Each machine has its own slices, so an aggregator counts only with all of its machines.
+            failed_count = len({probe.server.member for probe in failed})
+            is_fatal = len(config.aggregators) - failed_count < config.aggregator_threshold
         fix = "Check this machine's firewall, then tell their operators"
         yield Finding("reachability", "error" if is_fatal else "warning", message, fix)
 

@@ -274,8 +274,7 @@ class Config(Document, frozen=True, dict=True):
     @cached_property
     def aggregator_candidates(self) -> tuple[str, ...]:
         """The members that `aggregators = "members"` appoints: the trainers with a server role."""
-        trainers = self.trainers.items()
-        return tuple(name for name, member in trainers if member.aggregator and member.roles != ("trainer",))
+        return tuple(name for name, member in self.trainers.items() if member.roles != ("trainer",))
 
     @cached_property
     def last_read_rounds(self) -> dict[str, int]:

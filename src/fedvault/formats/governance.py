@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import (
+    MAX_AGGREGATOR_MACHINES,
     Aggregator,
     Auditor,
     Document,
@@ -46,7 +47,7 @@ class SetKey(Document, frozen=True, tag="set_key"):
 
 
 class SetAddress(Document, frozen=True, tag="set_address"):
-    """`process` is "validator", "aggregator" or "storage-N"."""
+    """`process` is "validator", "storage-N", "aggregator" or, for its machine N, "aggregator-N"."""
 
     process: Name
     address: Text
@@ -108,6 +109,25 @@ class SetRoles(Document, frozen=True, tag="set_roles"):
     member: Name
     added: MemberRoles = ()
     removed: MemberRoles = ()
+
+
+class ReplaceAggregators(Document, frozen=True, tag="replace_aggregators"):
+    """Appoints exactly `names`. None sets `Config.members_aggregate`, and any other value clears it."""
+
+    names: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] | None
+
+
+class SetAggregatorMachines(Document, frozen=True, tag="set_aggregator_machines"):
+    """Keeps the first `kept_count` machines, or all for None, and appends one for each address in `added`."""
+
+    member: Name
+    kept_count: Positive | None = None
+    added: Annotated[tuple[Text, ...], Meta(max_length=MAX_AGGREGATOR_MACHINES)] = ()
+
+
+class SetLinkRate(Document, frozen=True, tag="set_link_rate"):
+    member: Name
+    link_mbit: Positive
 
 
 class SetWeight(Document, frozen=True, tag="set_weight"):
@@ -182,6 +202,9 @@ ConfigChange: TypeAlias = (
     | SetState
     | SetAggregators
     | SetRoles
+    | ReplaceAggregators
+    | SetAggregatorMachines
+    | SetLinkRate
     | SetWeight
     | SetParameters
     | EditOrganization

@@ -6,7 +6,7 @@ from typing import Any
 from msgspec.structs import asdict
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import GROUPS, Config
+from fedvault.formats.config import GROUPS, Config, Member
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
 from fedvault.ledger.risks import describe_risk
 from fedvault.remote.ledger_client import Head
@@ -38,6 +38,11 @@ def describe_consortium(head: Head) -> dict[str, Any]:
                 "weight": member.weight if "trainer" in member.roles else None,
                 "roles": config.list_roles(member),
                 "is_aggregator": member.name in config.aggregators,
+                "link_mbit": member.link_mbit,
+                "aggregator_machines": [
+                    {"name": name, "address": endpoint.address}
+                    for name, endpoint in member.aggregator_machines.items()
+                ],
                 "validator": member.validator and member.validator.address,
                 "storage_nodes": [
                     {"name": node.name, "address": node.endpoint.address, "state": node.state}
@@ -62,6 +67,13 @@ def _describe_keys(organization: Organization) -> Iterator[str]:
         yield f"{name} key {key.hex() if key else 'disabled'}{address}"
 
 
+def _describe_links(member: Member) -> Iterator[str]:
+    for name, endpoint in list(member.aggregator_machines.items())[1:]:
+        yield f"aggregator machine {name} at {endpoint.address}"
+    if member.link_mbit:
+        yield f"link_mbit = {member.link_mbit}"
+
+
 def _describe_edit(edit: formats.Edit) -> str:
     match edit:
         case formats.SetKey(name, key):
@@ -73,9 +85,9 @@ def _describe_edit(edit: formats.Edit) -> str:
         case formats.RegisterValidator(endpoint):
             return f"register a validator at {endpoint.address} with key {endpoint.public_key.hex()}"
         case formats.RegisterAggregator(aggregator):
-            endpoint = aggregator.endpoint
+            addresses = ", ".join(item.address for item in aggregator.endpoints)
             return (
-                f"register an aggregator at {endpoint.address} with key {endpoint.public_key.hex()} "
+                f"register an aggregator at {addresses} with key {aggregator.endpoint.public_key.hex()} "
                 f"and decryption key {aggregator.decryption_key.hex()}"
             )
 
@@ -86,7 +98,12 @@ def describe_change(change: formats.Change) -> list[str]:
         case formats.AddMember(member):
             weight = f" with weight {member.weight}" if "trainer" in member.roles else ""
             summary = f"add the member {member.name} in region {member.region}{weight}"
-            return [summary, f"roles: {', '.join(member.roles) or 'none'}", *_describe_keys(member)]
+            return [
+                summary,
+                f"roles: {', '.join(member.roles) or 'none'}",
+                *_describe_keys(member),
+                *_describe_links(member),
+            ]
         case formats.AddAuditor(auditor):
             summary = f"add the auditor {auditor.name}, who can then read every past and future update"
             return [summary, *_describe_keys(auditor)]
@@ -98,6 +115,16 @@ def describe_change(change: formats.Change) -> list[str]:
         case formats.SetRoles(name, granted, withdrawn):
             details = [*(f"add {role}" for role in granted), *(f"remove {role}" for role in withdrawn)]
             return [f"change the roles of {name}", *details]
+        case formats.ReplaceAggregators(names):
+            appointed = (
+                "every present and future trainer that runs servers" if names is None else ", ".join(names)
+            )
+            return ["replace the aggregators, which read updates in plaintext", f"appoint {appointed}"]
+        case formats.SetAggregatorMachines(name, kept_count, added):
+            details = [f"keep only the first {kept_count}"] if kept_count else []
+            return [f"change the aggregator machines of {name}", *details, *(f"add {item}" for item in added)]
+        case formats.SetLinkRate(name, link_mbit):
+            return [f"set the link_mbit of {name} to {link_mbit}"]
         case formats.SetWeight(name, weight):
             return [f"set the weight of {name} to {weight}"]
         case formats.SetParameters():

@@ -1,6 +1,6 @@
 """From what an operator asks for to the changes of a proposal."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -29,6 +29,10 @@ class Draft:
     removed: Sequence[str] = ()
     added_aggregators: Sequence[str] = ()
     removed_aggregators: Sequence[str] = ()
+    aggregators: str | None = None
+    added_machines: Sequence[tuple[str, str]] = ()
+    kept_machine_counts: Sequence[tuple[str, int]] = ()
+    link_rates: Sequence[tuple[str, int]] = ()
     weights: Sequence[tuple[str, int]] = ()
     parameters: Sequence[tuple[str, str]] = ()
     replaced_keys: Sequence[tuple[str, str, NewKey]] = ()
@@ -65,6 +69,14 @@ def _get_common_weight(config: Config, newcomer: str) -> int:
     return weights.pop()
 
 
+def _list_link_changes(draft: Draft) -> Iterator[formats.Change]:
+    kept_counts = dict(draft.kept_machine_counts)
+    for member in dict.fromkeys([*kept_counts, *dict(draft.added_machines)]):
+        addresses = tuple(address for name, address in draft.added_machines if name == member)
+        yield formats.SetAggregatorMachines(member, kept_counts.get(member), addresses)
+    yield from (formats.SetLinkRate(name, link_mbit) for name, link_mbit in draft.link_rates)
+
+
 async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Change]:
     """Return the changes in an order in which each can rely on the earlier ones."""
     newcomers, weights = list(map(read_public_file, draft.public_files)), dict(draft.weights)
@@ -77,6 +89,10 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         else:
             changes.append(formats.AddAuditor(item))
     changes += [formats.SetState(name, "active") for name in draft.reinstated]
+    changes += _list_link_changes(draft)
+    if draft.aggregators is not None:
+        names = None if draft.aggregators == "members" else tuple(draft.aggregators.split(","))
+        changes.append(formats.ReplaceAggregators(names))
     if draft.added_aggregators or draft.removed_aggregators:
         changes.append(
             formats.SetAggregators(tuple(draft.added_aggregators), tuple(draft.removed_aggregators))

@@ -181,7 +181,7 @@ async def disable_submit_key(session: Session) -> int | None:
 
 
 async def set_address(session: Session, process: str, address: str) -> int:
-    """`process` is validator, aggregator or storage-N, with or without the member's name as a prefix."""
+    """`process` is that of a SetAddress, with or without the member's name as a prefix."""
     check_address(address)
     entry = await _read_own_entry(session)
     if process not in get_endpoints(entry):

@@ -18,6 +18,7 @@ from fedvault.formats.config import (
     Config,
     compute_default_min_updates,
     compute_majority,
+    compute_min_threshold,
     compute_quorum,
 )
 from fedvault.formats.encoding import Tag, decode, encode
@@ -82,6 +83,19 @@ def _scale_parameter(
     return None if scaled == value else scaled
 
 
+def _scale_aggregator_threshold(config: Config, result: Config) -> int | None:
+    """A default follows the count and the setting. Among named aggregators, a majority stays a majority."""
+    threshold, count = config.aggregator_threshold, len(result.aggregators)
+    old_default, default = (
+        (compute_min_threshold if item.members_aggregate else compute_majority)(len(item.aggregators))
+        for item in (config, result)
+    )
+    was_majority = threshold >= compute_majority(len(config.aggregators))
+    minimum = default if was_majority else compute_min_threshold(count)
+    scaled = default if threshold == old_default else max(min(threshold, count), minimum)
+    return None if scaled == threshold else scaled
+
+
 def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> list[formats.Change]:
     """Return `changes`, preceded by the thresholds that fit the resulting members and aggregators.
 
@@ -90,14 +104,8 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
     result = apply_changes(config, config, changes)
     voter_counts = len(config.voters), len(result.voters)
     trainer_counts = len(config.trainers), len(result.trainers)
-    aggregator_counts = len(config.aggregators), len(result.aggregators)
     parameters = formats.SetParameters(
-        aggregator_threshold=_scale_parameter(
-            config.aggregator_threshold,
-            *aggregator_counts,
-            compute_majority,
-            compute_majority(aggregator_counts[1]),
-        ),
+        aggregator_threshold=_scale_aggregator_threshold(config, result),
         governance_threshold=_scale_parameter(
             config.governance_threshold, *voter_counts, compute_quorum, compute_majority(voter_counts[1])
         ),

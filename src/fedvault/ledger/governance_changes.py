@@ -8,7 +8,16 @@ from msgspec.structs import asdict, replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Document, Endpoint, Member, StorageNode
+from fedvault.formats.config import (
+    MAX_AGGREGATOR_MACHINES,
+    MEMBER_ROLES,
+    Auditor,
+    Config,
+    Document,
+    Endpoint,
+    Member,
+    StorageNode,
+)
 
 Organization: TypeAlias = Member | Auditor
 D = TypeVar("D", bound=Document)
@@ -74,6 +83,17 @@ def _edit_endpoint(member: Organization, process: str, **fields: object) -> Memb
     return replace(member, storage_nodes=tuple(nodes))
 
 
+def _set_address(organization: Organization, process: str, address: str) -> Member:
+    if isinstance(organization, Member) and (aggregator := organization.aggregator):
+        addresses = dict(
+            zip(list(organization.aggregator_machines)[1:], aggregator.other_addresses, strict=True)
+        )
+        if (name := f"{organization.name}-{process}") in addresses:
+            other_addresses = tuple((addresses | {name: address}).values())
+            return replace(organization, aggregator=replace(aggregator, other_addresses=other_addresses))
+    return _edit_endpoint(organization, process, address=address)
+
+
 def _set_key(organization: Organization, key_name: str, public_key: bytes | None) -> Organization:
     keys = get_public_keys(organization)
     if key_name not in keys:
@@ -102,7 +122,7 @@ def _apply_edit(organization: Organization, edit: formats.Edit, node_ids: Iterat
     if isinstance(edit, formats.SetKey):
         return _set_key(organization, edit.key_name, edit.public_key)
     if isinstance(edit, formats.SetAddress):
-        return _edit_endpoint(organization, edit.process, address=edit.address)
+        return _set_address(organization, edit.process, edit.address)
     if not isinstance(organization, Member) or organization.state == "removed":
         raise RefusedError(f"{organization.name!r} is not a member, so it cannot add a process")
     if isinstance(edit, formats.RegisterAggregator):
@@ -146,10 +166,15 @@ def _drain_nodes(member: Member) -> Member:
     return replace(member, storage_nodes=tuple(nodes))
 
 
-def _set_roles(config: Config, change: formats.SetRoles) -> Config:
-    member = config.members_by_name.get(change.member)
+def _get_member(config: Config, name: str) -> Member:
+    member = config.members_by_name.get(name)
     if member is None or member.state == "removed":
-        raise RefusedError(f"{change.member!r} is not a member", "not_found")
+        raise RefusedError(f"{name!r} is not a member", "not_found")
+    return member
+
+
+def _set_roles(config: Config, change: formats.SetRoles) -> Config:
+    member = _get_member(config, change.member)
     for role in change.added:
         if role in member.roles:
             raise InvalidInputError(f"{member.name!r} already has the {role} role")
@@ -174,6 +199,10 @@ def _set_state(config: Config, change: formats.SetState) -> Config:
 
 
 def _set_aggregators(config: Config, change: formats.SetAggregators) -> Config:
+    if config.members_aggregate:
+        raise InvalidInputError(
+            'aggregators is "members", so none is added or removed alone; pass a whole list as --aggregators'
+        )
     for name in change.removed:
         if name not in config.aggregators:
             raise InvalidInputError(f"{name!r} is not an aggregator")
@@ -185,6 +214,31 @@ def _set_aggregators(config: Config, change: formats.SetAggregators) -> Config:
             raise InvalidInputError(f"{name!r} has not registered an aggregator")
         names.append(name)
     return replace(config, aggregators=tuple(names))
+
+
+def _replace_aggregators(config: Config, change: formats.ReplaceAggregators) -> Config:
+    if change.names is None:
+        return replace(config, members_aggregate=True)
+    cleared = replace(config, members_aggregate=False, aggregators=())
+    return _set_aggregators(cleared, formats.SetAggregators(added=change.names))
+
+
+def _set_aggregator_machines(config: Config, change: formats.SetAggregatorMachines) -> Config:
+    member = _get_member(config, change.member)
+    if member.aggregator is None:
+        raise InvalidInputError(f"{member.name!r} has not registered an aggregator")
+    machine_count = len(member.aggregator_machines)
+    if (kept_count := change.kept_count or machine_count) > machine_count:
+        raise InvalidInputError(
+            f"{member.name!r} has {machine_count} machine(s), so it cannot keep {kept_count}"
+        )
+    if kept_count + len(change.added) > MAX_AGGREGATOR_MACHINES:
+        raise InvalidInputError(
+            f"{member.name!r} would have over {MAX_AGGREGATOR_MACHINES} aggregator machines"
+        )
+    addresses = (*member.aggregator.other_addresses[: kept_count - 1], *change.added)
+    aggregator = replace(member.aggregator, other_addresses=addresses)
+    return put_organization(config, replace(member, aggregator=aggregator))
 
 
 def _replace_fields(document: D, change: formats.SetParameters) -> D:
@@ -208,6 +262,12 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
             return _set_aggregators(config, change)
         case formats.SetRoles():
             return _set_roles(config, change)
+        case formats.ReplaceAggregators():
+            return _replace_aggregators(config, change)
+        case formats.SetAggregatorMachines():
+            return _set_aggregator_machines(config, change)
+        case formats.SetLinkRate(name, link_mbit):
+            return put_organization(config, replace(_get_member(config, name), link_mbit=link_mbit))
         case formats.SetWeight():
             if change.member not in config.members_by_name:
                 raise RefusedError(f"{change.member!r} is not a member", "not_found")
@@ -228,6 +288,8 @@ def apply_changes(config: Config, round_config: Config, changes: Iterable[format
     for change in changes:
         if isinstance(change, formats.ConfigChange):
             config = _apply_change(config, change, node_ids)
+    if config.members_aggregate and config.aggregators != config.aggregator_candidates:
+        config = replace(config, aggregators=config.aggregator_candidates)
     if config.version > 1 and round_code not in (config.storage.code, *config.earlier_codes):
         config = replace(config, earlier_codes=(*config.earlier_codes, round_code))
     return config

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Member
+from fedvault.formats.config import Aggregator, Member
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, encode
 from fedvault.formats.signatures import SigningKey, is_signature_valid
 from fedvault.ledger.governance_changes import Organization
@@ -34,6 +34,16 @@ def _check_possession(organization: str, key_name: str, public_key: bytes, proof
         )
 
 
+def _check_machine_count(organization: Organization, aggregator: Aggregator) -> None:
+    """This also binds an aggregator that is not appointed, because a proposal to appoint it may be open."""
+    current = organization.aggregator if isinstance(organization, Member) else None
+    if len(aggregator.endpoints) != (expected := len(current.endpoints) if current else 1):
+        raise InvalidInputError(
+            f"the aggregator has {len(aggregator.endpoints)} machine(s), expected {expected}: "
+            "only a proposal changes their number"
+        )
+
+
 def check_own_edits(organization: Organization, edits: Sequence[formats.Edit]) -> None:
     """Signing keys are distinct, so one that is registered without a proof could block its real owner."""
     name = organization.name
@@ -52,6 +62,7 @@ def check_own_edits(organization: Organization, edits: Sequence[formats.Edit]) -
                 _check_possession(name, f"storage-{index}", endpoint.public_key, proof)
             case formats.RegisterAggregator(aggregator, proof):
                 _check_possession(name, "aggregator", aggregator.endpoint.public_key, proof)
+                _check_machine_count(organization, aggregator)
             case formats.RegisterValidator(endpoint, proof):
                 _check_possession(name, "validator", endpoint.public_key, proof)
 

@@ -52,13 +52,15 @@ class _Routes:
     def __init__(self, observer: Observer) -> None:
         self._observer, self._overviews = observer, OverviewSource(observer)
 
-    async def _check_servers(self, key_name: str | None, accepted_states: Collection[str]) -> HttpResponse:
+    async def _check_servers(self, short_name: str | None, accepted_states: Collection[str]) -> HttpResponse:
         probes = await self._observer.probe_own_servers()
         states = {
-            item.server.key_name: item.state for item in probes if key_name in (None, item.server.key_name)
+            item.server.short_name: item.state
+            for item in probes
+            if short_name in (None, item.server.short_name)
         }
-        if key_name and not states:
-            raise RefusedError(f"this member has no server {key_name}", "not_found")
+        if short_name and not states:
+            raise RefusedError(f"this member has no server {short_name}", "not_found")
         is_accepted = all(state in accepted_states for state in states.values())
         status = HTTPStatus.OK if is_accepted else HTTPStatus.SERVICE_UNAVAILABLE
         return HttpResponse(json.dumps(states).encode(), "application/json", status)

@@ -24,7 +24,8 @@ class ServerEntry:
     endpoint: Endpoint
 
     @property
-    def key_name(self) -> str:
+    def short_name(self) -> str:
+        """The ROLE of `fedvault serve`."""
         return self.name.removeprefix(f"{self.member}-")
 
 
@@ -54,8 +55,8 @@ def list_servers(config: Config) -> list[ServerEntry]:
         ]
         if validator := config.validator_endpoints.get(member.name):
             entries.insert(0, (f"{member.name}-validator", "validator", validator))
-        if aggregator := config.active_aggregators.get(member.name):
-            entries.append((f"{member.name}-aggregator", "aggregator", aggregator.endpoint))
+        if member.name in config.active_aggregators:
+            entries += [(name, "aggregator", item) for name, item in member.aggregator_machines.items()]
         servers += [
             ServerEntry(name, role, member.name, member.region, endpoint) for name, role, endpoint in entries
         ]

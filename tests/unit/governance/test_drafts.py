@@ -48,6 +48,38 @@ def test_suspensions_never_let_a_model_have_one_of_several_members_as_its_only_i
         assert config.rounds.min_updates == expected
 
 
+@pytest.mark.parametrize(
+    ("old_count", "threshold", "new_count", "expected"),
+    [
+        (3, 2, None, 3),
+        (7, 4, None, 3),
+        (7, 5, None, 5),
+        (None, 3, 7, 4),
+        (None, 3, 3, 2),
+        (6, 3, 7, 3),
+        (3, 3, 7, 4),
+    ],
+)
+def test_aggregator_threshold_follows_a_switch_between_names_and_members(
+    old_count, threshold, new_count, expected
+):
+    old, new = (
+        formats.ReplaceAggregators(count and tuple(CONFIG.trainers)[:count])
+        for count in (old_count, new_count)
+    )
+    config = replace(apply_changes(CONFIG, CONFIG, [old]), aggregator_threshold=threshold)
+    assert (
+        apply_changes(config, config, add_threshold_changes(config, [new])).aggregator_threshold == expected
+    )
+
+
+def test_new_member_shows_its_link_rate_and_every_aggregator_machine():
+    member = create_member(7)
+    member = replace(member, link_mbit=200, aggregator=replace(member.aggregator, other_addresses=("a:1",)))
+    expected = ["aggregator machine member-07-aggregator-1 at a:1", "link_mbit = 200"]
+    assert describe_change(formats.AddMember(member))[-2:] == expected
+
+
 def test_explicit_parameter_replaces_the_derived_one():
     changes = [REMOVAL, formats.SetParameters(min_updates=5)]
     assert add_threshold_changes(CONFIG, changes) == changes
@@ -107,6 +139,16 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
             "add storage",
             "remove trainer",
         ],
+        formats.ReplaceAggregators(None): [
+            "replace the aggregators, which read updates in plaintext",
+            "appoint every present and future trainer that runs servers",
+        ],
+        formats.SetAggregatorMachines("north", 2, ("a:1",)): [
+            "change the aggregator machines of north",
+            "keep only the first 2",
+            "add a:1",
+        ],
+        formats.SetLinkRate("north", 200): ["set the link_mbit of north to 200"],
         formats.SetWeight("north", 2): ["set the weight of north to 2"],
         formats.SetParameters(close_early=False): ["set close_early = False"],
         formats.RotateGroupKey("models"): ["rotate the models key"],

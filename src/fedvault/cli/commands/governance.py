@@ -73,6 +73,7 @@ def governance() -> None:
     epilog=format_examples(
         "governance propose --add east-public.json --weight east 5200 --reason 'East joins'",
         "governance propose --remove-aggregator north --add-aggregator east --reason 'North is down'",
+        "governance propose --aggregators members --link-mbit west 200 --reason 'Shorter rounds'",
         "governance propose --revoke 412 west --rollback 411 --reason 'Poisoned update'",
         "governance propose --set rule trimmed_mean --set deadline_seconds 900 --reason 'Review'",
     )
@@ -84,6 +85,26 @@ def governance() -> None:
 @click.option("--remove", "removed", metavar="NAME", multiple=True, help="Remove it permanently.")
 @click.option("--add-aggregator", "added_aggregators", metavar="MEMBER", multiple=True)
 @click.option("--remove-aggregator", "removed_aggregators", metavar="MEMBER", multiple=True)
+@click.option("--aggregators", metavar="members|NAME,...", help="Replace all the aggregators.")
+@click.option(
+    "--add-machine",
+    "added_machines",
+    type=(str, str),
+    metavar="MEMBER HOST:PORT",
+    multiple=True,
+    help="Add a machine to the member's aggregator.",
+)
+@click.option(
+    "--keep-machines",
+    "kept_machine_counts",
+    type=(str, click.IntRange(1)),
+    metavar="MEMBER COUNT",
+    multiple=True,
+    help="Remove all but the first COUNT machines of the member's aggregator.",
+)
+@click.option(
+    "--link-mbit", "link_rates", type=(str, click.IntRange(1)), metavar="MEMBER RATE", multiple=True
+)
 @click.option("--weight", "weights", type=(str, int), metavar="MEMBER WEIGHT", multiple=True)
 @click.option(
     "--set",
@@ -212,7 +233,7 @@ def add_node(
 @click.argument("address")
 @client_options()
 def change_address(process: str, address: str, home: Path, timeout: float) -> None:
-    """Change the address of your validator, aggregator or storage-N. It needs no approval."""
+    """Change the address of your validator, storage-N or aggregator[-N]. It needs no approval."""
     from fedvault.governance.own_keys import set_address
 
     ledger_index = run_operation(home, timeout, lambda session: set_address(session, process, address))
