@@ -5,6 +5,7 @@ from functools import cache
 from blake3 import blake3
 from msgspec.structs import replace
 
+from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats import config as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, Receipt, ReceiptClaim, list_holders
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
@@ -12,7 +13,9 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.round_records import (
+    AbsenceRecord,
     CloseRecord,
+    DecisionRecord,
     ModelRecord,
     Revocation,
     RevocationRecord,
@@ -123,8 +126,12 @@ class Consortium:
         )
 
     def sign_as_aggregators(self, snapshot, tag, value, members=None):
+        """`members` are by default the threshold of the first committee."""
         config = snapshot.config
-        members = sorted(config.aggregators[: config.aggregator_threshold]) if members is None else members
+        if members is None:
+            committee = plan_partitions(self.genesis, config)[0].organizations
+            signers = [name for name in config.aggregators if name in committee]
+            members = sorted(signers[: config.aggregator_threshold])
         keys = {name: config.members_by_name[name].aggregator.endpoint.public_key for name in members}
         return tuple(MemberSignature(name, self.sign(keys[name], tag, value)) for name in members)
 
@@ -203,6 +210,15 @@ class Consortium:
             blob = self.create_blob(snapshot, MODEL_MEMBER, fingerprint)
             model = StoredModel(fingerprint, blob, config.get_group_key("models").generation)
         return Manifest(round_state.number, parent, config.rule, inputs, excluded, model)
+
+    def create_decision(self, snapshot, manifest=None, signers=None):
+        decision = replace(manifest or self.create_manifest(snapshot), model=None)
+        return DecisionRecord(decision, self.sign_as_aggregators(snapshot, Tag.DECISION, decision, signers))
+
+    def create_absence(self, snapshot, member, signers=None):
+        epoch, round_number = snapshot.state.epoch, snapshot.state.round.number
+        keys, value = snapshot.config.validator_keys, (epoch, round_number, member)
+        return AbsenceRecord(round_number, member, self.sign_quorum(keys, Tag.ABSENCE, value, signers))
 
     def create_model(self, snapshot, manifest=None):
         manifest = manifest or self.create_manifest(snapshot)

@@ -1,97 +1,226 @@
 """Behaviors of faulty aggregators, for `faulty_servers`."""
 
 import asyncio
-from contextlib import ExitStack, nullcontext
+import logging
+from itertools import product
+from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedvault.coordination import jobs
+from fedvault.coordination.coordinator import Coordinator
+from fedvault.formats.aggregator_requests import InputMeasurement, SignedManifest
 from fedvault.formats.blobs import Receipt
+from fedvault.formats.encoding import Tag
+from fedvault.formats.model_requests import PullModelShard
 from fedvault.formats.state import RoundState
-from fedvault.network.pool import ConnectionPool
-from fedvault.services.aggregator import loader, publication
-from fedvault.services.aggregator.accumulator import Accumulator
-from fedvault.services.aggregator.attestations import Attestations
-from fedvault.services.aggregator.messages import AggregatorHeartbeat
-from fedvault.services.aggregator.publication import Publisher
-from fedvault.services.aggregator.standby_policy import StandbyPolicy
+from fedvault.formats.statements import MemberSignature
+from fedvault.remote.shard_reader import ShardReader
+from fedvault.services.aggregator import round_runner
+from fedvault.services.aggregator.distribution import ModelServer
+from fedvault.services.aggregator.round_runner import RoundRunner
+from fedvault.services.aggregator.workspace import ModelSlice, Workspace
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 
-def _record_attestations():
-    @wrap_method(Attestations, "share")
-    def share(original, *arguments):
-        record_fault()
-        return original(*arguments)
+def _forge_reports(forge):
+    """Send `forge(coordinator, report, sign)` in place of each report, or nothing if that is None."""
+    arguments = capture_arguments(Coordinator, "__init__")
+
+    def sign(tag, value):
+        return arguments["key"].sign(tag, arguments["genesis"].consortium_id, value)
+
+    @wrap_method(Coordinator, "poll")
+    def poll(original, coordinator, now):
+        effects = original(coordinator, now)
+        forged = [(machine, forge(coordinator, report, sign)) for machine, report in effects.reports]
+        if forged != effects.reports:
+            record_fault()
+        return effects._replace(reports=[(machine, report) for machine, report in forged if report])
+
+
+def _replace_in_partitions(report, **changes):
+    return replace(report, partitions=tuple(replace(item, **changes) for item in report.partitions))
 
 
 def attest_wrong_model():
-    _record_attestations()
-    accumulator_arguments = capture_arguments(Accumulator, "__init__")
+    """Flip a bit in every slice, and attest and serve the result."""
 
-    @wrap_method(Accumulator, "write_model")
-    async def write_model(original, accumulator, outcome, updates, offset):
-        await original(accumulator, outcome, updates, offset)
-        workers = accumulator_arguments["workers"]
-        workers.memory[offset + workers.model_layout.length - 4] ^= 1
+    @wrap_method(Workspace, "encode_slice")
+    def encode_slice(original, workspace, cipher, index, elements):
+        elements = elements.copy()
+        elements.view("<u4")[-1] ^= 1
+        return original(workspace, cipher, index, elements)
+
+    @_forge_reports
+    def record_attestation(coordinator, report, sign):
+        if any(item.attestation for item in report.partitions):
+            record_fault()
+        return report
+
+
+def attest_wrong_manifest():
+    """Attest the right partitions, and a manifest with another fingerprint."""
+
+    @_forge_reports
+    def forge(coordinator, report, sign):
+        if report.signed_manifest is None or report.signed_manifest.manifest.model is None:
+            return report
+        manifest = report.signed_manifest.manifest
+        manifest = replace(manifest, model=replace(manifest.model, fingerprint=bytes(32)))
+        return replace(report, signed_manifest=SignedManifest(manifest, sign(Tag.ATTESTATION, manifest)))
+
+    round_runner.certify_model = lambda *arguments: asyncio.Event().wait()
+
+
+def _attest_own_decision(coordinator, report, sign):
+    if not coordinator.view.is_closed or (decision := coordinator.board.derive_decision()) is None:
+        return report
+    return replace(report, signed_manifest=SignedManifest(decision, sign(Tag.ATTESTATION, decision)))
 
 
 def omit_input():
-    _record_attestations()
+    _forge_reports(_attest_own_decision)
     wrap_method(RoundState, "get_input_set")(lambda original, state: original(state)[:3])
 
 
 def include_revoked_input():
-    _record_attestations()
-    RoundState.get_input_set = lambda state: sorted(state.updates, key=lambda entry: entry.member)
+    """Sign and attest an outcome with the revoked inputs, which no correct aggregator measures."""
+
+    @_forge_reports
+    def forge(coordinator, report, sign):
+        view, decision = coordinator.view, coordinator.board.derive_decision()
+        if not (view.is_closed and decision and decision.inputs):
+            return report
+        revoked = [
+            replace(decision.inputs[0], member=entry.member, fingerprint=entry.fingerprint)
+            for entry in view.round.updates
+            if entry not in view.round.get_input_set()
+        ]
+        if not revoked:
+            return report
+        decision = replace(decision, inputs=(*decision.inputs, *revoked))
+        return replace(
+            report,
+            decision_signature=sign(Tag.DECISION, decision),
+            signed_manifest=SignedManifest(decision, sign(Tag.ATTESTATION, decision)),
+        )
+
+    round_runner.certify_model = lambda *arguments: asyncio.Event().wait()
 
 
-def stay_busy():
-    """Report work for ever, and attest nothing."""
-    Publisher.publish = lambda *arguments: asyncio.sleep(0)
-    unfinished_jobs = ExitStack()
+def report_wrong_measurements():
+    """Report that the first input is invalid, and that each other one has a huge norm."""
 
-    @wrap_method(StandbyPolicy, "report_busy")
-    def report_busy(original, standby_policy):
-        unfinished_jobs.enter_context(original(standby_policy))
-        return nullcontext()
+    @_forge_reports
+    def forge(coordinator, report, sign):
+        measurements = {
+            member: InputMeasurement(None, (10.0**index,)) if index else InputMeasurement("non_finite")
+            for index, member in enumerate(coordinator.view.members)
+        }
+        return _replace_in_partitions(report, measurements=measurements)
 
-    @wrap_method(ConnectionPool, "notify")
-    def record_heartbeat(original, pool, endpoint, message):
-        if message == AggregatorHeartbeat(True):
-            record_fault()
-        return original(pool, endpoint, message)
+
+def report_unreadable_inputs():
+    @_forge_reports
+    def forge(coordinator, report, sign):
+        members = coordinator.view.members
+        unreadable = {member: sign(Tag.EXCLUSION, (report.round_number, member)) for member in members}
+        return _replace_in_partitions(report, unreadable=unreadable)
+
+
+def _skip_jobs(*job_types):
+    @wrap_method(RoundRunner, "run_job")
+    def run_job(original, runner, job):
+        return asyncio.Event().wait() if isinstance(job, job_types) else original(runner, job)
+
+
+def stay_silent():
+    """Answer every probe as ready, and report nothing."""
+    _skip_jobs(jobs.SubmitRecord, jobs.CertifyModel)
+    _forge_reports(lambda *arguments: None)
+
+
+def stop_after_measuring():
+    """Report the right measurements, so that the standbys leave the work to this machine, and no more."""
+    _skip_jobs(jobs.ComputePartition, jobs.SubmitRecord, jobs.CertifyModel)
+    _forge_reports(lambda _, report, sign: replace(report, decision_signature=None, signed_manifest=None))
+
+
+def corrupt_chunks():
+    """Attest the right model, and serve other bytes."""
+
+    @wrap_method(RoundRunner, "list_published_slices")
+    def list_published_slices(original, runner):
+        return {
+            index: ModelSlice(item.elements, item.slice_hash, memoryview(bytes(len(item.chunks))), item.row)
+            for index, item in original(runner).items()
+        }
+
+    for name in ("read_slice", "read_shard"):
+        wrap_method(ModelServer, name)(lambda original, *arguments: record_fault() or original(*arguments))
+
+
+async def _stall(*arguments):
+    record_fault()
+    await asyncio.Event().wait()
+
+
+def stall_chunks():
+    """Attest the right model, and answer no request for it."""
+    ModelServer.read_table = ModelServer.read_slice = ModelServer.read_shard = _stall
+
+
+def stall_publication():
+    """Attest the right model, and ask no holder to store it."""
+    round_runner.certify_model = _stall
+
+
+def abuse_permits():
+    """Ask every node to pull every shard: first with an invalid permit, then with a valid one."""
+
+    async def request_pull(context, table, endpoint, shard_index, signed_index):
+        value = (table.attested.manifest.round_number, signed_index, endpoint.public_key)
+        permit = MemberSignature(context.home.name, context.sign(Tag.SHARD_PERMIT, value))
+        await context.pool.call(endpoint, PullModelShard(table, shard_index, permit), Receipt)
+
+    async def certify_model(context, storage, table):
+        record_fault()
+        shard_count, nodes = storage.code.shard_count, context.ledger.head.config.nodes.values()
+        for offset in (shard_count, 0):
+            calls = [
+                request_pull(context, table, node.endpoint, index, index + offset)
+                for node, index in product(nodes, range(shard_count))
+            ]
+            await asyncio.gather(*calls, return_exceptions=True)
+
+    round_runner.certify_model = certify_model
 
 
 def lose_storage_links(closed_address):
     """Reads reach no storage node directly. Nothing listens at `closed_address`."""
 
-    @wrap_method(loader, "get_endpoints")
-    def get_endpoints(original, *arguments):
+    @wrap_method(ShardReader, "list_sources")
+    def list_sources(original, *arguments):
         record_fault()
-        return tuple(replace(endpoint, address=closed_address) for endpoint in original(*arguments))
+        sources = original(*arguments)
+        return [source._replace(peer=replace(source.peer, address=closed_address)) for source in sources]
 
 
-def _answer_store_requests(answer):
-    def handle_store_request(publisher, request):
-        record_fault()
-        return answer()
+def hold_jobs(directory):
+    """Log each finished job. A job starts only while `directory` has no file with the name of its class."""
 
-    Publisher.handle_store_request = handle_store_request
-
-
-def ignore_store_requests():
-    _answer_store_requests(asyncio.Event().wait)
-
-
-def forge_receipts():
-    _answer_store_requests(lambda: asyncio.sleep(0, Receipt(0, bytes(64))))
+    @wrap_method(RoundRunner, "run_job")
+    async def run_job(original, runner, job):
+        path = Path(directory, type(job).__name__)
+        if path.exists():
+            record_fault()
+        while path.exists():
+            await asyncio.sleep(0.05)
+        await original(runner, job)
+        logging.getLogger("fedvault.faults").info("finished job %s", path.name)
 
 
-def stall_publication():
-    """Attest the right model, and report an upload that never ends."""
-
-    async def certify_blob(*arguments):
-        record_fault()
-        await asyncio.Event().wait()
-
-    publication.certify_blob = certify_blob
+def count_finished_jobs(cluster, name, job_type):
+    """Return how many jobs of `job_type` the process has finished under `hold_jobs`."""
+    return cluster.read_log(name).count(f"finished job {job_type.__name__}")

@@ -5,37 +5,44 @@ from msgspec.structs import replace
 
 from fedvault.adapters.reader import build_payload
 from fedvault.formats import requests
-from fedvault.formats.blobs import Blob, BlobHeader, list_holders
+from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.statements import Statement, sign_statement
-from fedvault.remote.shard_writer import Upload, send_shard
-from fedvault.shards.codec import encode_stripes
-from fedvault.shards.geometry import HASH_BYTES, Geometry
+from fedvault.remote.shard_writer import Upload
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.codec import encode_payload
+from fedvault.shards.fingerprints import combine_slice_hashes, hash_slices, read_payload_shape
+from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root, hash_chunk
 from fedvault.shards.keys import wrap_content_key
 from tests.cluster.harness import TIMEOUT
 
 
 class CraftedUpdate:
-    """A valid update of `tensors` in the open round, until a method or the test changes it."""
+    """A valid update of `tensors` in the open round, until a method or the test changes it.
 
-    def __init__(self, cluster, member, tensors):
+    `change_payload` gets the payload as a bytearray, before it is hashed.
+    """
+
+    def __init__(self, cluster, member, tensors, change_payload=lambda payload: None):
         self.cluster, self.client, self.tensors = cluster, cluster.get_client(member), tensors
         self.consortium_id = cluster.genesis.consortium_id
         head = self.client.run(self.client.session.ledger.read_barrier(), TIMEOUT)
         self.config, round_state = head.round_config, head.state.round
-        payload = build_payload(tensors, cluster.genesis.spec, skip_checks=True)
-        self.header = header = BlobHeader(round_state.number, member, len(payload), self.config.storage.code)
+        payload = bytearray(build_payload(tensors, cluster.genesis.spec, skip_checks=True))
+        shape = read_payload_shape(payload)
+        change_payload(payload)
+        self.header = header = BlobHeader(round_state.number, member, shape, self.config.storage.code)
         geometry, group_key = Geometry(header), self.config.get_group_key("updates")
         self.content_key = blake3(payload, derive_key_context="test").digest()
         self.shards = [memoryview(bytearray(geometry.shard_bytes)) for _ in range(geometry.shard_count)]
-        self.table = encode_stripes(
-            self.consortium_id, header, self.content_key, payload, geometry.stripes, self.shards
-        )
+        cipher = BlobCipher(self.consortium_id, header, self.content_key)
+        slice_hashes = hash_slices(shape, payload)
+        self.table = encode_payload(cipher, payload, slice_hashes, self.shards)
         self.statement = Statement(
             self._create_blob(),
-            blake3(payload).digest(),
+            combine_slice_hashes(shape, slice_hashes),
             round_state.parent.fingerprint,
             cluster.genesis.spec_digest,
             group_key.generation,
@@ -49,9 +56,14 @@ class CraftedUpdate:
         self.statement = replace(self.statement, **changes)
 
     def set_shards(self, shards):
-        """Commit to `shards` of one stripe, whatever they hold."""
-        self.shards, self.table = shards, b"".join(map(hash_chunk, shards))
-        assert len(self.table) == len(shards) * HASH_BYTES == Geometry(self.header).table_bytes
+        """Commit to `shards`, whatever they hold. The table keeps its sealed slice hashes."""
+        geometry = Geometry(self.header)
+        rows = [
+            b"".join(hash_chunk(geometry.get_chunk(shard, stripe)) for shard in shards)
+            + geometry.get_sealed_hash(self.table, stripe)
+            for stripe in geometry.stripes
+        ]
+        self.shards, self.table = shards, b"".join(rows)
         self.change_statement(blob=self._create_blob())
 
     def sign_statement(self, signer=None, consortium_id=None, holders=None):
@@ -62,19 +74,20 @@ class CraftedUpdate:
         """Return the receipts."""
         session, signed = self.client.session, signed or self.sign_statement()
 
-        async def send(endpoint, index):
+        async def send(node, index):
             request = requests.StoreShard(signed, index, self.table)
-            return await send_shard(session.pool, endpoint, request, self.shards[index])
+            return await session.pool.call(node.endpoint, request, Receipt, body=self.shards[index])
 
         storage = self.config.storage
-        upload = Upload(self.consortium_id, self.statement.blob, storage, session.reader.health, send)
+        upload = Upload(self.consortium_id, self.statement.blob, storage, session.uploads, send)
         return self.client.run(upload.complete(self.config), TIMEOUT)
 
     def announce(self, holders):
         """Return once every aggregator has handled the announcement."""
         request = requests.AnnounceUpdate(self.statement, tuple(holders))
         for aggregator in self.config.active_aggregators.values():
-            self.client.run(self.client.session.pool.call(aggregator.endpoint, request, None), TIMEOUT)
+            for endpoint in aggregator.endpoints:
+                self.client.run(self.client.session.pool.call(endpoint, request, None), TIMEOUT)
 
     def create_record(self, **forgery):
         receipts = self.upload_shards()

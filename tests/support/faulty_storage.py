@@ -5,12 +5,13 @@ import errno
 import os
 from pathlib import Path
 
+from fedvault.services.storage.mirror import Mirror
+
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.blobs import Receipt
 from fedvault.network.server import Reply, Server
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import uploads as uploads_module
-from fedvault.services.storage.mirror import Mirror
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repairer_election import RepairerElection
