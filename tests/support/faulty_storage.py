@@ -14,6 +14,7 @@ from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import uploads as uploads_module
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.relay import Relay
 from fedvault.services.storage.repairer_election import RepairerElection
 from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.uploads import Uploads
@@ -33,16 +34,28 @@ def _replace_replies(create_reply):
         return create_reply(reply.value, chunks)
 
 
+def _flip_last_bit(data):
+    return data and data[:-1] + bytes([data[-1] ^ 1])
+
+
 def send_wrong_bytes():
-    _replace_replies(lambda table, chunks: Reply(table, chunks[:-1] + bytes([chunks[-1] ^ 1])))
+    _replace_replies(lambda table, chunks: Reply(table, _flip_last_bit(chunks)))
 
 
-def mirror_wrong_bytes():
-    @wrap_method(Mirror, "read_piece")
-    async def read_piece(original, mirror, peer, message):
-        reply = await original(mirror, peer, message)
+def relay_wrong_bytes():
+    @wrap_method(Relay, "read_slice")
+    async def read_slice(original, *arguments):
+        reply = await original(*arguments)
         record_fault()
-        return Reply(reply.value, bytes(reply.body)[::-1])
+        return Reply(reply.value, _flip_last_bit(bytes(reply.body)))
+
+
+def stall_relay():
+    async def read_slice(*arguments):
+        record_fault()
+        await asyncio.Future()
+
+    Relay.read_slice = read_slice
 
 
 def rebuild_wrong_bytes():
