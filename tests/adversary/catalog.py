@@ -2,11 +2,12 @@
 
 from typing import get_args
 
+from fedvault.services.aggregator.messages import AggregatorRequest
+
 from fedvault.consensus.messages import Message
 from fedvault.formats.records import Record
 from fedvault.formats.requests import GetStatus
 from fedvault.formats.storage_requests import StorageRequest
-from fedvault.services.aggregator.messages import AggregatorRequest
 from fedvault.services.validator.service import ClientRequest
 
 # A record travels in a SubmitRecord, and a consensus message in an Envelope.

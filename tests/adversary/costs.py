@@ -3,13 +3,14 @@
 import re
 from pathlib import Path
 
+from fedvault.services.aggregator.relay import MAX_RELAYS_PER_PEER
+
 from fedvault.consensus import settings
 from fedvault.formats.blocks import MAX_BLOCK_BYTES
 from fedvault.formats.sizes import divide_rounding_up
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 from fedvault.network.limits import DECODED_SIZE_FACTOR, DEFAULT_LIMITS, MAX_MESSAGE_BYTES
 from fedvault.remote.shard_reader import WINDOW_BYTES
-from fedvault.services.aggregator.relay import MAX_RELAYS_PER_PEER
 from fedvault.services.storage import reads, uploads
 from fedvault.services.storage.shard_files import compute_file_size
 

@@ -4,6 +4,7 @@ from collections import defaultdict, deque
 
 import numpy as np
 from blake3 import blake3
+from fedvault.services.aggregator.messages import ConfirmGroupKey, RelayShard
 from msgspec.structs import replace
 
 from fedvault.adapters.reader import build_payload
@@ -18,7 +19,6 @@ from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
 from fedvault.ledger.restarts import create_restart_record
-from fedvault.services.aggregator.messages import ConfirmGroupKey, RelayShard
 from fedvault.shards import keys
 from fedvault.shards.codec import encode_stripes
 from fedvault.shards.geometry import Geometry

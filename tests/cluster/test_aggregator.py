@@ -5,9 +5,9 @@ import signal
 from pathlib import Path
 
 import pytest
+from fedvault.services.aggregator.worker_pool import MIN_BYTES_PER_WORKER
 
 from fedvault import RefusedError
-from fedvault.services.aggregator.worker_pool import MIN_BYTES_PER_WORKER
 from tests.cluster.harness import TIMEOUT, wait_until, write_small_layout
 from tests.support.faulty_aggregators import lose_storage_links
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound

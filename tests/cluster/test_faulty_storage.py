@@ -1,9 +1,9 @@
 """As many storage nodes are faulty as the code tolerates: 4 of 12, with 8+4 shards of two stripes."""
 
 import pytest
+from fedvault.remote.hedging import NodeHealth
 
 from fedvault import Client, IntegrityError
-from fedvault.remote.hedging import NodeHealth
 from tests.cluster.harness import TIMEOUT, write_small_layout
 from tests.support import faulty_storage as behaviors
 from tests.support.faulty_rounds import ControlledRound, flatten_tensors

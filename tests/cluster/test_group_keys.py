@@ -3,6 +3,7 @@
 import secrets
 
 import pytest
+from fedvault.services.aggregator.messages import ConfirmGroupKey
 from msgspec.structs import replace
 
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
@@ -15,7 +16,6 @@ from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.keyring import Keyring
-from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import build_group_key, wrap_group_secret
 from tests.cluster.governance_support import (
     complete_key_rotation,

@@ -1,14 +1,14 @@
 """Members read a new model through the storage nodes of their region, and depend on none of them."""
 
 import pytest
+from fedvault.remote.hedging import NodeHealth
+from fedvault.remote.mirrors import assign_pieces
 
 from fedvault.client import blob_reads
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.storage_requests import ReadMirror
 from fedvault.remote import shard_reader
-from fedvault.remote.hedging import NodeHealth
-from fedvault.remote.mirrors import assign_pieces
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT
 from tests.support import faulty_storage

@@ -1,5 +1,6 @@
 """What one member's server keys can fetch from other storage nodes, and store on them."""
 
+from fedvault.services.aggregator.messages import RelayShard
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
@@ -18,7 +19,6 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.loop import run_event_loop
 from fedvault.runtime.tasks import gather_all
-from fedvault.services.aggregator.messages import RelayShard
 from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.geometry import Geometry
 from tests.cluster.governance_support import execute_proposal, read_head

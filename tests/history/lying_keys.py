@@ -4,6 +4,7 @@ import asyncio
 import random
 from contextlib import asynccontextmanager
 
+from fedvault.services.aggregator.messages import ConfirmGroupKey
 from msgspec.structs import replace
 
 from fedvault.client import storage_admin
@@ -20,7 +21,6 @@ from fedvault.governance import own_keys, proposals
 from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.readers import list_reader_keys, list_readers
 from fedvault.network.pool import ConnectionPool
-from fedvault.services.aggregator.messages import ConfirmGroupKey
 from fedvault.shards.keys import build_group_key
 
 LIE_TIMEOUT_SECONDS = 3.0

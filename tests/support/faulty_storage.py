@@ -5,8 +5,6 @@ import errno
 import os
 from pathlib import Path
 
-from fedvault.services.storage.mirror import Mirror
-
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.blobs import Receipt
 from fedvault.network.server import Reply, Server

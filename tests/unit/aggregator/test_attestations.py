@@ -2,10 +2,10 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-
-from fedvault.formats.statements import Manifest
 from fedvault.services.aggregator.attestations import Attestations
 from fedvault.services.aggregator.messages import ShareAttestation
+
+from fedvault.formats.statements import Manifest
 
 
 @pytest.mark.parametrize("step_count", range(4))

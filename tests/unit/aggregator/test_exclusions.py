@@ -5,9 +5,9 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
-
 from fedvault.services.aggregator.exclusions import Exclusions
 from fedvault.services.aggregator.messages import ReportUnreadable
+
 from tests.support.consortium import Consortium
 
 

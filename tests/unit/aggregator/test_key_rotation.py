@@ -4,10 +4,11 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+from fedvault.services.aggregator.messages import ConfirmGroupKey
+
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.aggregator.key_rotation import confirm_group_key
-from fedvault.services.aggregator.messages import ConfirmGroupKey
 from tests.support.consortium import create_genesis
 from tests.unit.network.support import run_async
 

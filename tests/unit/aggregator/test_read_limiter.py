@@ -1,9 +1,9 @@
 import asyncio
 
 import pytest
+from fedvault.services.aggregator.read_limiter import ReadLimiter
 
 from fedvault.services.aggregator import read_limiter
-from fedvault.services.aggregator.read_limiter import ReadLimiter
 
 
 async def count_concurrent_reads(limiter, read_count):

@@ -4,9 +4,9 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from fedvault.services.aggregator.messages import AggregatorHeartbeat
 
 from fedvault.services.aggregator import standby_policy
-from fedvault.services.aggregator.messages import AggregatorHeartbeat
 
 NAMES = ["a", "b", "c", "d", "e"]
 LATE_SECONDS = standby_policy.REPORT_TIMEOUT_SECONDS + 0.01

@@ -2,13 +2,14 @@
 
 import asyncio
 
+from fedvault.remote.hedging import NodeHealth
+
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.ledger.authorization import check_receipts
 from fedvault.ledger.placement import rank_nodes
 from fedvault.remote.certification import certify_blob
-from fedvault.remote.hedging import NodeHealth
 from fedvault.remote.shard_writer import Upload
 from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation

@@ -3,11 +3,12 @@
 import asyncio
 from collections import Counter
 
+from fedvault.remote.hedging import HedgeTimer
+
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.remote import shard_reader
-from fedvault.remote.hedging import HedgeTimer
 from fedvault.runtime.buffers import BufferPool
 
 BLOB = Blob(BlobHeader(1, MODEL_MEMBER, 1000, Code(10, 4)), bytes(32))

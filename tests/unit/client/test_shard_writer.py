@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 import pytest
+from fedvault.remote.hedging import NodeHealth
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
@@ -12,7 +13,6 @@ from fedvault.formats.encoding import Tag
 from fedvault.ledger.authorization import check_receipts
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.remote import shard_writer
-from fedvault.remote.hedging import NodeHealth
 from fedvault.remote.shard_writer import Upload
 from tests.support.consortium import Consortium
 

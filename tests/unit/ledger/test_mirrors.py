@@ -1,9 +1,9 @@
 from collections import Counter
 
 import pytest
+from fedvault.remote.mirrors import READ_WINDOW_BYTES, assign_pieces
 
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code
-from fedvault.remote.mirrors import READ_WINDOW_BYTES, assign_pieces
 from fedvault.shards.geometry import Geometry
 from tests.support.consortium import Consortium
 

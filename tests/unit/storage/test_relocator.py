@@ -3,10 +3,11 @@
 import asyncio
 from types import SimpleNamespace
 
+from fedvault.remote.hedging import NodeHealth
+
 from fedvault.formats.blobs import Code
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import Relocation
-from fedvault.remote.hedging import NodeHealth
 from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.relocations import Relocator
