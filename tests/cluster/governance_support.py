@@ -70,7 +70,9 @@ def read_shard(cluster, organization, key_name, round_number, member):
 
 def execute_proposal(cluster, *options):
     """The first active members that `options` do not name propose and approve, until it is executed."""
-    proposer, *approvers = sorted(read_head(cluster).config.active_members, key=lambda name: name in options)
+    config = read_head(cluster).config
+    proposer, *approvers = sorted(config.voters, key=lambda name: name in options)
+    approvers += [name for name in config.trainers if name not in config.voters]
     status = cluster.run_cli("governance", "propose", *options, "--reason", "test", home=proposer)
     while status["state"] == "open":
         status = cluster.run_cli("governance", "approve", status["number"], home=approvers.pop(0))

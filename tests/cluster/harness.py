@@ -175,7 +175,10 @@ def run_cluster(
     """
     if isinstance(members, int):
         members = [{"name": f"member-{index:02}"} for index in range(members)]
-    members = [{"storage_nodes": storage_nodes} | member for member in members]
+    members = [
+        {"storage_nodes": storage_nodes if "storage" in member.get("roles", ["storage"]) else 0} | member
+        for member in members
+    ]
     converted = convert_settings({"members": members, **settings})
     spec, payload = load_layout(layout) if layout else create_spec(model)
     port_count = count_ports(converted)

@@ -1,6 +1,7 @@
 """The steps from public files to a genesis that every member has checked and signed."""
 
 import secrets
+from collections import Counter
 from collections.abc import Sequence
 from itertools import count
 from pathlib import Path
@@ -60,6 +61,7 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
         member = registered[entry.name]
         for key, value, expected in (
             ("region", entry.region, member.region),
+            ("roles", list(entry.member_roles), list(member.roles)),
             ("storage_nodes", entry.storage_nodes, len(member.storage_nodes)),
             ("aggregator_machines", entry.aggregator_machines, len(member.aggregator_machines)),
         ):
@@ -93,19 +95,21 @@ def assemble_draft(
     )
     members_aggregate = aggregation.aggregators == "members"
     compute_threshold = formats.compute_min_threshold if members_aggregate else formats.compute_majority
+    role_counts = Counter(role for member in members for role in member.roles)
     config = Config(
         members=members,
         auditors=tuple(auditors),
         aggregators=aggregators,
         aggregator_threshold=aggregation.threshold or compute_threshold(len(aggregators)),
-        governance_threshold=settings.governance.threshold or formats.compute_quorum(len(members)),
+        governance_threshold=settings.governance.threshold
+        or formats.compute_quorum(role_counts["validator"]),
         rule=aggregation.rule,
         update_readers=settings.update_readers,
         rounds=formats.RoundParameters(
             float(rounds.deadline_seconds),
             rounds.close_early,
             float(_apply_default(rounds.grace_seconds, rounds.deadline_seconds / 20)),
-            rounds.min_updates or formats.compute_default_min_updates(len(members)),
+            rounds.min_updates or formats.compute_default_min_updates(role_counts["trainer"]),
             rounds.key_rotation_rounds,
         ),
         storage=choose_storage(members, settings.storage),
@@ -194,6 +198,12 @@ def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:
         raise IntegrityError("the adapter spec in the genesis differs from model 0's dtype or config")
 
 
+def sign_genesis(genesis: Genesis, home: Home) -> Approval:
+    """Sign without the checks of `approve_genesis`: only for a caller that has created all of `genesis`."""
+    signature = home.load_signing_key("admin").sign(Tag.GENESIS_APPROVAL, genesis.consortium_id, None)
+    return Approval(genesis.consortium_id, home.name, signature)
+
+
 def approve_genesis(genesis: Genesis, home: Home) -> Approval:
     """Check everything in `genesis` that needs this home's keys, and sign it. See also `check_model`."""
     check_config(genesis.config)
@@ -201,8 +211,7 @@ def approve_genesis(genesis: Genesis, home: Home) -> Approval:
     if not isinstance(entry, Member):
         raise InvalidInputError(f"{home.name} is an auditor; only members approve the genesis")
     _check_group_keys(genesis.config, entry, home)
-    signature = home.load_signing_key("admin").sign(Tag.GENESIS_APPROVAL, genesis.consortium_id, None)
-    return Approval(genesis.consortium_id, home.name, signature)
+    return sign_genesis(genesis, home)
 
 
 def check_approvals(genesis_file: GenesisFile) -> None:
@@ -252,8 +261,10 @@ def install_genesis(
     check_approvals(genesis_file)
     entry = _check_own_entry(genesis, home)
     _check_group_keys(genesis.config, entry, home)
-    if isinstance(entry, Member) != (validator_directory is not None):
-        raise InvalidInputError("expected a validator data directory for a member, and none for an auditor")
+    if (home.name in genesis.config.validator_endpoints) != (validator_directory is not None):
+        raise InvalidInputError(
+            "expected a validator data directory for a member with the validator role, and none for others"
+        )
     if home.name in genesis.config.aggregators:
         if model is None:
             raise InvalidInputError(f"{home.name} runs an aggregator, so it needs model 0: pass --model")

@@ -26,18 +26,39 @@ def _group_by_region(members: Sequence[Member]) -> list[list[Member]]:
     return list(regions.values())
 
 
-def choose_aggregators(settings: ConsortiumSettings, candidate_regions: Mapping[str, str]) -> tuple[str, ...]:
-    """Return the aggregators' names. `candidate_regions` has the region of each member that can be one.
-
-    The default is 5 names, or 3 below 10 members, taking one candidate from each region in turn.
-    """
-    if (requested := settings.aggregation.aggregators) is not None:
-        return tuple(candidate_regions if requested == "members" else requested)
+def _spread_aggregators(candidate_regions: Mapping[str, str]) -> tuple[str, ...]:
+    """Return 5 names, or 3 below 10 candidates, taking one candidate from each region in turn."""
     regions: dict[str, list[str]] = {}
     for name, region in candidate_regions.items():
         regions.setdefault(region, []).append(name)
     names = [name for row in zip_longest(*regions.values()) for name in row if name]
-    return tuple(names[: 5 if len(settings.members) >= 10 else 3])
+    return tuple(names[: 5 if len(names) >= 10 else 3])
+
+
+def choose_aggregators(settings: ConsortiumSettings, candidate_regions: Mapping[str, str]) -> tuple[str, ...]:
+    """Return the aggregators' names. `candidate_regions` has the region of each member that can be one.
+
+    Raise InvalidInputError if `aggregation.aggregators` contradicts a member's `roles`.
+    """
+    candidates = [
+        entry
+        for entry in settings.members
+        if entry.name in candidate_regions and entry.allows_role("aggregator")
+    ]
+    if (names := settings.aggregation.aggregators) is None:
+        return tuple(entry.name for entry in settings.members if "aggregator" in (entry.roles or ())) or (
+            _spread_aggregators({entry.name: candidate_regions[entry.name] for entry in candidates})
+        )
+    if isinstance(names, str):
+        trainers = (entry for entry in candidates if entry.allows_role("trainer"))
+        names = tuple(entry.name for entry in trainers if entry.member_roles != ("trainer",))
+    for index, entry in enumerate(settings.members):
+        if entry.roles and ("aggregator" in entry.roles) != (entry.name in names):
+            raise InvalidInputError(
+                f"members[{index}].roles is {list(entry.roles)}, but aggregation.aggregators "
+                f"{'includes' if entry.name in names else 'does not include'} {entry.name!r}"
+            )
+    return names
 
 
 def _count_slots_after_failure(
@@ -167,7 +188,7 @@ def _estimate_fullest_node_share(genesis: Genesis, sample_count: int = 2000) -> 
 def compute_tolerances(genesis: Genesis) -> Tolerances:
     config, storage = genesis.config, genesis.config.storage
     parity = storage.code.parity_shards
-    blobs_per_year = (len(config.members) + 1) * SECONDS_PER_YEAR / config.rounds.deadline_seconds
+    blobs_per_year = (len(config.trainers) + 1) * SECONDS_PER_YEAR / config.rounds.deadline_seconds
     shard_bytes = math.ceil(genesis.update_length / storage.code.data_shards)
     return Tolerances(
         validator_failures=compute_fault_limit(len(config.validators)),

@@ -13,7 +13,9 @@ from fedvault.formats.blobs import MAX_SHARD_COUNT
 from fedvault.formats.config import (
     DEFAULT_KEY_ROTATION_ROUNDS,
     MAX_AGGREGATOR_MACHINES,
+    MEMBER_ROLES,
     Document,
+    MemberRole,
     Positive,
     Rule,
     Seconds,
@@ -23,6 +25,8 @@ from fedvault.ledger.config_rules import check_name, check_unique
 
 MAX_SETTINGS_BYTES = 2**20
 MAX_STORAGE_NODE_COUNT = 256
+
+ROLE_NAMES = (*MEMBER_ROLES, "aggregator")
 
 _ShardCount = Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT // 2)]
 _UpdateReaders = Literal["auditors", "members"]
@@ -61,6 +65,16 @@ class MemberSettings(Document, frozen=True):
     storage_nodes: Annotated[int, Meta(ge=0, le=MAX_STORAGE_NODE_COUNT)] | None = None
     link_mbit: Positive | None = None
     aggregator_machines: Annotated[int, Meta(ge=1, le=MAX_AGGREGATOR_MACHINES)] | None = None
+    roles: tuple[Name, ...] | None = None
+
+    def allows_role(self, role: str) -> bool:
+        """Without `roles`, a member has each of MEMBER_ROLES, and can be named as an aggregator."""
+        return self.roles is None or role in self.roles
+
+    @property
+    def member_roles(self) -> tuple[MemberRole, ...]:
+        """The value of `Member.roles`."""
+        return tuple(filter(self.allows_role, MEMBER_ROLES))
 
 
 class ConsortiumSettings(Document, frozen=True):
@@ -80,6 +94,7 @@ _TABLE_TYPES: dict[str, type[Document]] = {
     "governance": GovernanceSettings,
     "members": MemberSettings,
 }
+_ROLES_BY_KEY = {"weight": "trainer", "storage_nodes": "storage", "aggregator_machines": "aggregator"}
 _CHOICES = {"update_readers": get_args(_UpdateReaders), "aggregation.rule": get_args(Rule)}
 
 
@@ -104,6 +119,17 @@ def _check_table(table: dict[str, Any], table_type: type[Document], prefix: str)
                     _check_table(item, _TABLE_TYPES[key], f"{key}[{index}].")
 
 
+def _check_roles(member: MemberSettings, prefix: str) -> None:
+    roles = member.roles
+    if roles is not None and not 0 < len(roles) == len(set(roles).intersection(ROLE_NAMES)):
+        raise InvalidInputError(
+            f"{prefix}roles is {list(roles)}, expected one or more of {', '.join(ROLE_NAMES)}, each once"
+        )
+    for key, role in _ROLES_BY_KEY.items():
+        if getattr(member, key) and not member.allows_role(role):
+            raise InvalidInputError(f"{prefix}{key} is set, expected {role} in {prefix}roles")
+
+
 def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     """Raise InvalidInputError, naming the key and the expected value, for a mistake in `table`."""
     _check_table(table, ConsortiumSettings, "")
@@ -116,8 +142,11 @@ def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     for key, name in names.items():
         check_name(name, key)
     check_unique("value", ((f"{key} ({name!r})", name.lower()) for key, name in names.items()))
-    unweighted = [member.name for member in settings.members if member.weight is None]
-    if 0 < len(unweighted) < len(settings.members):
+    for index, member in enumerate(settings.members):
+        _check_roles(member, f"members[{index}].")
+    trainers = [member for member in settings.members if member.allows_role("trainer")]
+    unweighted = [member.name for member in trainers if member.weight is None]
+    if 0 < len(unweighted) < len(trainers):
         raise InvalidInputError(
             f"members.weight is missing for {', '.join(unweighted)}, expected it for all members or for none"
         )

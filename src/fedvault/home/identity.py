@@ -7,7 +7,16 @@ from tempfile import TemporaryDirectory
 from typing import Literal
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.config import Aggregator, Auditor, Document, Endpoint, Member, StorageNode
+from fedvault.formats.config import (
+    MEMBER_ROLES,
+    Aggregator,
+    Auditor,
+    Document,
+    Endpoint,
+    Member,
+    MemberRole,
+    StorageNode,
+)
 from fedvault.formats.encoding import ZERO_DIGEST, Name, Signature, Tag
 from fedvault.formats.signatures import SigningKey, is_signature_valid
 from fedvault.home.directory import IDENTITY_FILE_NAME, Home, HomeIdentity, read_json_file, write_json_file
@@ -92,15 +101,20 @@ def create_member_home(
     directory: Path,
     name: str,
     region: str,
-    validator_address: str,
-    aggregator_address: str,
+    validator_address: str | None,
+    aggregator_address: str | None,
     storage_addresses: Sequence[str],
     other_aggregator_addresses: Sequence[str] = (),
+    roles: tuple[MemberRole, ...] = MEMBER_ROLES,
 ) -> Member:
-    """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty."""
+    """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty.
+
+    A server without an address gets no keys.
+    """
     check_name(name)
     for address in (validator_address, aggregator_address, *storage_addresses, *other_aggregator_addresses):
-        check_address(address)
+        if address is not None:
+            check_address(address)
     with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
         write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "member"))
         home = Home(staged)
@@ -116,7 +130,7 @@ def create_member_home(
             submit_key=_create_signing_key(home, "submit"),
             client_key=_create_signing_key(home, "client"),
             decryption_key=_create_decryption_key(home, "decryption"),
-            validator=create_endpoint("validator", validator_address),
+            validator=create_endpoint("validator", validator_address) if validator_address else None,
             storage_nodes=tuple(
                 StorageNode(index, f"{name}-storage-{index}", create_endpoint(f"storage-{index}", address))
                 for index, address in enumerate(storage_addresses)
@@ -125,7 +139,10 @@ def create_member_home(
                 create_endpoint("aggregator", aggregator_address),
                 _create_decryption_key(home, "aggregator-decryption"),
                 tuple(other_aggregator_addresses),
-            ),
+            )
+            if aggregator_address
+            else None,
+            roles=roles,
         )
         write_public_file(home, member)
     return member

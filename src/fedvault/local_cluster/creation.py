@@ -1,16 +1,17 @@
 """Founding of a local cluster: one caller takes every organization's steps."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from itertools import count
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.config import Member
+from fedvault.formats.config import MEMBER_ROLES, Member
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.spec import AdapterSpec
 from fedvault.founding import ceremony
-from fedvault.founding.settings import ConsortiumSettings, MemberSettings
-from fedvault.home.directory import Home, write_json_file
+from fedvault.founding.settings import ROLE_NAMES, ConsortiumSettings, MemberSettings
+from fedvault.home.directory import GENESIS_FILE_NAME, Home, write_json_file
 from fedvault.home.identity import create_auditor_home, create_member_home, populate_directory
 from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
 from fedvault.local_cluster.directory import CLUSTER_FILE_NAME, ClusterDirectory, Process
@@ -20,16 +21,24 @@ REGION_COUNT = 6
 DEFAULT_STORAGE_NODE_COUNT = 4
 
 
-def create_default_settings(member_count: int) -> ConsortiumSettings:
-    return ConsortiumSettings(tuple(MemberSettings(f"member-{index:02}") for index in range(member_count)))
+def create_default_settings(member_count: int, trainer_count: int = 0) -> ConsortiumSettings:
+    """Return `member_count` members with every role, then others that only train, up to `trainer_count`."""
+    members = (
+        MemberSettings(f"member-{index:02}", roles=None if index < member_count else ("trainer",))
+        for index in range(max(member_count, trainer_count))
+    )
+    return ConsortiumSettings(tuple(members))
 
 
 def _count_storage_nodes(member: MemberSettings) -> int:
+    if not member.allows_role("storage"):
+        return 0
     return DEFAULT_STORAGE_NODE_COUNT if member.storage_nodes is None else member.storage_nodes
 
 
 def _count_member_ports(member: MemberSettings) -> int:
-    return 1 + (member.aggregator_machines or 1) + _count_storage_nodes(member)
+    machine_count = (member.aggregator_machines or 1) if member.allows_role("aggregator") else 0
+    return member.allows_role("validator") + machine_count + _count_storage_nodes(member)
 
 
 def assign_regions(settings: ConsortiumSettings) -> dict[str, str]:
@@ -41,7 +50,7 @@ def assign_regions(settings: ConsortiumSettings) -> dict[str, str]:
 
 
 def count_ports(settings: ConsortiumSettings) -> int:
-    """Every member has ports for a validator, its aggregator's machines and its storage nodes."""
+    """Return the number of servers that the members' roles allow, each of which has a port."""
     port_count = sum(map(_count_member_ports, settings.members))
     if len(settings.members) < MIN_VALIDATOR_COUNT:
         raise InvalidInputError(
@@ -62,17 +71,21 @@ def create_local_member(
     base_port: int,
     host: str = HOST,
     aggregator_hosts: Sequence[str] = (),
+    roles: Collection[str] = ROLE_NAMES,
 ) -> Member:
     """Create the home of a member with one port for each process, from `base_port`.
 
     Its aggregator has a machine on each of `aggregator_hosts`, and by default one on `host`.
     """
     first_host, *other_hosts = aggregator_hosts or [host]
-    hosts = [host, first_host, *[host] * storage_node_count, *other_hosts]
-    validator, aggregator, *others = [f"{item}:{port}" for port, item in enumerate(hosts, base_port)]
-    nodes, machines = others[:storage_node_count], others[storage_node_count:]
+    ports = count(base_port)
+    validator = f"{host}:{next(ports)}" if "validator" in roles else None
+    aggregator = f"{first_host}:{next(ports)}" if "aggregator" in roles else None
+    nodes = [f"{host}:{next(ports)}" for _ in range(storage_node_count)]
+    machines = [f"{other_host}:{next(ports)}" for other_host in other_hosts]
+    member_roles = tuple(role for role in MEMBER_ROLES if role in roles)
     return create_member_home(
-        cluster.get_member_home(name), name, region, validator, aggregator, nodes, machines
+        cluster.get_member_home(name), name, region, validator, aggregator, nodes, machines, member_roles
     )
 
 
@@ -121,6 +134,7 @@ def create_cluster(
                     port,
                     host,
                     (aggregator_hosts or {}).get(entry.name) or [host] * (entry.aggregator_machines or 1),
+                    entry.roles or ROLE_NAMES,
                 )
             )
             port += _count_member_ports(entry)
@@ -128,14 +142,18 @@ def create_cluster(
         draft = ceremony.assemble_draft([*members, auditor], settings, spec, model)
         genesis = ceremony.add_group_keys(draft, Home(cluster.auditor_home))
         homes = [Home(cluster.get_member_home(member.name)) for member in members]
-        approvals = [ceremony.approve_genesis(genesis, home) for home in homes]
+        approvals = [ceremony.sign_genesis(genesis, home) for home in homes]
         genesis_file = ceremony.merge_approvals(genesis, approvals)
         write_json_file(cluster.genesis_path, genesis_file)
         ceremony.install_genesis(genesis_file, Home(cluster.auditor_home), None, None)
         processes = []
         for member, home in zip(members, homes, strict=True):
-            validator_directory = cluster.get_data_directory(f"{member.name}-validator")
-            ceremony.install_genesis(genesis_file, home, model, validator_directory)
+            if member.validator or member.aggregator:
+                path = cluster.get_data_directory(f"{member.name}-validator") if member.validator else None
+                ceremony.install_genesis(genesis_file, home, model, path)
+            else:
+                # An installation checks every member's wrapped secret, which would take quadratic time.
+                write_json_file(home.directory / GENESIS_FILE_NAME, genesis_file)
             processes += list_processes(member, is_aggregator=member.name in genesis.config.aggregators)
         for process in processes:
             if process.autostart:

@@ -20,12 +20,12 @@ def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_
     """Raise UnavailableError, with both figures, unless the run fits on this machine."""
     config, code, length = genesis.config, genesis.config.storage.code, genesis.update_length
     machine_count = sum(len(item.endpoints) for item in config.active_aggregators.values())
-    server_count = len(config.members) + len(config.nodes) + machine_count
+    server_count = len(config.validators) + len(config.nodes) + machine_count
     # Every aggregator of a slice's committee keeps that slice of each update.
     committee_size = min(len(config.aggregators), 2 * config.aggregator_threshold - 1)
     aggregator_payloads = committee_size * len(config.trainers) + machine_count * AGGREGATOR_MEMORY_PAYLOADS
     # A model is float32, so it counts as two updates of a 16-bit spec.
-    round_payloads = len(config.members) + (1 if genesis.spec.dtype == "float32" else 2)
+    round_payloads = len(config.trainers) + (1 if genesis.spec.dtype == "float32" else 2)
     stored_bytes = (round_count * round_payloads + 2) * length * code.shard_count / code.data_shards
     bundle_bytes = (round_payloads + 2) * length
     disk_bytes = 1.05 * (stored_bytes + bundle_bytes) + server_count * SERVER_DISK_BYTES

@@ -37,10 +37,14 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
         "bench --members 7 --arrivals burst --rounds 5 --json",
         "bench --network equal --arrivals uneven",
         "bench --network equal --arrivals burst --aggregators members",
+        "bench --network equal --trainers 300 --aggregators members",
         "bench --network uneven --declare-links --seed 2 --mtu 1500 --loss-percent 0.1 --traffic plain",
     )
 )
 @click.option("--members", type=click.IntRange(4, 1000), help=f"Default: {DEFAULT_MEMBER_COUNT}.")
+@click.option(
+    "--trainers", type=click.IntRange(4, 1000), help="Add members that only train, up to this total."
+)
 @click.option("--config", type=INPUT_FILE, help="A TOML file with the members and parameters.")
 @click.option("--aggregators", metavar="members|NAME,...", help="Override the members that aggregate.")
 @click.option(
@@ -107,6 +111,7 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
 @json_option
 def bench(
     members: int | None,
+    trainers: int | None,
     config: Path | None,
     aggregators: str | None,
     aggregator_machines: int | None,
@@ -138,9 +143,14 @@ def bench(
 
     if members and config:
         raise click.UsageError("expected at most one of --members and --config")
+    member_count = members or DEFAULT_MEMBER_COUNT
+    if trainers and (config or trainers < member_count):
+        raise click.UsageError(
+            f"expected --trainers without --config, and at least --members, {member_count}"
+        )
     if network is None and (declare_links or (mtu, loss_percent, seed) != (None, None, None)):
         raise click.UsageError("--mtu, --loss-percent, --seed and --declare-links need --network")
-    settings = read_settings(config) if config else create_default_settings(members or DEFAULT_MEMBER_COUNT)
+    settings = read_settings(config) if config else create_default_settings(member_count, trainers or 0)
     settings = override_aggregators(settings, aggregators, aggregator_machines)
     profile = (
         None if network is None else load_profile(network, mtu=mtu, loss_percent=loss_percent, seed=seed)

@@ -19,7 +19,7 @@ class SimulatedAuditor:
         self._auditor_index, self._timeout = auditor_index, timeout
         self._client = Client(home)
         self._client.get_round(timeout=timeout)
-        self._members = [member.name for member in self._client.home.genesis.config.members]
+        self._members = list(self._client.home.genesis.config.trainers)
         self._executor = ThreadPoolExecutor(1 + MAX_CONCURRENT_READS)
         self._stopped = threading.Event()
 

@@ -28,7 +28,7 @@ def fetch_checked_model(auditor: Client, parent: Model, traffic: Traffic, timeou
     Raises IntegrityError unless it is the clipped mean of every member's update under `traffic`, except
     those whose revocation committed before the close.
     """
-    round_number, members = parent.next_round, auditor.home.genesis.config.members
+    round_number, members = parent.next_round, list(auditor.home.genesis.config.trainers.values())
     norm_factors = traffic.draw_norm_factors(len(members))
     revoking_members = [members[index].name for index in traffic.draw_revocations(len(members), round_number)]
     model = auditor.get_model(round_number, timeout=timeout)

@@ -1,15 +1,20 @@
 """One member of a benchmark: a long-lived client that submits generated updates at given times."""
 
 import time
+from collections.abc import Sequence
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from blake3 import blake3
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.client.api import Client
 from fedvault.local_cluster.bench.traffic import Schedule
+from fedvault.local_cluster.emulation.namespaces import set_namespace
 from fedvault.local_cluster.synthetic import generate_update
+from fedvault.runtime.host_resources import raise_descriptor_limit
 
 
 @dataclass(frozen=True)
@@ -65,3 +70,43 @@ class SimulatedMember:
             del self._stages[stage_count:]
         self._model = self._client.wait_for_model(round_number, self._timeout)
         return MemberTimes(submitted_at, saved_at, time.time(), self._stages)
+
+
+class MemberLocation(NamedTuple):
+    """A simulated member's home, and on a test network the namespace of its host."""
+
+    home: Path
+    member_index: int
+    namespace_path: Path | None
+
+
+class MemberGroup:
+    """The simulated members of one process, each with its own client. A list has one item per member."""
+
+    def __init__(self, locations: Sequence[MemberLocation], timeout: float) -> None:
+        raise_descriptor_limit()
+        self._members = []
+        for home, member_index, namespace_path in locations:
+            if namespace_path:
+                # The client's thread, which opens its sockets, inherits the namespace.
+                with open(namespace_path, "rb") as namespace:
+                    set_namespace(namespace.fileno())
+            self._members.append(SimulatedMember(home, member_index, timeout))
+        self._executor = ThreadPoolExecutor(len(locations))
+
+    def hash_models(self) -> list[str]:
+        return [member.hash_model() for member in self._members]
+
+    def prepare_updates(self, norm_factors: Sequence[float]) -> None:
+        for member, norm_factor in zip(self._members, norm_factors, strict=True):
+            member.prepare_update(norm_factor)
+
+    def run_round(self, start: float, schedules: Sequence[Schedule]) -> list[MemberTimes]:
+        """Raise the first error at once, because the other members wait for the failed one's update."""
+        futures = [
+            self._executor.submit(member.run_round, start, schedule)
+            for member, schedule in zip(self._members, schedules, strict=True)
+        ]
+        for future in wait(futures, return_when=FIRST_EXCEPTION).done:
+            future.result()
+        return [future.result() for future in futures]

@@ -4,11 +4,12 @@ import math
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import replace
 from functools import partial
 from itertools import chain
+from typing import TypeVar
 
 from blake3 import blake3
 
@@ -17,19 +18,29 @@ from fedvault.errors import IntegrityError
 from fedvault.local_cluster.bench import figures, usage
 from fedvault.local_cluster.bench.auditor import SimulatedAuditor
 from fedvault.local_cluster.bench.checks import fetch_checked_model
-from fedvault.local_cluster.bench.member import MemberTimes, SimulatedMember
+from fedvault.local_cluster.bench.member import MemberGroup, MemberLocation, MemberTimes
 from fedvault.local_cluster.bench.observers import LedgerObserver, LinkObserver, poll_in_background
 from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
 from fedvault.local_cluster.bench.workers import WorkerGroup
 from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
 from fedvault.local_cluster.emulation.network import Network
 
+T = TypeVar("T")
+
 START_DELAY_SECONDS = 0.1
+# More trainers share processes, because an interpreter takes more memory than a small update's client.
+MAX_MEMBER_PROCESSES = 100
 AUDIT_READS_PER_PROCESS_SECOND = 2.5
 
 
 def count_auditors(traffic: Traffic) -> int:
     return math.ceil(traffic.audit_reads_per_second / AUDIT_READS_PER_PROCESS_SECOND)
+
+
+def _split_by_process(items: Sequence[T]) -> list[Sequence[T]]:
+    """Split `items`, one for each trainer, into those of each member process."""
+    size = math.ceil(len(items) / MAX_MEMBER_PROCESSES)
+    return [items[start : start + size] for start in range(0, len(items), size)]
 
 
 class Benchmark:
@@ -50,35 +61,44 @@ class Benchmark:
         self.cluster, self.network, self.traffic, self._timeout = cluster, network, traffic, timeout
         self._client = stack.enter_context(Client(cluster.auditor_home))
         self.genesis = self._client.home.genesis
-        self._names = [member.name for member in self.genesis.config.members]
+        self._names = list(self.genesis.config.trainers)
+        groups = enumerate(_split_by_process(self._names))
+        self._process_indexes = {name: index for index, names in groups for name in names}
         self._member_stack, self._auditors = stack.enter_context(ExitStack()), WorkerGroup(stack)
         for index in range(count_auditors(traffic)):
             with self._enter_host(AUDITOR_NAME):
                 self._auditors.start_worker(partial(SimulatedAuditor, cluster.auditor_home, index, timeout))
         self.model = self._client.get_model(timeout=timeout)
         self.member_times: list[MemberTimes] = []
-        self.ledger = LedgerObserver(self._client, sorted(self._names, key=self._rank_validator))
+        validators = sorted(self.genesis.config.validator_endpoints, key=self._rank_validator)
+        self.ledger = LedgerObserver(self._client, validators)
         self.start_members()
         self._auditors.receive_results()
 
     def start_members(self) -> None:
-        """Start a new client process for each member, in place of any earlier one."""
+        """Start new client processes for the trainers, in place of any earlier ones."""
         self._member_stack.close()
         self._members = WorkerGroup(self._member_stack)
-        for index, name in enumerate(self._names):
-            with self._enter_host(name):
-                self._members.start_worker(
-                    partial(SimulatedMember, self.cluster.get_member_home(name), index, self._timeout)
-                )
+        network = self.network
+        locations = [
+            MemberLocation(
+                self.cluster.get_member_home(name),
+                index,
+                network.get_namespace_path(name) if network else None,
+            )
+            for index, name in enumerate(self._names)
+        ]
+        for group in _split_by_process(locations):
+            self._members.start_worker(partial(MemberGroup, group, self._timeout))
         self._members.receive_results()
         self._check_members()
 
     def get_member_pid(self, name: str) -> int:
-        return self._members.pids[self._names.index(name)]
+        return self._members.pids[self._process_indexes[name]]
 
     def list_finished_members(self) -> set[str]:
         """During a round, return the members that hold its model or have failed."""
-        return {name for index, name in enumerate(self._names) if self._members.has_result(index)}
+        return {name for name, index in self._process_indexes.items() if self._members.has_result(index)}
 
     @property
     def next_round(self) -> int:
@@ -93,7 +113,7 @@ class Benchmark:
         return name in self.genesis.config.aggregators, -rate_mbit
 
     def _check_members(self) -> None:
-        if set(self._members.call_all("hash_model")) != {blake3(self.model.payload).hexdigest()}:
+        if set(chain(*self._members.call_all("hash_models"))) != {blake3(self.model.payload).hexdigest()}:
             raise IntegrityError(
                 f"a member holds other bytes than the model of round {self.model.round_number}"
             )
@@ -127,7 +147,7 @@ class Benchmark:
         traffic = self.traffic if round_number > 1 else PLAIN_TRAFFIC
         norm_factors = traffic.draw_norm_factors(len(self._names))
         schedules = traffic.draw_schedules(len(self._names), spread_seconds, round_number)
-        self._members.send_calls("prepare_update", [(factor,) for factor in norm_factors])
+        self._members.send_calls("prepare_updates", [(group,) for group in _split_by_process(norm_factors)])
         self._members.receive_results()
         self.ledger.skip_committed(self._timeout)
         os.sync()
@@ -140,13 +160,13 @@ class Benchmark:
             usage.measure_cpu_seconds(processes) as cpu_seconds,
         ):
             start = time.time() + START_DELAY_SECONDS
-            self._members.send_calls("run_round", [(start, schedule) for schedule in schedules])
+            self._members.send_calls("run_round", [(start, group) for group in _split_by_process(schedules)])
             if audit_rate := traffic.audit_reads_per_second:
                 share = replace(traffic, audit_reads_per_second=audit_rate / len(self._auditors.pids))
                 self._auditors.call_all("start_reads", start, share, round_number - 1)
             if during_round:
                 during_round(start)
-            times = self.member_times = self._members.receive_results()
+            times = self.member_times = list(chain(*self._members.receive_results()))
         audit_seconds = list(chain(*self._auditors.call_all("stop_reads"))) if audit_rate else []
         link_use = links.summarize_use(*figures.get_boundaries(times)) if links else {}
 

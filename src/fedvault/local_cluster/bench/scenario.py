@@ -56,7 +56,7 @@ def _check_config(config: Config, traffic: Traffic) -> None:
         raise InvalidInputError(
             f"aggregation.rule is {config.rule!r}; the benchmark checks only clipped_mean"
         )
-    if traffic.revocation_count > (limit := len(config.members) - config.rounds.min_updates):
+    if traffic.revocation_count > (limit := len(config.trainers) - config.rounds.min_updates):
         raise InvalidInputError(
             f"--revocations is {traffic.revocation_count}, expected at most {limit}: "
             f"a model needs rounds.min_updates={config.rounds.min_updates} inputs"
@@ -88,7 +88,7 @@ def run_benchmark_cluster(
 
     Each member has a host of its own. With a profile, the calling thread leaves the machine's network.
     """
-    profile, scale, member_count = conditions.profile, conditions.scale, len(settings.members)
+    profile, scale = conditions.profile, conditions.scale
     if profile and conditions.declares_links:
         settings = declare_link_rates(settings, profile)
     topology = draw_consortium_topology(settings, profile or Profile(), scale)
@@ -105,7 +105,8 @@ def run_benchmark_cluster(
             path, settings, *load_layout(layout, scale), base_port, hosts, aggregator_hosts
         )
         _check_config(genesis.config, conditions.traffic)
-        check_resources(genesis, path, round_count + 1, member_count + 2 * count_auditors(conditions.traffic))
+        worker_count = len(genesis.config.trainers) + 2 * count_auditors(conditions.traffic)
+        check_resources(genesis, path, round_count + 1, worker_count)
         if profile:
             network = stack.enter_context(_connect_members(cluster, topology))
         control.start_processes(cluster, timeout=timeout)
@@ -160,6 +161,8 @@ def run_scenario(
                 )
         return {
             "members": len(settings.members),
+            "trainers": len(benchmark.genesis.config.trainers),
+            "validators": len(benchmark.genesis.config.validators),
             "update_bytes": benchmark.genesis.update_length,
             "model_bytes": len(benchmark.model.payload),
             "cores": count_usable_cores(),

@@ -1,0 +1,78 @@
+"""Running consortia whose organizations have only some of the roles."""
+
+import pytest
+
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import MODEL_MEMBER
+from tests.cluster.governance_support import read_shard
+from tests.cluster.harness import TIMEOUT, run_cli, run_cluster, write_small_layout
+
+TRAINERS = ["clinic-0", "clinic-1", "member-00", "member-01", "member-02"]
+MEMBERS = [
+    *({"name": name} for name in TRAINERS[2:]),
+    *({"name": name, "roles": ["trainer"]} for name in TRAINERS[:2]),
+    {"name": "notary", "roles": ["validator"]},
+    {"name": "archive", "roles": ["storage"]},
+    {"name": "neutral", "roles": ["aggregator"]},
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """A cluster after two rounds, which closed early. Its trainers may read every update."""
+    with run_cluster(
+        tmp_path_factory.mktemp("roles") / "cluster", MEMBERS, update_readers="members"
+    ) as value:
+        for _ in range(2):
+            value.run_round(TRAINERS)
+        yield value
+
+
+def test_trainer_without_servers_gets_the_model_of_a_neutral_aggregator(cluster):
+    assert cluster.list_names("aggregator") == ["neutral-aggregator"]
+    assert cluster.list_names(member="clinic-0") == []
+    model = cluster.get_client("clinic-0").wait_for_model(2, TIMEOUT)
+    assert [item.member for item in model.manifest.inputs] == TRAINERS
+
+
+def test_round_passes_its_audits(cluster, tmp_path):
+    assert cluster.run_cli("audit", "replay", "--round", 2)["matches"]
+    cluster.run_cli("audit", "export", "--round", 2, "--output", tmp_path / "bundle")
+    result = run_cli("audit", "verify", tmp_path / "bundle", "--genesis", cluster.genesis_path, "--json")
+    assert result.json["matches"]
+
+
+@pytest.mark.parametrize("name", ["notary", "archive", "neutral"])
+def test_member_that_does_not_train_reads_only_the_ledger(cluster, name):
+    client = cluster.get_client(name)
+    assert client.get_round().round_number == 3
+    with pytest.raises(RefusedError, match="lacks the trainer role"):
+        client.submit_update(cluster.create_update(name, 3), 3, timeout=TIMEOUT)
+    with pytest.raises(RefusedError, match="may not read"):
+        client.get_model(timeout=TIMEOUT)
+    with pytest.raises(RefusedError, match="may not read"):
+        client.get_update(2, "clinic-0", timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize("member", ["clinic-1", MODEL_MEMBER])
+def test_holders_serve_shards_only_to_the_client_keys_of_trainers(cluster, member):
+    read_shard(cluster, "clinic-0", "client", 2, member)
+    for name in ("notary", "archive", "neutral"):
+        with pytest.raises(RefusedError, match="may not read"):
+            read_shard(cluster, name, "client", 2, member)
+
+
+@pytest.mark.parametrize("name", ["clinic-0", "notary", "archive", "neutral"])
+def test_doctor_finds_no_error(cluster, name):
+    assert cluster.run_cli("doctor", "--timeout", TIMEOUT, home=name)["ok"]
+
+
+def test_storage_organization_scrubs_its_nodes(cluster):
+    assert "archive-storage-1" in str(cluster.run_cli("storage", "scrub", home="archive"))
+
+
+def test_benchmark_adds_trainers(tmp_path):
+    options = ["--members", 4, "--trainers", 7, "--rounds", 1, "--arrivals", "burst", "--json"]
+    paths = ["--layout", write_small_layout(tmp_path), "--directory", tmp_path / "cluster"]
+    report = run_cli("bench", *options, *paths).json
+    assert (report["validators"], len(report["rounds"][0]["saved_seconds"])) == (4, 7)
