@@ -3,69 +3,19 @@
 import json
 import re
 import shutil
-import subprocess
-import sys
-from contextlib import closing, contextmanager
-from http.client import HTTPConnection
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import pytest
-from prometheus_client.parser import text_string_to_metric_families
 
 from fedvault.doctor.checks import check_clocks
 from fedvault.errors import RefusedError
 from fedvault.formats.requests import Status
 from fedvault.remote.status_probes import Probe, ServerEntry
 from tests.cluster.harness import ADAPTERS, wait_until
+from tests.cluster.monitoring_support import fetch, fetch_metrics, run_doctor, run_monitor
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 MARKUP = """<img src=x onerror="alert(1)"><script>alert(2)</script>&amp;'"""
-
-
-@contextmanager
-def run_monitor(home):
-    command = [
-        sys.executable,
-        "-m",
-        "fedvault",
-        "monitor",
-        "--home",
-        home,
-        "--listen",
-        "127.0.0.1:0",
-        "--json",
-    ]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        try:
-            yield json.loads(process.stdout.readline())["url"]
-        finally:
-            process.terminate()
-    assert process.returncode == 0
-
-
-def fetch(url, path, method="GET", **headers):
-    with closing(HTTPConnection(urlsplit(url).netloc, timeout=60)) as connection:
-        connection.request(method, path, headers=headers)
-        response = connection.getresponse()
-        return response.status, response.read().decode()
-
-
-def fetch_metrics(url):
-    """Return the values by metric name and, for a server's metric, by (name, server)."""
-    return {
-        (sample.name, sample.labels["server"]) if "server" in sample.labels else sample.name: sample.value
-        for family in text_string_to_metric_families(fetch(url, "/metrics")[1])
-        for sample in family.samples
-    }
-
-
-def run_doctor(cluster, home, expected_status):
-    findings = cluster.run_cli("doctor", home=home, expected_status=expected_status)["findings"]
-    problems = [item for item in findings if item["level"] != "ok"]
-    assert all(item["fix"] for item in problems)
-    # The findings of the check `host` depend on the machine that runs the test.
-    return {(item["check"], item["level"]): item["message"] for item in problems if item["check"] != "host"}
 
 
 def test_metrics_health_and_doctor_follow_failures(cluster):
