@@ -3,8 +3,6 @@
 import shutil
 import threading
 
-from blake3 import blake3
-
 from fedvault.adapters.reader import build_payload
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.config import GROUPS
@@ -18,6 +16,7 @@ from fedvault.local_cluster.synthetic import generate_update
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import iterate_group_keys
+from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until
 
@@ -152,7 +151,7 @@ class Trainers:
                     is_active = client.home.name in read_head(self._cluster).config.active_members
                     if is_active or "may have been certified" not in str(error):
                         raise
-                    fingerprint = blake3(build_payload(update, spec)).hexdigest()
+                    fingerprint = compute_fingerprint(build_payload(update, spec)).hex()
                     self.unknown_outcomes.add((submitted_round, client.home.name, fingerprint))
                 except RefusedError as error:
                     if error.code != "round_closed" and self._is_admitted(client.home.name, submitted_round):

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedvault.adapters.reader import create_spec
+from fedvault.formats.blobs import SEGMENT_ELEMENTS
 from fedvault.founding.settings import convert_settings
 from fedvault.local_cluster import control
 from fedvault.local_cluster.creation import count_ports, create_cluster
@@ -53,6 +54,11 @@ def write_small_layout(directory, column_count=64):
     path = directory / "layout.json"
     path.write_text(json.dumps({"dtype": "float32", "tensors": tensors}))
     return path
+
+
+def write_sliced_layout(directory, slice_count):
+    """Write a --layout file whose payloads have `slice_count` slices, the last one partial."""
+    return write_small_layout(directory, slice_count * SEGMENT_ELEMENTS // 8 - 1001)
 
 
 def wait_until(predicate, timeout=TIMEOUT, interval=0.05):

@@ -3,10 +3,10 @@
 import secrets
 
 import pytest
-from fedvault.services.aggregator.messages import ConfirmGroupKey
 from msgspec.structs import replace
 
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
+from fedvault.formats.aggregator_requests import ConfirmGroupKey
 from fedvault.formats.config import DEFAULT_TASK, GROUPS, KeyId, WrappedSecret
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import KeyGenerationRecord, SecretShare

@@ -22,13 +22,12 @@ async def test_cancellation_at_the_end_of_a_round_is_not_lost(monkeypatch):
         return create_head(2)
 
     def create_runner(*arguments):
-        arguments[-1].create_task(asyncio.Event().wait())
-        return SimpleNamespace(handle_head=lambda head: None)
+        return SimpleNamespace(run=asyncio.Event().wait)
 
     monkeypatch.setattr(service, "RoundRunner", create_runner)
     ledger = SimpleNamespace(head=create_head(1), wait_for_head=fetch_head)
     aggregator = service.AggregatorService(SimpleNamespace(ledger=ledger))
-    task = asyncio.create_task(aggregator.run_round(None, {}))
+    task = asyncio.create_task(aggregator.run_round())
     await aggregator.wait_for_change()
     assert task.cancel()
     await asyncio.wait([task])

@@ -4,8 +4,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
-from fedvault.services.aggregator.messages import ConfirmGroupKey
-
+from fedvault.formats.aggregator_requests import ConfirmGroupKey
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.aggregator.key_rotation import confirm_group_key

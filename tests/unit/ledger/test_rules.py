@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.formats.blobs import Code, Receipt, ReceiptClaim
+from fedvault.formats.blobs import Code, PayloadShape, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
@@ -39,7 +39,8 @@ def create_exclusion(consortium, ledger, member, signers=None):
         ({}, {"round_number": 0}, "round_closed"),
         ({}, {"round_number": 2}, "round_not_open"),
         ({}, {"code": Code(1, 1)}, "invalid_input"),
-        ({}, {"length": 2**30}, "invalid_input"),
+        ({}, {"size": PayloadShape(128, 2**28, 4)}, "invalid_input"),
+        ({}, {"size": 192}, "invalid_input"),
     ],
 )
 def test_statement_must_match_the_round(consortium, ledger, statement_changes, header_changes, expected):
