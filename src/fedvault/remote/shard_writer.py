@@ -1,6 +1,7 @@
 """Uploads of a blob's shards to the best nodes within the caps, replacing those that fail or are slow."""
 
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -19,6 +20,8 @@ from fedvault.transfers.scheduler import Job, Source
 MAX_ADDED_SHARE = 0.15
 # Faster links are preferred among this many ranked nodes for each shard, which bounds their disk use.
 CANDIDATES_PER_SHARD = 2
+# With this many silent nodes and no receipt, later uploads avoid the whole region.
+MIN_SILENT_NODES = 2
 
 
 def _sort_candidates(config: Config, ranking: list[int], key: Callable[[int], int]) -> None:
@@ -118,6 +121,15 @@ class Upload:
                 return [max(sources, key=lambda source: self.transfers.pool.get_round_trip(source.peer))]
         return []
 
+    def _record_silent_regions(self, config: Config, node_ids: Iterable[int]) -> None:
+        """`node_ids` were asked, and sent no error."""
+        counts = Counter(config.node_owners[node_id].region for node_id in node_ids)
+        for receipt in self.receipts.values():
+            del counts[config.node_owners[receipt.node_id].region]
+        for node_id, owner in config.node_owners.items():
+            if counts[owner.region] >= MIN_SILENT_NODES:
+                self.transfers.record_failure(config.nodes[node_id].endpoint)
+
     async def complete(self, config: Config) -> tuple[Receipt, ...]:
         """Return a valid receipt for every shard.
 
@@ -125,14 +137,14 @@ class Upload:
         RefusedError; it has no proof, so the caller must check it against the ledger.
         """
         self.discard_invalid_receipts(config)
-        header, errors = self.blob.header, list[FedvaultError]()
+        header, errors = self.blob.header, dict[Source, FedvaultError]()
 
         def record_error(source: Source, error: FedvaultError) -> None:
-            errors.append(error)
+            errors[source] = error
             # Also after a refusal: a retry with the same nodes would end before any receipt.
             self.transfers.record_failure(source.peer)
             if (
-                sum(isinstance(item, RefusedError | InvalidInputError) for item in errors)
+                sum(isinstance(item, RefusedError | InvalidInputError) for item in errors.values())
                 > header.code.parity_shards
             ):
                 raise error
@@ -144,7 +156,8 @@ class Upload:
         )
         await self.transfers.run_job(job, partial(self._store_shard, config), record_error)
         if len(self.receipts) < header.code.shard_count:
-            raise self._create_error(errors)
+            raise self._create_error(list(errors.values()))
+        self._record_silent_regions(config, map(_get_node_id, job.tried - errors.keys()))
         return tuple(self.receipts[shard_index] for shard_index in range(header.code.shard_count))
 
     def _create_error(self, errors: list[FedvaultError]) -> UnavailableError:

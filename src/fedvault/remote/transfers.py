@@ -41,20 +41,26 @@ class _Run:
 class Transfers:
     """The transfers of one process in one direction."""
 
-    def __init__(self, pool: ConnectionPool, slack_seconds: float = DOWNLOAD_SLACK_SECONDS) -> None:
+    def __init__(
+        self,
+        pool: ConnectionPool,
+        slack_seconds: float = DOWNLOAD_SLACK_SECONDS,
+        read_clock: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._read_clock = read_clock
         self.pool, self._scheduler = pool, Scheduler(pool.get_round_trip, slack_seconds)
         self._runs: dict[Job, _Run] = {}
         self._timer: asyncio.Handle | None = None
         self._is_poll_due = False
 
     def record_failure(self, peer: Endpoint) -> None:
-        self._scheduler.estimates.record_failure(peer, time.monotonic())
+        self._scheduler.estimates.record_failure(peer, self._read_clock())
 
     def is_suspect(self, peer: Endpoint) -> bool:
-        return self._scheduler.estimates.has_failed(peer, time.monotonic())
+        return self._scheduler.estimates.has_failed(peer, self._read_clock())
 
     def is_slow(self, peer: Endpoint) -> bool:
-        return self._scheduler.estimates.get_cost(peer, time.monotonic()) > 1
+        return self._scheduler.estimates.get_cost(peer, self._read_clock()) > 1
 
     def request_poll(self) -> None:
         """Call when the sources or the priority of a running job have changed."""
@@ -63,7 +69,7 @@ class Transfers:
             asyncio.get_running_loop().call_soon(self._poll_scheduler)
 
     def _poll_scheduler(self) -> None:
-        self._is_poll_due, now = False, time.monotonic()
+        self._is_poll_due, now = False, self._read_clock()
         decisions = self._scheduler.poll(now)
         for job, source in decisions.started:
             run = self._runs[job]
@@ -79,7 +85,7 @@ class Transfers:
             self._timer = asyncio.get_running_loop().call_later(delay, self.request_poll)
 
     def _record_outcome(self, job: Job, source: Source, run: _Run, task: "asyncio.Task[Any]") -> None:
-        now = time.monotonic()
+        now = self._read_clock()
         if isinstance(error := task.exception(), FedvaultError):
             self._scheduler.record_failure(
                 job, source, now, is_peer_at_fault=not isinstance(error, RefusedError)
@@ -96,7 +102,7 @@ class Transfers:
         try:
             self._record_outcome(job, source, run, run.tasks.pop(source))
         except Exception as error:
-            self._scheduler.remove_job(job, time.monotonic())
+            self._scheduler.remove_job(job, self._read_clock())
             run.ended.set_exception(error)
         self.request_poll()
 
@@ -120,7 +126,7 @@ class Transfers:
             del self._runs[job]
             if job.running:
                 self.request_poll()
-            self._scheduler.remove_job(job, time.monotonic())
+            self._scheduler.remove_job(job, self._read_clock())
             await cancel_tasks(run.tasks.values())
 
     async def fetch_one(self, job: Job, transfer: Callable[[Source], Coroutine[Any, Any, T]]) -> T:

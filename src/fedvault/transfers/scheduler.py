@@ -37,6 +37,7 @@ class Source(NamedTuple):
 @dataclass(slots=True)
 class Transfer:
     start_time: float
+    is_hedge: bool = False
     is_late: bool = False
 
 
@@ -64,6 +65,11 @@ class Job:
     def list_covered_parts(self) -> set[int]:
         """Return the parts that are complete, or have a transfer that is not late."""
         return self.completed.union(source.part for source, item in self.running.items() if not item.is_late)
+
+    @property
+    def has_late_hedge(self) -> bool:
+        """Then all other parts are requested, because each further silent source would repeat the wait."""
+        return any(item.is_hedge and item.is_late for item in self.running.values())
 
 
 class Decisions(NamedTuple):
@@ -176,14 +182,14 @@ class Scheduler:
 
     def _start_transfers(self, job: Job, now: float, decisions: Decisions) -> None:
         while not (job.byte_count and job.uses_link) or self._has_window():
-            if len(covered := job.list_covered_parts()) >= job.required_count:
+            if len(covered := job.list_covered_parts()) >= job.required_count and not job.has_late_hedge:
                 return
             if (source := self._select_source(job, covered, now)) is None:
                 if not job.running and not job.expects_sources():
                     decisions.ended.append(job)
                 return
             job.tried.add(source)
-            job.running[source] = Transfer(now)
+            job.running[source] = Transfer(now, any(item.is_late for item in job.running.values()))
             self._peer_loads[source.peer] += 1
             if job.byte_count:
                 self._in_flight[job, source] = self._get_round_trip(source.peer)

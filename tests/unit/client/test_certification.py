@@ -1,8 +1,7 @@
 """A certification against a ledger in memory, while one member's nodes invalidate their receipts."""
 
 import asyncio
-
-from fedvault.remote.hedging import NodeHealth
+from types import SimpleNamespace
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
@@ -11,6 +10,7 @@ from fedvault.ledger.authorization import check_receipts
 from fedvault.ledger.placement import rank_nodes
 from fedvault.remote.certification import certify_blob
 from fedvault.remote.shard_writer import Upload
+from fedvault.remote.transfers import Transfers
 from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation
 
@@ -44,16 +44,17 @@ def test_member_that_invalidates_its_receipt_is_replaced_once_and_without_a_time
     config, blob = ledger.head.config, consortium.create_blob(ledger.head, "member-00", bytes(32))
     faulty = config.node_owners[rank_nodes(config, consortium_id, 1, "member-00")[0]].name
 
-    async def send(endpoint, shard_index):
-        identity = ledger.head.config.identities[endpoint.public_key]
+    async def send(node, shard_index):
+        identity = ledger.head.config.identities[node.endpoint.public_key]
         if identity.organization == faulty:
             rotated_nodes.append(identity.name.removeprefix(f"{faulty}-"))
             consortium.commit(ledger, create_key_rotation(consortium, ledger.head, faulty, rotated_nodes[-1]))
         claim = ReceiptClaim(blob, shard_index, 0)
-        return Receipt(0, consortium.sign(endpoint.public_key, Tag.RECEIPT, claim))
+        return Receipt(0, consortium.sign(node.endpoint.public_key, Tag.RECEIPT, claim))
 
     async def certify():
-        upload = Upload(consortium_id, blob, config.storage, NodeHealth(), send)
+        transfers = Transfers(SimpleNamespace(get_round_trip=lambda endpoint: 0.0))
+        upload = Upload(consortium_id, blob, config.storage, transfers, send)
         task = asyncio.create_task(certify_blob(MemoryLedgerClient(ledger, blob), upload, tuple))
         for _ in range(MAX_LOOP_ITERATIONS):
             await asyncio.sleep(0)

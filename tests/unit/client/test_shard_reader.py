@@ -1,59 +1,51 @@
-"""The order in which a read asks holders and mirrors, with a pool whose nodes are functions."""
+"""The order in which a read asks holders, with a pool whose nodes are functions."""
 
 import asyncio
-from collections import Counter
 
-from fedvault.remote.hedging import HedgeTimer
-
-from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, PayloadShape
 from fedvault.formats.config import Endpoint
-from fedvault.formats.requests import ReadShard
-from fedvault.remote import shard_reader
-from fedvault.runtime.buffers import BufferPool
+from fedvault.remote.shard_reader import BlobSource, ShardReader
+from fedvault.remote.transfers import Transfers
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
-BLOB = Blob(BlobHeader(1, MODEL_MEMBER, 1000, Code(10, 4)), bytes(32))
-HOLDERS = [Endpoint(f"holder:{index}", bytes([index]) * 32) for index in range(14)]
-MIRROR = Endpoint("mirror:0", bytes([99]) * 32)
+BLOB = Blob(BlobHeader(1, MODEL_MEMBER, PayloadShape(0, 250, 4), Code(10, 4)), bytes(32))
+HOLDERS = [Endpoint(f"holder-{index}:1", bytes([index]) * 32) for index in range(14)]
 
 
-def read_shards(monkeypatch, silent_nodes, mirrors=()):
-    """Return the indexes of the shards that were read, the number of hedges, and each node's requests."""
-    hedges, calls = [], Counter()
-
-    class CountingTimer(HedgeTimer):
-        def get_timeout(self):
-            return 0.02
-
-        def restart(self):
-            hedges.append(None)
+def read_shards(silent_indexes, read_count=1):
+    """Return the shard indexes that the last read got, and those that it requested, grouped by time."""
+    requests = {}
 
     class Pool:
+        def get_round_trip(self, endpoint):
+            return 0.0
+
         async def call(self, endpoint, request, response_type, *, into, timeout):
-            calls[endpoint] += 1
-            if endpoint in silent_nodes:
-                await asyncio.Event().wait()
+            requests.setdefault(read_loop_time(), []).append(request.shard_index)
+            await (asyncio.Event().wait() if request.shard_index in silent_indexes else asyncio.sleep(0.01))
             return b""
 
-    monkeypatch.setattr(shard_reader, "HedgeTimer", CountingTimer)
-    pieces = {ReadShard(BLOB, index, 0, 1, False): MIRROR for index in mirrors}
-    source = shard_reader.BlobSource(BLOB, HOLDERS, mirrors=pieces)
-    reader = shard_reader.ShardReader(Pool(), bytes(32), BufferPool(0))
-    return sorted(asyncio.run(reader.read_unverified_stripes(source, range(1)))), len(hedges), calls
+    async def read():
+        reader = ShardReader(Transfers(Pool(), read_clock=read_loop_time), bytes(32))
+        for _ in range(read_count):
+            requests.clear()
+            shards = await reader.read_unverified_stripes(BlobSource(BLOB, HOLDERS), range(1))
+        return sorted(shards), list(requests.values())
+
+    return run_in_virtual_time(read())[0]
 
 
-def test_second_hedge_asks_all_remaining_holders(monkeypatch):
-    indexes, hedge_count, _ = read_shards(monkeypatch, HOLDERS[9:13])
-    assert (indexes, hedge_count) == ([*range(9), 13], 2)
+def test_no_other_holder_is_asked_while_the_first_ones_answer():
+    assert read_shards(()) == ([*range(10)], [[*range(10)]])
 
 
-def test_first_hedge_asks_one_holder_for_each_late_one(monkeypatch):
-    assert read_shards(monkeypatch, HOLDERS[:2])[1:] == (1, Counter(HOLDERS[:12]))
+def test_first_hedge_asks_one_holder_for_each_late_one():
+    assert read_shards(range(2))[1] == [[*range(10)], [10, 11]]
 
 
-def test_holders_are_not_asked_while_the_mirror_answers(monkeypatch):
-    assert read_shards(monkeypatch, [], range(10))[1:] == (0, {MIRROR: 10})
+def test_second_hedge_asks_all_remaining_holders():
+    assert read_shards(range(9, 13)) == ([*range(9), 13], [[*range(10)], [10], [11, 12, 13]])
 
 
-def test_holders_replace_a_mirror_of_more_than_the_parity_shards(monkeypatch):
-    indexes, hedge_count, _ = read_shards(monkeypatch, [MIRROR], range(10))
-    assert (len(indexes), hedge_count) == (10, 1)
+def test_next_read_avoids_the_silent_holders():
+    assert read_shards(range(4), read_count=2)[1] == [[*range(4, 14)]]

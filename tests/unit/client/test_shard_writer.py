@@ -2,43 +2,21 @@
 
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
-from fedvault.remote.hedging import NodeHealth
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
-from fedvault.formats.blobs import Blob, BlobHeader, Code, Receipt, ReceiptClaim
+from fedvault.formats.blobs import Blob, BlobHeader, Code, PayloadShape, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.ledger.authorization import check_receipts
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.remote import shard_writer
 from fedvault.remote.shard_writer import Upload
+from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
 from tests.support.consortium import Consortium
-
-
-def test_retry_avoids_the_nodes_that_refused():
-    """A refusal arrives sooner than a receipt, so a retry in the same order would end the same way."""
-    consortium = Consortium(40)
-    head, consortium_id, health = consortium.create_ledger().head, consortium.consortium_id, NodeHealth()
-    config, blob = head.config, consortium.create_blob(head, "member-00", bytes(32))
-    ranking = rank_nodes(config, consortium_id, blob.header.round_number, "member-00")
-    refusing = select_nodes(config, config.storage, (), ranking, blob.header.code.parity_shards + 1)
-
-    async def send(endpoint, shard_index):
-        if endpoint in [config.nodes[node_id].endpoint for node_id in refusing]:
-            raise RefusedError("the round is not open yet", "round_not_open")
-        await asyncio.sleep(0.01)
-        return Receipt(
-            0, consortium.sign(endpoint.public_key, Tag.RECEIPT, ReceiptClaim(blob, shard_index, 0))
-        )
-
-    def upload_blob():
-        return asyncio.run(Upload(consortium_id, blob, config.storage, health, send).complete(config))
-
-    with pytest.raises(RefusedError):
-        upload_blob()
-    check_receipts(consortium_id, config, config, blob, upload_blob())
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 
 def create_config(consortium, host_of_member=lambda name: "127.0.0.1"):
@@ -61,36 +39,106 @@ def create_config(consortium, host_of_member=lambda name: "127.0.0.1"):
     return replace(config, members=members, storage=storage)
 
 
-@pytest.mark.parametrize("round_number", range(1, 9))
-def test_silent_region_costs_one_hedge_and_none_in_the_next_upload(monkeypatch, round_number):
-    monkeypatch.setattr(shard_writer, "HEDGE_SLACK_SECONDS", 0.05)
-    consortium, health = Consortium(40), NodeHealth()
-    config, consortium_id = create_config(consortium), consortium.consortium_id
-    regions = {node.endpoint: config.node_owners[node.node_id].region for node in config.nodes.values()}
+class Uploader:
+    """One client of a consortium of 40 members. The node with id n has a round trip of n ms."""
 
-    def select_regions(member):
-        ranking = rank_nodes(config, consortium_id, round_number, member)
-        holders = select_nodes(config, config.storage, (), ranking, 14)
-        return Counter(config.node_owners[node_id].region for node_id in holders)
+    def __init__(self, round_number=1):
+        self.consortium, self.round_number = Consortium(40), round_number
+        self.config = create_config(self.consortium, "{}.example".format)
+        round_trips = {node.endpoint: node_id / 1000 for node_id, node in self.config.nodes.items()}
+        pool = SimpleNamespace(get_round_trip=round_trips.get)
+        self.transfers = Transfers(pool, UPLOAD_SLACK_SECONDS, read_loop_time)
 
-    [(silent_region, expected_count)] = select_regions("member-00").most_common(1)
+    def select_holders(self, member="member-00"):
+        config, consortium_id = self.config, self.consortium.consortium_id
+        ranking = shard_writer.rank_upload_nodes(config, consortium_id, self.round_number, member)
+        return select_nodes(config, config.storage, (), ranking, 14)
 
-    def count_silent_sends(member):
-        blob, silent_sends = Blob(BlobHeader(round_number, member, 1000, Code(10, 4)), bytes(32)), []
+    async def upload_blob(self, transfer, member="member-00", length=1000):
+        """Return the start time of each transfer by node id, in order. A node awaits `transfer(node_id)`."""
+        consortium, config, start_times = self.consortium, self.config, {}
+        header = BlobHeader(self.round_number, member, PayloadShape(0, length // 4, 4), Code(10, 4))
+        blob = Blob(header, bytes(32))
 
-        async def send(endpoint, shard_index):
-            if regions[endpoint] == silent_region:
-                silent_sends.append(shard_index)
-                await asyncio.Event().wait()
+        async def send(node, shard_index):
+            start_times[node.node_id] = read_loop_time()
+            await transfer(node.node_id)
             claim = ReceiptClaim(blob, shard_index, 0)
-            return Receipt(0, consortium.sign(endpoint.public_key, Tag.RECEIPT, claim))
+            return Receipt(0, consortium.sign(node.endpoint.public_key, Tag.RECEIPT, claim))
 
-        receipts = asyncio.run(Upload(consortium_id, blob, config.storage, health, send).complete(config))
-        check_receipts(consortium_id, config, config, blob, receipts)
-        return len(silent_sends)
+        upload = Upload(consortium.consortium_id, blob, config.storage, self.transfers, send)
+        check_receipts(consortium.consortium_id, config, config, blob, await upload.complete(config))
+        return start_times
 
-    assert count_silent_sends("member-00") == expected_count
-    assert count_silent_sends("member-01") == 0
+
+def create_transfer(silent_nodes=(), seconds=0.1):
+    return lambda node_id: asyncio.Event().wait() if node_id in silent_nodes else asyncio.sleep(seconds)
+
+
+def test_retry_avoids_the_nodes_that_refused():
+    """A refusal arrives sooner than a receipt, so a retry in the same order would end the same way."""
+    uploader = Uploader()
+    refusing = uploader.select_holders()[:5]
+
+    async def transfer(node_id):
+        if node_id in refusing:
+            raise RefusedError("the round is not open yet", "round_not_open")
+        await asyncio.sleep(0.01)
+
+    async def upload_twice():
+        with pytest.raises(RefusedError):
+            await uploader.upload_blob(transfer)
+        return await uploader.upload_blob(transfer)
+
+    assert run_in_virtual_time(upload_twice())[0].keys().isdisjoint(refusing)
+
+
+def test_few_shards_are_sent_at_a_time_and_the_most_distant_first():
+    uploader = Uploader()
+    start_times, _ = run_in_virtual_time(
+        uploader.upload_blob(create_transfer(seconds=0.3), length=60 * 10**6)
+    )
+    assert list(start_times) == sorted(uploader.select_holders(), reverse=True)
+    assert 1 < max(Counter(start_times.values()).values()) <= 7
+
+
+def test_small_shards_are_not_queued():
+    start_times, _ = run_in_virtual_time(Uploader().upload_blob(create_transfer()))
+    assert list(start_times.values()) == [0.0] * 14
+
+
+def test_silent_nodes_do_not_block_the_others():
+    """The silent nodes are asked first, and outnumber the transfers that run at a time."""
+    uploader = Uploader()
+    holders = sorted(uploader.select_holders())
+    start_times, _ = run_in_virtual_time(
+        uploader.upload_blob(create_transfer(holders[3:]), length=60 * 10**6)
+    )
+    assert len(start_times.keys() - holders[3:]) == 14
+
+
+@pytest.mark.parametrize("seconds", [0.1, 2.0])
+def test_silent_node_is_replaced_after_a_time_that_follows_the_other_transfers(seconds):
+    uploader = Uploader()
+    transfer = create_transfer(uploader.select_holders()[:2], seconds)
+    start_times = list(run_in_virtual_time(uploader.upload_blob(transfer))[0].values())
+    assert len(start_times) == 16 and seconds < start_times[14] == start_times[15] < 2 * seconds + 0.6
+
+
+@pytest.mark.parametrize("round_number", range(1, 9))
+def test_silent_region_costs_one_hedge_and_none_in_the_next_upload(round_number):
+    uploader = Uploader(round_number)
+    regions = {node_id: owner.region for node_id, owner in uploader.config.node_owners.items()}
+    [(silent_region, expected_count)] = Counter(map(regions.get, uploader.select_holders())).most_common(1)
+    silent_nodes = {node_id for node_id, region in regions.items() if region == silent_region}
+
+    async def count_silent_sends():
+        return [
+            len(silent_nodes.intersection(await uploader.upload_blob(create_transfer(silent_nodes), member)))
+            for member in ("member-00", "member-01")
+        ]
+
+    assert run_in_virtual_time(count_silent_sends())[0] == [expected_count, 0]
 
 
 @pytest.mark.parametrize(
@@ -103,12 +151,11 @@ def test_silent_region_costs_one_hedge_and_none_in_the_next_upload(monkeypatch, 
         (16, "{}.example", "member-09", False),
     ],
 )
-def test_update_avoids_the_hosts_of_active_aggregators(member_count, host_format, member, is_avoided):
+def test_update_avoids_the_hosts_of_aggregators(member_count, host_format, member, is_avoided):
     consortium = Consortium(member_count)
     config = create_config(consortium, lambda name: host_format.format(name.removeprefix("member-")))
-    active_names = config.aggregators[: config.aggregator_threshold]
     expected = rank_nodes(config, consortium.consortium_id, 1, member)
     if is_avoided:
-        avoided = [node_id for node_id in expected if config.node_owners[node_id].name in active_names]
+        avoided = [node_id for node_id in expected if config.node_owners[node_id].name in config.aggregators]
         expected = [node_id for node_id in expected if node_id not in avoided] + avoided
     assert shard_writer.rank_upload_nodes(config, consortium.consortium_id, 1, member) == expected

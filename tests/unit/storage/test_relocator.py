@@ -3,11 +3,11 @@
 import asyncio
 from types import SimpleNamespace
 
-from fedvault.remote.hedging import NodeHealth
-
 from fedvault.formats.blobs import Code
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import Relocation
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.transfers import Transfers
 from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.relocations import Relocator
@@ -22,6 +22,10 @@ from tests.support.repair import (
     create_update_on_nodes,
     get_entry,
 )
+
+
+def create_transfers():
+    return Transfers(ConnectionPool(get_key("member-00", "storage-0")))
 
 
 def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
@@ -59,10 +63,11 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
         ledger=SimpleNamespace(submit_record=submit_after_the_race, head=ledger.head),
         follower=SimpleNamespace(wait_for_height=wait_for_height),
         pacer=Pacer(),
+        downloads=create_transfers(),
         repair_needed=asyncio.Event(),
     )
     replica.apply_blocks(list_committed_blocks(ledger, 1))
-    relocator = Relocator(node, NodeHealth())
+    relocator = Relocator(node)
     for member in members:
         entry = get_entry(ledger, 2, member)
         moves = (create_move(consortium, ledger.head, entry, *target) for target in ((2, 8), (3, 10)))
@@ -81,7 +86,9 @@ def test_member_whose_node_did_not_take_a_shard_is_tried_after_the_others():
     for member in members:
         consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, member, [0, 2, 4]))
     consortium.commit(ledger, create_state_record(consortium, ledger.head, 4, "lost"))
-    node = SimpleNamespace(node_id=0, consortium_id=consortium.consortium_id, replica=ledger.head)
-    relocator = Relocator(node, NodeHealth())
+    node = SimpleNamespace(
+        node_id=0, consortium_id=consortium.consortium_id, replica=ledger.head, downloads=create_transfers()
+    )
+    relocator = Relocator(node)
     for member in members:
         assert relocator.plan_moves(get_entry(ledger, 1, member), failed_nodes=[6, 8, 10]) == {2: 5}

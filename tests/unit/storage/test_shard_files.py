@@ -9,20 +9,18 @@ import pytest
 from blake3 import blake3
 
 from fedvault.errors import DurabilityError, UnavailableError
-from fedvault.formats.blobs import Blob, BlobHeader, Code
+from fedvault.formats.blobs import BlobHeader, Code
 from fedvault.runtime.buffers import MIN_COLLECTION_BYTES, BufferPool
 from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardKey
-from fedvault.shards.codec import encode_stripes
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import compute_shard_root, verify_table
+from fedvault.shards.hashes import verify_table
+from tests.support.encoded_blobs import encode_blob
 
 CONSORTIUM_ID = bytes(range(32))
 HEADER = BlobHeader(300, "member-03", 20_000, Code(2, 1, 4096))
 GEOMETRY = Geometry(HEADER)
-SHARDS = [memoryview(bytearray(GEOMETRY.shard_bytes)) for _ in range(3)]
-TABLE = encode_stripes(CONSORTIUM_ID, HEADER, bytes(32), bytes(HEADER.length), GEOMETRY.stripes, SHARDS)
-BLOB = Blob(HEADER, compute_shard_root(CONSORTIUM_ID, HEADER, TABLE))
+BLOB, TABLE, SHARDS = encode_blob(CONSORTIUM_ID, HEADER, bytes(HEADER.length))
 KEY = ShardKey.from_blob(BLOB, 1, 0)
 
 
