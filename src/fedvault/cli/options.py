@@ -13,6 +13,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 MAX_TIMEOUT_SECONDS = 10**8
 PATH = click.Path(path_type=Path)
+ROLE_CHOICES: tuple[str, ...] = ("trainer", "validator", "storage", "aggregator")
 DIRECTORY = click.Path(path_type=Path, file_okay=False)
 INPUT_FILE = click.Path(path_type=Path, exists=True, dir_okay=False)
 OUTPUT_FILE = click.Path(path_type=Path, dir_okay=False)

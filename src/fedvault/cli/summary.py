@@ -15,16 +15,21 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
         (
             item.name,
             item.region,
-            item.weight,
+            ",".join(config.list_roles(item)),
+            item.weight if item.name in config.trainers else None,
             len(item.storage_nodes),
             item.validator and item.validator.address,
         )
         for item in config.members
     ]
-    yield from format_table(["member", "region", "weight", "storage nodes", "validator"], rows)
+    yield from format_table(["member", "region", "roles", "weight", "storage nodes", "validator"], rows)
     yield ""
     capacity = storage.node_capacity_bytes
     member_readers = ", and every member" if config.update_readers == "members" else ""
+    is_uniform = config.trainers.keys() == config.voters.keys()
+    consent = (
+        "" if is_uniform else " (the validators); wider access to updates also needs 2/3 of the trainers"
+    )
     fields = {
         "Consortium": genesis.name,
         "Consortium id": genesis.consortium_id.hex()
@@ -39,7 +44,8 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
         "Models reveal": f"the update of {', '.join(compute_exposure(config).members) or 'no member'}",
         "Rounds": f"{config.rule} of at least {rounds.min_updates} updates; deadline "
         f"{rounds.deadline_seconds:g} s, grace {rounds.grace_seconds:g} s, close_early={rounds.close_early}",
-        "Governance": f"{config.governance_threshold} of {len(config.members)} members approve a change",
+        "Governance": f"{config.governance_threshold} of {len(config.voters)} members approve a "
+        f"change{consent}",
         "Storage": f"{storage.code.data_shards}+{storage.code.parity_shards} shards; at most "
         f"{storage.member_cap} per member and {storage.region_cap} per region",
         "Storage nodes": f"lost after {storage.lost_after_seconds:g} s; capacity "
@@ -68,6 +74,7 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
         "consortium_id": genesis.consortium_id.hex() if config.group_keys else None,
         "model_fingerprint": genesis.model_fingerprint.hex(),
         "members": [member.name for member in config.members],
+        "roles": {member.name: config.list_roles(member) for member in config.members},
         "auditors": [auditor.name for auditor in config.auditors],
         "aggregators": config.aggregators,
         "data_shards": config.storage.code.data_shards,

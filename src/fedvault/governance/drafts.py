@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
-from fedvault.formats.config import Config, Group, Member
+from fedvault.formats.config import MEMBER_ROLES, Config, Group, Member
 from fedvault.governance.descriptions import get_parameters
 from fedvault.governance.own_keys import NewKey
 from fedvault.home.identity import read_public_file
@@ -27,6 +27,8 @@ class Draft:
     suspended: Sequence[str] = ()
     reinstated: Sequence[str] = ()
     removed: Sequence[str] = ()
+    added_roles: Sequence[tuple[str, str]] = ()
+    removed_roles: Sequence[tuple[str, str]] = ()
     added_aggregators: Sequence[str] = ()
     removed_aggregators: Sequence[str] = ()
     aggregators: str | None = None
@@ -61,12 +63,26 @@ def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> 
 
 def _get_common_weight(config: Config, newcomer: str) -> int:
     """The weight in a public file is the newcomer's own claim, so it is never used."""
-    weights = {member.weight for member in config.active_members.values()}
+    weights = {member.weight for member in config.trainers.values()}
     if len(weights) > 1:
         raise InvalidInputError(
             f"the members have weights from {min(weights)} to {max(weights)}, expected --weight {newcomer} N"
         )
     return weights.pop()
+
+
+def _list_role_changes(draft: Draft) -> Iterator[formats.SetRoles]:
+    for name in dict([*draft.added_roles, *draft.removed_roles]):
+        added, removed = (
+            tuple(role for role in MEMBER_ROLES if (name, role) in pairs)
+            for pairs in (draft.added_roles, draft.removed_roles)
+        )
+        if added or removed:
+            yield formats.SetRoles(name, added, removed)
+
+
+def _merge_aggregators(names: Sequence[str], roles: Sequence[tuple[str, str]]) -> tuple[str, ...]:
+    return *names, *(name for name, role in roles if role == "aggregator")
 
 
 def _list_link_changes(draft: Draft) -> Iterator[formats.Change]:
@@ -81,22 +97,30 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
     """Return the changes in an order in which each can rely on the earlier ones."""
     newcomers, weights = list(map(read_public_file, draft.public_files)), dict(draft.weights)
     config = (await ledger.read_barrier()).config
+
+    def take_weight(name: str) -> int:
+        return weights.pop(name) if name in weights else _get_common_weight(config, name)
+
     changes: list[formats.Change] = []
     for item in newcomers:
         if isinstance(item, Member):
-            weight = weights.pop(item.name) if item.name in weights else _get_common_weight(config, item.name)
+            weight = take_weight(item.name) if "trainer" in item.roles else 1
             changes.append(formats.AddMember(replace(item, weight=weight)))
         else:
             changes.append(formats.AddAuditor(item))
     changes += [formats.SetState(name, "active") for name in draft.reinstated]
+    for change in _list_role_changes(draft):
+        changes.append(change)
+        if "trainer" in change.added:
+            changes.append(formats.SetWeight(change.member, take_weight(change.member)))
     changes += _list_link_changes(draft)
     if draft.aggregators is not None:
         names = None if draft.aggregators == "members" else tuple(draft.aggregators.split(","))
         changes.append(formats.ReplaceAggregators(names))
-    if draft.added_aggregators or draft.removed_aggregators:
-        changes.append(
-            formats.SetAggregators(tuple(draft.added_aggregators), tuple(draft.removed_aggregators))
-        )
+    added = _merge_aggregators(draft.added_aggregators, draft.added_roles)
+    removed = _merge_aggregators(draft.removed_aggregators, draft.removed_roles)
+    if added or removed:
+        changes.append(formats.SetAggregators(added, removed))
     changes += [formats.SetState(name, "suspended") for name in draft.suspended]
     changes += [formats.SetState(name, "removed") for name in draft.removed]
     changes += [formats.SetWeight(name, weight) for name, weight in weights.items()]

@@ -197,6 +197,7 @@ async def add_storage_node(
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member):
         raise InvalidInputError(f"{entry.name!r} is an auditor, and only a member has storage nodes")
+    entry.check_role("storage")
     index = len(entry.storage_nodes) if index is None else index
     key_name = f"storage-{index}"
     if key_name in get_endpoints(entry):
@@ -206,6 +207,19 @@ async def add_storage_node(
     ledger_index = await submit_edits(session, entry, [edit])
     _promote_key(session.home, key_name, public_key)
     return key_name, ledger_index
+
+
+async def register_validator(session: Session, address: str) -> int:
+    """Create the key of a validator for a member that joined without one."""
+    check_address(address)
+    entry = await _read_own_entry(session)
+    if not isinstance(entry, Member) or entry.validator:
+        raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered a validator")
+    public_key, proof = create_key(session.home, "validator")
+    edit = formats.RegisterValidator(Endpoint(address, public_key), proof)
+    ledger_index = await submit_edits(session, entry, [edit])
+    _promote_key(session.home, "validator", public_key)
+    return ledger_index
 
 
 async def register_aggregator(session: Session, address: str) -> int:

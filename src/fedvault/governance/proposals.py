@@ -169,7 +169,7 @@ async def submit_proposal(
     """
     ledger, name = session.ledger, session.home.name
     head = await ledger.read_barrier()
-    head.config.get_active_member(name)
+    head.config.get_active_member(name).check_role("validator")
     if round_count is None:
         round_count = math.ceil(DEFAULT_LIFETIME_SECONDS / head.config.rounds.deadline_seconds)
         round_count = min(round_count, MAX_PROPOSAL_ROUNDS)

@@ -13,6 +13,7 @@ from typing import Any, TypeAlias
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.home.directory import ServerHome
+from fedvault.ledger.governance_changes import get_endpoints
 from fedvault.runtime.loop import run_event_loop, stop_process
 from fedvault.services.lifecycle import ServiceOptions
 
@@ -58,10 +59,24 @@ async def _run_until_signal(service: Service, options: ServiceOptions) -> None:
         stop_process(DurabilityError(repr(errors.exceptions)))
 
 
+def _check_role(options: ServiceOptions) -> None:
+    """Explain a key file that is missing because the founder has no such server."""
+    home, key_name = options.home, options.key_name
+    if home.get_key_path(key_name).exists():
+        return
+    config = home.genesis.config
+    if (member := config.members_by_name.get(home.name)) and key_name not in get_endpoints(member):
+        raise InvalidInputError(
+            f"{home.get_key_path(key_name)} does not exist: {home.name!r} was founded without this server, "
+            f"with the roles {', '.join(config.list_roles(member))}; see Roles in docs/governance.md"
+        )
+
+
 def run_service(options: ServiceOptions) -> None:
     """Run the service until SIGTERM or SIGINT. A DurabilityError ends the process at once."""
     service = import_service(get_role(options.key_name))
     options = replace(options, home=ServerHome(options.home.directory))
+    _check_role(options)
     options.home.load_secrets(options.key_name)
     consortium_id = options.home.genesis.consortium_id
     logger.info("starting", extra={"pid": os.getpid(), "consortium_id": consortium_id.hex()})

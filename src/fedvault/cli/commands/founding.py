@@ -10,6 +10,7 @@ from fedvault.cli.options import (
     DIRECTORY,
     INPUT_FILE,
     OUTPUT_FILE,
+    ROLE_CHOICES,
     format_examples,
     home_option,
     offline_options,
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from fedvault.formats.genesis import GenesisFile
 
 DEFAULT_BASE_PORT = 7400
+DEFAULT_STORAGE_NODE_COUNT = 4
 
 _output_option = click.option("--output", type=OUTPUT_FILE, required=True, help="The file to write.")
 
@@ -67,7 +69,14 @@ def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
 )
 @click.option("--name", required=True, help="The member's name on the ledger.")
 @click.option("--region", required=True, help="Members that can fail together name the same region.")
-@click.option("--host", required=True, help="The name or IP address at which the others reach the servers.")
+@click.option(
+    "--role",
+    "roles",
+    type=click.Choice(ROLE_CHOICES),
+    multiple=True,
+    help="Repeatable. Default: all, and it aggregates only if it is appointed.",
+)
+@click.option("--host", help="The name or IP address at which the others reach the servers.")
 @click.option(
     "--base-port",
     type=click.IntRange(1, 65535),
@@ -75,7 +84,7 @@ def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
     show_default=True,
     help="The validator's port. The aggregator has the next, and the storage nodes those after it.",
 )
-@click.option("--storage-nodes", type=click.IntRange(0, 256), default=4, show_default=True)
+@click.option("--storage-nodes", type=click.IntRange(0, 256), help=f"Default: {DEFAULT_STORAGE_NODE_COUNT}.")
 @click.option(
     "--address",
     "overrides",
@@ -88,23 +97,42 @@ def create_member(
     home: Path,
     name: str,
     region: str,
-    host: str,
+    roles: tuple[str, ...],
+    host: str | None,
     base_port: int,
-    storage_nodes: int,
+    storage_nodes: int | None,
     overrides: tuple[str, ...],
 ) -> None:
-    """Each member: create a home, its keys and its public file."""
+    """Each member: create a home, its keys and its public file.
+
+    A member that only trains needs no --host.
+    """
+    from fedvault.formats.config import MEMBER_ROLES
     from fedvault.home.identity import create_member_home
 
-    roles = ["validator", "aggregator", *(f"storage-{index}" for index in range(storage_nodes))]
-    addresses = {role: f"{host}:{base_port + index}" for index, role in enumerate(roles)}
+    roles = roles or ROLE_CHOICES
+    if storage_nodes and "storage" not in roles:
+        raise click.UsageError("--storage-nodes needs --role storage")
+    node_count = DEFAULT_STORAGE_NODE_COUNT if storage_nodes is None else storage_nodes
+    processes = ["validator", "aggregator", *(f"storage-{index}" for index in range(node_count))]
+    addresses = {
+        process: f"{host}:{port}"
+        for port, process in enumerate(processes, base_port)
+        if process.partition("-")[0] in roles
+    }
+    if addresses and host is None:
+        raise click.UsageError("expected --host, because these roles run servers")
     for override in overrides:
         role, _, address = override.partition("=")
         if role not in addresses:
-            raise click.UsageError(f"--address names the role {role!r}, expected one of {', '.join(roles)}")
+            expected = ", ".join(addresses) or "the servers of a --role"
+            raise click.UsageError(f"--address names the role {role!r}, expected one of {expected}")
         addresses[role] = address
-    validator, aggregator, *nodes = addresses.values()
-    create_member_home(home, name, region, validator, aggregator, nodes)
+    validator, aggregator = addresses.pop("validator", None), addresses.pop("aggregator", None)
+    member_roles = tuple(role for role in MEMBER_ROLES if role in roles)
+    create_member_home(
+        home, name, region, validator, aggregator, list(addresses.values()), roles=member_roles
+    )
     _print_home(home, name)
 
 
@@ -236,7 +264,7 @@ def install_genesis(
 ) -> None:
     """Each founder, once: put the genesis into its home.
 
-    For a member, this also creates the validator's first vote log, so run it on the validator's machine.
+    For a validator, this also creates its first vote log, so run it on the validator's machine.
     A member that runs an aggregator also passes model 0.
     """
     from fedvault.formats.genesis import GenesisFile

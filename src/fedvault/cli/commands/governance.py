@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.options import INPUT_FILE, ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.options import INPUT_FILE, ROLE_CHOICES, ROUND_NUMBER, client_options, format_examples
 from fedvault.cli.output import format_records, print_result
 
 if TYPE_CHECKING:
@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from fedvault.governance.proposals import ProposalStatus
 
 T = TypeVar("T")
+
+_ROLE_CHANGE = (str, click.Choice(ROLE_CHOICES))
 
 
 def parse_public_key(text: str) -> "NewKey":
@@ -51,6 +53,11 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         yield from (f"      {line}" for line in details)
     if status.state == "open":
         yield f"Approved by {len(status.approvers)} of {status.threshold}: {', '.join(status.approvers)}"
+        if trainers := status.approvals.trainers:
+            yield (
+                f"It widens access to updates. Approved by {len(trainers.approvers)} of {trainers.threshold} "
+                f"trainers: {', '.join(trainers.approvers)}"
+            )
         yield f"Until round {proposal.expiry_round} opens: fedvault governance approve {status.number}"
     elif status.state == "executed":
         yield f"Executed at ledger index {status.executed_index}."
@@ -74,6 +81,7 @@ def governance() -> None:
         "governance propose --add east-public.json --weight east 5200 --reason 'East joins'",
         "governance propose --remove-aggregator north --add-aggregator east --reason 'North is down'",
         "governance propose --aggregators members --link-mbit west 200 --reason 'Shorter rounds'",
+        "governance propose --add-role east storage --remove-role west trainer --reason 'Review'",
         "governance propose --revoke 412 west --rollback 411 --reason 'Poisoned update'",
         "governance propose --set rule trimmed_mean --set deadline_seconds 900 --reason 'Review'",
     )
@@ -83,6 +91,8 @@ def governance() -> None:
 @click.option("--suspend", "suspended", metavar="NAME", multiple=True, help="Stop its updates and reads.")
 @click.option("--reinstate", "reinstated", metavar="NAME", multiple=True, help="End a suspension.")
 @click.option("--remove", "removed", metavar="NAME", multiple=True, help="Remove it permanently.")
+@click.option("--add-role", "added_roles", type=_ROLE_CHANGE, metavar="MEMBER ROLE", multiple=True)
+@click.option("--remove-role", "removed_roles", type=_ROLE_CHANGE, metavar="MEMBER ROLE", multiple=True)
 @click.option("--add-aggregator", "added_aggregators", metavar="MEMBER", multiple=True)
 @click.option("--remove-aggregator", "removed_aggregators", metavar="MEMBER", multiple=True)
 @click.option("--aggregators", metavar="members|NAME,...", help="Replace all the aggregators.")
@@ -192,10 +202,9 @@ def show_status(home: Path, timeout: float) -> None:
     from fedvault.governance.descriptions import describe_consortium
 
     value = describe_consortium(run_operation(home, timeout, lambda session: session.ledger.read_barrier()))
+    members = [member | {"roles": ",".join(member["roles"])} for member in value["members"]]
     lines = [
-        *format_records(
-            value["members"], ["name", "state", "region", "weight", "is_aggregator", "validator"]
-        ),
+        *format_records(members, ["name", "state", "region", "weight", "roles", "validator"]),
         "",
         *format_records(value["auditors"], ["name", "state"]),
         "",
@@ -238,6 +247,20 @@ def change_address(process: str, address: str, home: Path, timeout: float) -> No
 
     ledger_index = run_operation(home, timeout, lambda session: set_address(session, process, address))
     print_result({"ledger_index": ledger_index}, f"The address of {process} is {address}.")
+
+
+@governance.command(
+    "register-validator", epilog=format_examples("governance register-validator fv.north.example:7400")
+)
+@click.argument("address")
+@client_options()
+def add_own_validator(address: str, home: Path, timeout: float) -> None:
+    """Create the key of your validator, if you joined without one. A proposal then gives you the role."""
+    from fedvault.governance.own_keys import register_validator
+
+    ledger_index = run_operation(home, timeout, lambda session: register_validator(session, address))
+    text = "Registered. It validates after: fedvault governance propose --add-role MEMBER validator"
+    print_result({"ledger_index": ledger_index}, text)
 
 
 @governance.command(
