@@ -180,6 +180,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | --- | --- | --- |
 | [148 Test network](148-test-network.md) | Each member gets a network namespace with link limits, and relays add delay and loss. | Holds |
 | [149 Benchmark traffic](149-benchmark-traffic-and-floors.md) | The default traffic has unequal norms, late arrivals, a revocation and readers. Each figure has a floor. | Holds |
+| [172 Links, machines and members](172-links-machines-and-members.md) | Only proposals change link rates, machine counts and who aggregates. One formula predicts a burst. | Holds |
+| [173 Comparing faulty rounds](173-comparing-faulty-rounds.md) | Each fault or load is timed against a healthy round with the same arrivals and inputs. | Holds |
 | [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
 | [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
 | [09 What bounds a round](09-what-bounds-a-round.md) | The disk bounds a burst, so the roofline is measured in the same run. | Holds |

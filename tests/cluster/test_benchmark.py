@@ -114,6 +114,23 @@ def test_each_aggregator_machine_has_its_own_link(require_namespaces, arguments)
     assert "uneven worst ratio to 1.25 x own transfer + 1 s: time to" in "\n".join(format_report(report))
 
 
+def test_round_cases_compare_each_fault_with_a_healthy_round(require_namespaces, pytestconfig, tmp_path):
+    cases = ["kill-aggregator@peak", "cut-region@close"]
+    command = [
+        sys.executable,
+        "-m",
+        "benchmarks.round_cases",
+        *cases,
+        "--members",
+        "4",
+        "--spread-seconds",
+        "1",
+    ]
+    command += ["--layout", write_small_layout(tmp_path, 2**14), "--directory", tmp_path / "cluster"]
+    lines = subprocess.check_output(command, cwd=pytestconfig.rootpath, text=True).splitlines()
+    assert [line.partition(" close=")[0] for line in lines] == ["healthy", *cases]
+
+
 def test_plain_traffic_on_loopback_has_no_clipping_revocation_or_audit(arguments):
     output = run_cli(*arguments, "--arrivals", "burst", "--rounds", 1, "--traffic", "plain").stdout
     assert "burst round time: median" in output
