@@ -7,7 +7,16 @@ from msgspec.structs import replace
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats import config as formats
-from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, Receipt, ReceiptClaim, list_holders
+from fedvault.formats.blobs import (
+    MODEL_MEMBER,
+    SEGMENT_ELEMENTS,
+    Blob,
+    BlobHeader,
+    Code,
+    Receipt,
+    ReceiptClaim,
+    list_holders,
+)
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
@@ -84,7 +93,15 @@ def create_member(index, node_count=2):
     )
 
 
-def create_genesis(member_count, name="test", deadline_seconds=600.0, min_updates=None, version=2):
+def create_genesis(
+    member_count,
+    name="test",
+    deadline_seconds=600.0,
+    min_updates=None,
+    version=2,
+    aggregator_count=3,
+    slice_count=1,
+):
     members = tuple(create_member(index) for index in range(member_count))
     min_updates = min_updates or 2 * formats.compute_fault_limit(member_count) + 1
     auditor_keys = [get_key("auditor-0", key_name).public_key for key_name in ("admin", "client")]
@@ -92,8 +109,8 @@ def create_genesis(member_count, name="test", deadline_seconds=600.0, min_update
     config = formats.Config(
         members=members,
         auditors=(formats.Auditor("auditor-0", *auditor_keys),),
-        aggregators=tuple(member.name for member in members[:3]),
-        aggregator_threshold=2,
+        aggregators=tuple(member.name for member in members[:aggregator_count]),
+        aggregator_threshold=min(3, aggregator_count // 2 + 1),
         governance_threshold=formats.compute_quorum(member_count),
         rule="clipped_mean",
         update_readers="auditors",
@@ -105,8 +122,9 @@ def create_genesis(member_count, name="test", deadline_seconds=600.0, min_update
         ),
         version=version,
     )
-    spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4)),), "{}")
-    return Genesis(version, name, config, spec, 192, create_digest("model", 0))
+    added_columns = (slice_count - 1) * SEGMENT_ELEMENTS // 4
+    spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4 + added_columns)),), "{}")
+    return Genesis(version, name, config, spec, 192 + 16 * added_columns, create_digest("model", 0))
 
 
 class Consortium:

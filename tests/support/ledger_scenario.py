@@ -15,8 +15,8 @@ from tests.support.consortium import Consortium
 class Scenario:
     """Binds the builders to one ledger: `scenario.create_edit(...)` builds on its head."""
 
-    def __init__(self, member_count=7):
-        self.consortium = Consortium(member_count)
+    def __init__(self, member_count=7, **options):
+        self.consortium = Consortium(member_count, **options)
         self.ledger = self.consortium.create_ledger()
 
     def __getattr__(self, name):

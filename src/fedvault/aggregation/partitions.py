@@ -5,7 +5,7 @@ only on names and regions. Link rates and machine counts decide who is active, a
 """
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import groupby
@@ -44,13 +44,24 @@ class _Organization(NamedTuple):
     total_mbit: int
 
 
-def _build_ring(organizations: Iterable[_Organization]) -> list[_Organization]:
-    """Spread the organizations of each region evenly around the ring."""
-    positions: dict[_Organization, float] = {}
-    for _, group in groupby(sorted(organizations), key=lambda item: item.region):
-        members = list(group)
-        positions |= {item: (2 * index + 1) / (2 * len(members)) for index, item in enumerate(members)}
-    return sorted(positions, key=positions.__getitem__)
+def _build_ring(organizations: Sequence[_Organization]) -> list[_Organization]:
+    """Deal the organizations, largest region first, into arcs that each have at most one of a region."""
+    sizes = Counter(item.region for item in organizations)
+    ordered = sorted(organizations, key=lambda item: (-sizes[item.region], item))
+    arc_count = max(sizes.values())
+    return [item for arc in range(arc_count) for item in ordered[arc::arc_count]]
+
+
+def _list_substitutes(
+    ranked: Sequence[_Organization], size: int, absent: Sequence[str]
+) -> list[_Organization]:
+    """Return those that follow the committee `ranked[:size]`, until `size` of all are not absent."""
+    substitutes, missing_count = [], sum(item.name in absent for item in ranked[:size])
+    for item in ranked[size:]:
+        if missing_count:
+            substitutes.append(item)
+            missing_count -= item.name not in absent
+    return substitutes
 
 
 def _balance_load(committees: Sequence[list[_Organization]], threshold: int) -> None:
@@ -82,12 +93,9 @@ def _plan_partitions(
     for run_index, ((start, committee), run) in enumerate(
         groupby(sorted(zip(starts, committees, strict=True)))
     ):
-        successors = [
-            item for item in (ring + ring)[start + size : start + len(ring)] if item.name not in absent
-        ]
         substitutes = tuple(
             Machine(item.name, run_index % item.machine_count)
-            for item in successors[: sum(item.name in absent for item in committee)]
+            for item in _list_substitutes(ring[start:] + ring[:start], size, absent)
         )
         run_length = len(list(run))
         machines_by_slice = [

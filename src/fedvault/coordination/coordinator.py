@@ -8,6 +8,8 @@
 | Sign the manifest, and certify | The first committee | The round ends |
 
 Safety rests on one rule: rows, chunks and manifests leave the machine only for the decision on the ledger.
+A tally only postpones work, because its reports may have reached no other machine, or name chunks that nobody
+serves. In a stalled round, every machine measures and computes all its partitions.
 """
 
 from collections.abc import Iterator
@@ -40,6 +42,8 @@ from fedvault.ledger.executor import ChainHead
 RESEND_SECONDS = 1.0
 # An attestation is overdue this long after twice the time that this machine needed for its own.
 ATTESTATION_SLACK_SECONDS = 0.5
+# A closed round is stalled once this machine has had no work for this long, plus the model's transfer time.
+STALL_SECONDS, STALL_BYTES_PER_SECOND = 2.0, 12_500_000
 
 
 class Effects(NamedTuple):
@@ -64,6 +68,8 @@ class Coordinator:
         self._summed: dict[range, tuple[Statement, ...]] = {}
         self._rows: dict[tuple[bytes, range], bytes] = {}
         self._overdue: set[range] = set()
+        self._last_work_time: float | None = None
+        self._is_stalled = False
         self._model: tuple[StoredModel, bytes] | None = None
         self._signatures: dict[tuple[Tag, bytes], bytes] = {}
         self._sent: dict[Machine, tuple[float, RoundReport]] = {}
@@ -77,6 +83,7 @@ class Coordinator:
         )
         if inputs != previous_inputs:
             self._decision, self._decision_digest = None, b""
+            self._rows.clear()
 
     def add_decision(self, decision: Manifest) -> None:
         self._decision, self._decision_digest = decision, compute_digest(Tag.DECISION, decision)
@@ -176,7 +183,7 @@ class Coordinator:
 
     def _needs_measurements(self, partition: Partition) -> bool:
         tally = self.board.get_tally(partition)
-        if not self.view.is_final:
+        if self._is_stalled or not self.view.is_final:
             return True
         return tally.rows is None and (tally.measurements is None or partition.slices in self._overdue)
 
@@ -229,6 +236,7 @@ class Coordinator:
         )
         if (
             tally.measurements
+            and not self._is_stalled
             and ready_count >= view.threshold
             and (tally.rows or slices not in self._overdue)
         ):
@@ -246,6 +254,12 @@ class Coordinator:
         for partition in self.view.own_partitions:
             if is_timed_out or self.board.get_tally(partition).has_conflict:
                 self._overdue.add(partition.slices)
+
+    def _detect_stall(self, has_work: bool, now: float) -> None:
+        if has_work or not self.view.is_closed or self._last_work_time is None:
+            self._last_work_time = now
+        timeout = STALL_SECONDS + self.view.model_header.length / STALL_BYTES_PER_SECOND
+        self._is_stalled |= now > self._last_work_time + timeout
 
     def _list_arithmetic_jobs(self) -> Iterator[jobs.Job | None]:
         view = self.view
@@ -277,7 +291,7 @@ class Coordinator:
         if not view.own_partitions:
             return Effects([], [])
         reports = list(self._exchange_reports(now)) if view.is_final else []
-        required: list[jobs.Job | None] = []
+        required: list[jobs.Job] = []
         if self.is_decided:
             self._detect_overdue_partitions(now)
             if view.machine in view.first_committee:
@@ -288,8 +302,9 @@ class Coordinator:
                 required.append(jobs.FetchDecision(view.state.decision.ledger_index))
         elif view.is_closed:
             required += self._list_decision_jobs()
-        required += (*self._list_arithmetic_jobs(), *self._list_read_jobs(now))
-        return Effects([job for job in required if job], reports)
+        work = [job for job in (*self._list_arithmetic_jobs(), *self._list_read_jobs(now)) if job]
+        self._detect_stall(bool(work), now)
+        return Effects(required + work, reports)
 
     def iterate_evidence(self) -> Iterator[Record]:
         """Yield the proofs of wrong attestations. The ledger takes all of them once the round has ended."""

@@ -97,6 +97,8 @@ def apply_partition_evidence(transition: Transition, record: PartitionEvidenceRe
     if not transition.has_history:
         return
     claim, config = record.claim, transition.config
+    if not transition.state.is_decided(record.round_number):
+        raise RefusedError(f"round {record.round_number} has no decision yet", "round_not_open")
     if record.wrong_hash == claim.rows_hash:
         raise InvalidInputError("the attestation does not contradict the witnesses")
     if transition.verify_signatures:

@@ -100,6 +100,12 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
     if missing_slot_count > count_missing_slots(config, config.storage) or (
         round_state.phase == "open" and sender_count < round_config.rounds.min_updates
     ):
+        if transition.state.decision:
+            # The model counts as disclosed, so the approvers must abandon it explicitly.
+            raise RefusedError(
+                f"the remaining storage nodes cannot hold the decided model of round {round_state.number}; "
+                f"retry once it is certified, or add a rollback to model {round_state.parent.round_number}"
+            )
         transition.end_round(round_state.parent)
 
 

@@ -15,7 +15,8 @@ from tests.unit.network.support import run_async
 @run_async
 async def test_request_for_a_future_height_takes_no_call_to_a_validator():
     """A peer could otherwise occupy all the calls with which the aggregator follows the round."""
-    genesis, pool = create_genesis(4), SimpleNamespace(call=AsyncMock(return_value=None))
+    genesis = create_genesis(4)
+    pool = SimpleNamespace(call=AsyncMock(return_value=None), get_round_trip=lambda endpoint: 0.0)
     context = SimpleNamespace(ledger=LedgerClient(genesis, pool, "member-00"))
     request = ConfirmGroupKey(genesis.config.get_group_key("models"), 2**40)
     async with start_tasks(confirm_group_key(context, "member-01", request)) as tasks:

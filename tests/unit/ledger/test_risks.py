@@ -55,6 +55,19 @@ def test_smaller_code_ends_the_round_that_lost_nodes_have_halted(scenario, is_cl
     assert_next_round_finishes(scenario, ended)
 
 
+def test_smaller_code_ends_a_decided_round_only_with_a_rollback(scenario):
+    consortium, ledger = scenario.consortium, scenario.ledger
+    scenario.commit(*(consortium.create_update(ledger.head, member) for member in scenario.config.trainers))
+    scenario.commit(consortium.create_close(ledger.head))
+    scenario.commit(consortium.create_decision(ledger.head))
+    ended, change = scenario.state.round, formats.SetParameters(code=NARROW_CODE)
+    for node_id in (8, 9):
+        scenario.commit(create_state_record(consortium, ledger.head, node_id, "lost"))
+    scenario.assert_refused(scenario.create_proposal(change), RefusedError, "rollback to model 1")
+    scenario.commit_changes(change, formats.RollBack(1, ended.parent.fingerprint))
+    assert_next_round_finishes(scenario, ended)
+
+
 def test_removal_that_halts_round_0_is_refused():
     scenario = Scenario(8)
     scenario.ledger = Ledger(scenario.consortium.genesis, MemoryStore())

@@ -142,6 +142,8 @@ class RoundRunner:
         results = await gather_all(
             self._context.run_in_thread(partial(compute_slice, index)) for index in job.slices
         )
+        # Each revocation in a complete round outdates a candidate.
+        self._results = {key: item for key, item in self._results.items() if key[0] == job.decision_digest}
         self._results[job.decision_digest, job.slices] = results
         self.coordinator.add_rows(job, b"".join(item.row for item in results), time.monotonic())
 

@@ -4,7 +4,6 @@ import os
 import tempfile
 import threading
 from collections.abc import Hashable
-from functools import cached_property
 from pathlib import Path
 from typing import IO
 
@@ -26,10 +25,17 @@ class SliceStore:
         # A range is the slice's offsets in the file.
         self._slices: dict[Hashable, memoryview | range] = {}
         self._cipher, self._file_bytes = AESGCM(AESGCM.generate_key(256)), 0
+        self._file: IO[bytes] | None = None
 
-    @cached_property
-    def _file(self) -> IO[bytes]:
-        return tempfile.TemporaryFile(dir=self._directory)
+    def _append_to_file(self, data: bytes) -> range:
+        """Return the offsets of `data`. The next call overwrites what a failed one has written."""
+        if self._file is None:
+            self._file = tempfile.TemporaryFile(buffering=0, dir=self._directory)  # noqa: SIM115
+        start, written = self._file_bytes, 0
+        while written < len(data):
+            written += os.pwrite(self._file.fileno(), data[written:], start + written)
+        self._file_bytes += written
+        return range(start, self._file_bytes)
 
     def put(self, key: Hashable, data: memoryview) -> None:
         """Keep `data`, unless `key` already has a slice. Raise OSError if the disk fails."""
@@ -41,17 +47,18 @@ class SliceStore:
                 self._slices[key] = data
                 return
             nonce = os.urandom(NONCE_BYTES)
-            self._file.seek(self._file_bytes)
-            self._file.writelines((nonce, self._cipher.encrypt(nonce, data, None)))
-            self._file.flush()
-            self._slices[key], self._file_bytes = (
-                range(self._file_bytes, self._file.tell()),
-                self._file.tell(),
-            )
+            try:
+                self._slices[key] = self._append_to_file(nonce + self._cipher.encrypt(nonce, data, None))
+            except OSError as error:
+                raise OSError(
+                    f"the round's slices exceed the memory limit, and the write to {self._directory} "
+                    f"failed: {error.strerror}"
+                ) from error
 
     def get(self, key: Hashable) -> memoryview:
         if isinstance(entry := self._slices[key], memoryview):
             return entry
+        assert self._file
         stored = memoryview(os.pread(self._file.fileno(), len(entry), entry.start))
         return memoryview(self._cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None))
 
@@ -60,5 +67,5 @@ class SliceStore:
         with self._lock:
             while self._slices:
                 self._slices.popitem()
-            if self._file_bytes:
+            if self._file:
                 self._file.close()

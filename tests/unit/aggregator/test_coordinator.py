@@ -1,0 +1,236 @@
+"""The coordinators of one round, with a manual clock, instant jobs and reports that the test may drop."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.aggregation.partitions import plan_partitions
+from fedvault.coordination import inputs, jobs
+from fedvault.coordination.coordinator import Coordinator
+from fedvault.formats.aggregator_requests import InputMeasurement
+from fedvault.formats.round_records import DecisionRecord
+from tests.support.consortium import Consortium, get_key
+from tests.unit.ledger.support import get_outcome
+
+STEP_SECONDS = 0.25
+TIMEOUT_SECONDS = 60
+MEASUREMENT = InputMeasurement(None, (1.0,))
+
+
+class Round:
+    """Round 1 of 5 members that all aggregate and have submitted. `committee` has the active ones first."""
+
+    def __init__(self):
+        self.consortium = consortium = Consortium(5, aggregator_count=5)
+        self.ledger = ledger = consortium.create_ledger()
+        self.updates = {
+            member: consortium.create_update(ledger.head, member) for member in ledger.head.config.trainers
+        }
+        consortium.commit(ledger, *self.updates.values())
+        self.committee = plan_partitions(consortium.genesis, ledger.head.config)[0].committee
+        self.coordinators = {machine: self.create_coordinator(machine) for machine in self.committee}
+        self.now, self.job_counts, self.reports, self.decision, self.tables = 0.0, Counter(), [], None, []
+        self.change_report = lambda sender, receiver, report: report
+        self.is_stalled = lambda machine, job: False
+        self.is_unreadable = lambda machine, member: False
+
+    def create_coordinator(self, machine):
+        key = get_key(machine.organization, "aggregator")
+        return Coordinator(self.consortium.genesis, key, machine, self.ledger.head)
+
+    def commit(self, record):
+        self.consortium.commit(self.ledger, record)
+        for coordinator in self.coordinators.values():
+            coordinator.set_head(self.ledger.head)
+
+    def close(self):
+        self.commit(self.consortium.create_close(self.ledger.head))
+
+    def run_job(self, machine, job):
+        coordinator = self.coordinators[machine]
+        self.job_counts[machine, type(job)] += 1
+        match job:
+            case jobs.LocateInput(member):
+                coordinator.inputs.add_certified(self.updates[member].signed.statement)
+            case jobs.ReadInput(statement) if self.is_unreadable(machine, statement.member):
+                coordinator.inputs.add_read_failure(job, self.now)
+            case jobs.ReadInput():
+                coordinator.inputs.add_measurement(job, MEASUREMENT, self.now)
+            case jobs.SumInputs():
+                coordinator.add_sum(job)
+            case jobs.FetchDecision():
+                coordinator.add_decision(self.decision)
+            case jobs.ComputePartition():
+                coordinator.add_rows(job, job.decision_digest, self.now)
+            case jobs.DescribeModel():
+                coordinator.add_model(job, self.consortium.create_manifest(self.ledger.head).model)
+            case jobs.CertifyModel(table):
+                self.tables.append(table)
+            case jobs.SubmitRecord(_, record) if get_outcome(self.ledger, record) == "valid":
+                if isinstance(record, DecisionRecord):
+                    self.decision = record.decision
+                self.commit(record)
+
+    def run(self, seconds=TIMEOUT_SECONDS):
+        """Return the manifest that a machine begins to certify within `seconds`, or None."""
+        deadline = self.now + seconds
+        while self.now < deadline and not self.tables:
+            self.now += STEP_SECONDS
+            for machine, coordinator in self.coordinators.items():
+                effects = coordinator.poll(self.now)
+                for receiver, original in effects.reports:
+                    self.reports.append(original)
+                    report = self.change_report(machine, receiver, original)
+                    if report and receiver in self.coordinators:
+                        self.coordinators[receiver].board.add_report(machine, report)
+                for job in effects.jobs:
+                    if not self.is_stalled(machine, job):
+                        self.run_job(machine, job)
+        return self.tables[0].attested.manifest if self.tables else None
+
+    def list_machines(self, job_type):
+        return tuple(machine for machine in self.committee if self.job_counts[machine, job_type])
+
+
+@pytest.fixture
+def current():
+    return Round()
+
+
+@pytest.mark.parametrize("down_count", range(3))
+def test_only_as_many_standbys_compute_as_machines_are_down(current, down_count):
+    for machine in current.committee[:down_count]:
+        del current.coordinators[machine]
+    current.close()
+    assert current.run()
+    assert current.list_machines(jobs.ComputePartition) == current.committee[down_count : down_count + 3]
+
+
+def test_two_machines_decide_nothing(current):
+    for machine in current.committee[2:]:
+        del current.coordinators[machine]
+    current.close()
+    assert (current.run(), current.decision) == (None, None)
+
+
+@pytest.mark.parametrize("have_standbys_read", [False, True])
+def test_round_ends_although_two_machines_report_only_to_the_standbys(current, have_standbys_read):
+    """The standbys see the threshold of reports, and the remaining active machine sees only its own."""
+    faulty, standbys = current.committee[:2], current.committee[3:]
+
+    def change_report(sender, receiver, report):
+        if sender not in faulty:
+            return report
+        return (
+            replace(report, decision_signature=None, signed_manifest=None) if receiver in standbys else None
+        )
+
+    def is_stalled(machine, job):
+        if machine in faulty:
+            return isinstance(job, jobs.SubmitRecord | jobs.CertifyModel)
+        return machine in standbys and not have_standbys_read and current.now < 2
+
+    current.change_report, current.is_stalled = change_report, is_stalled
+    current.close()
+    assert current.run()
+
+
+def test_standbys_compute_the_slices_whose_attesters_serve_no_chunks(current):
+    current.is_stalled = lambda machine, job: isinstance(job, jobs.CertifyModel)
+    current.close()
+    current.run()
+    assert current.list_machines(jobs.ComputePartition) == current.committee
+
+
+def test_nothing_of_a_candidate_model_is_sent_before_the_decision(current):
+    current.is_stalled = lambda machine, job: isinstance(job, jobs.SubmitRecord)
+    current.run(10)
+    assert current.list_machines(jobs.ComputePartition)
+    current.commit(current.consortium.create_revocation(current.ledger.head, current.updates["member-00"]))
+    current.close()
+    current.run(10)
+    assert not any(report.signed_manifest or report.partitions[0].attestation for report in current.reports)
+    assert not any(item.get_published_rows(range(1)) for item in current.coordinators.values())
+    current.is_stalled = lambda machine, job: False
+    assert len(current.run().inputs) == 4
+    attestations = [report.partitions[0].attestation for report in current.reports]
+    assert {item.rows for item in attestations if item} == {current.ledger.head.state.decision.digest}
+
+
+@pytest.mark.parametrize("reader_count", range(6))
+def test_lost_input_is_excluded_unless_the_threshold_has_read_it(current, reader_count):
+    readers = current.committee[:reader_count]
+    current.is_unreadable = lambda machine, member: member == "member-00" and machine not in readers
+    current.run(2)
+    readers = ()
+    current.close()
+    assert current.run().unreadable_members == (("member-00",) if reader_count < 3 else ())
+
+
+def test_round_waits_for_a_store_that_returns_no_input(current):
+    current.is_unreadable = lambda machine, member: current.now < inputs.OUTAGE_SECONDS / 2
+    current.close()
+    assert current.run(inputs.OUTAGE_SECONDS).excluded == ()
+
+
+@pytest.mark.parametrize(
+    ("is_closed", "duration_seconds", "expected_counts"),
+    [(False, 600, [0]), (True, 3, [0]), (True, 600, range(1, 16))],
+)
+def test_false_reports_cause_a_few_reads_and_only_in_a_stalled_round(
+    current, is_closed, duration_seconds, expected_counts
+):
+    faulty, receiver, *others = current.committee
+    for machine in others:
+        del current.coordinators[machine]
+    current.run(2)
+
+    def change_report(sender, receiver, report):
+        partition = replace(report.partitions[0], unreadable={"member-00": None})
+        return replace(report, partitions=(partition,)) if sender == faulty else report
+
+    current.change_report = change_report
+    current.job_counts.clear()
+    if is_closed:
+        current.close()
+    current.run(duration_seconds)
+    assert current.job_counts[receiver, jobs.ReadInput] in expected_counts
+
+
+def select_reads(table, members, now=0.0):
+    return list(table.select_reads([inputs.Demand(range(1), None, ())], members, True, now))
+
+
+@pytest.mark.parametrize(
+    ("slice_bytes", "expected"),
+    [(10**4, 5), (inputs.MAX_READING_BYTES // 2, 2), (10 * inputs.MAX_READING_BYTES, 1)],
+)
+def test_concurrent_reads_are_bounded_by_their_bytes(current, slice_bytes, expected):
+    table, counts = inputs.InputTable(slice_bytes), []
+    for update in current.updates.values():
+        table.add_certified(update.signed.statement)
+    while reads := select_reads(table, current.updates):
+        counts.append(len(reads))
+        table.add_measurement(reads[0], MEASUREMENT, 0.0)
+    assert (max(counts), len(counts)) == (expected, 5)
+
+
+def test_stalled_announcements_hold_up_no_certified_update(current):
+    table = inputs.InputTable(inputs.MAX_READING_BYTES)
+    *stalled, certified = (update.signed.statement for update in current.updates.values())
+    for statement in stalled:
+        table.add_announced(statement)
+    assert select_reads(table, [])
+    table.add_certified(certified)
+    assert certified in [job.statement for job in select_reads(table, [certified.member])]
+
+
+def test_failing_read_lets_the_other_inputs_go_first(current):
+    table = inputs.InputTable(inputs.MAX_READING_BYTES)
+    for update in current.updates.values():
+        table.add_certified(update.signed.statement)
+    (failed,) = select_reads(table, current.updates)
+    table.add_read_failure(failed, 0.0)
+    (following,) = select_reads(table, current.updates, TIMEOUT_SECONDS)
+    assert following != failed

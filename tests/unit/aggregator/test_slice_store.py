@@ -1,0 +1,71 @@
+"""The slice store beyond its memory limit."""
+
+import os
+import resource
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from fedvault.services.aggregator import slice_store
+
+SLICE_BYTES = 2**17
+SLICES = [bytes([index + 1]) * SLICE_BYTES for index in range(5)]
+
+
+@pytest.fixture
+def store(tmp_path, monkeypatch):
+    monkeypatch.setattr(slice_store, "MAX_MEMORY_BYTES", 2 * SLICE_BYTES)
+    with closing(slice_store.SliceStore(tmp_path)) as store:
+        yield store
+
+
+def read_open_files(directory):
+    """Return the contents of this process's files in `directory`, also of those without a name."""
+    contents = b""
+    for path in list(Path("/proc/self/fd").iterdir()):
+        with suppress(FileNotFoundError):
+            if os.readlink(path).startswith(str(directory)):
+                contents += path.read_bytes()
+    return contents
+
+
+@contextmanager
+def limit_file_size(byte_count):
+    previous = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, previous[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, previous)
+
+
+def put_slices(store):
+    for index, data in enumerate(SLICES):
+        store.put(index, memoryview(data))
+
+
+def test_slices_beyond_the_limit_are_on_disk_only_as_ciphertext(store, tmp_path):
+    put_slices(store)
+    put_slices(store)
+    assert [store.get(index) for index in range(5)] == SLICES
+    contents = read_open_files(tmp_path)
+    assert len(contents) // SLICE_BYTES == 3 and not any(data[:8] in contents for data in SLICES)
+    assert list(tmp_path.iterdir()) == []
+    store.close()
+    assert read_open_files(tmp_path) == b""
+
+
+@pytest.mark.parametrize("free_bytes", [5, SLICE_BYTES, 2 * SLICE_BYTES])
+def test_failed_write_names_the_directory_and_loses_nothing(store, tmp_path, free_bytes):
+    with pytest.raises(OSError, match=f"memory limit.*{tmp_path}"), limit_file_size(free_bytes):
+        put_slices(store)
+    put_slices(store)
+    assert [store.get(index) for index in range(5)] == SLICES
+
+
+def test_close_frees_the_disk_after_a_failed_first_write(store, tmp_path):
+    with pytest.raises(OSError), limit_file_size(SLICE_BYTES):
+        put_slices(store)
+    store.close()
+    assert not read_open_files(tmp_path)
