@@ -6,6 +6,9 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+import pytest
+
+from fedvault.home.directory import read_genesis
 from fedvault.local_cluster.ports import reserve_ports
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
 
@@ -105,3 +108,28 @@ def test_consortium_from_separate_homes_runs_a_round(tmp_path):
         assert [server.wait(60) for server in servers] == [0] * 9
     report = run_cli("audit", "verify", "bundle", "--genesis", "genesis.json", "--json", cwd=shared).json
     assert (report["fingerprint"], report["matches"]) == (manifest["fingerprint"], True)
+
+
+def test_draft_states_the_machines_readers_tolerance_and_burst_time(tmp_path):
+    for name in MEMBERS:
+        options = ["--name", name, "--region", name, "--host", f"{name}.example", "--aggregator-machines", 3]
+        run_cli("found", "member", "--home", tmp_path / name, *options, "--address", f"aggregator-2={name}:1")
+    run_cli("found", "auditor", "--home", tmp_path / "audit", "--name", "audit")
+    tables = "".join(f'[[members]]\nname = "{name}"\nlink_mbit = 1\n' for name in MEMBERS)
+    (config := tmp_path / "consortium.toml").write_text(f'[aggregation]\naggregators = "members"\n{tables}')
+    options = ["--config", config, "--model", SMALL_MODEL, "--output", tmp_path / "draft", "--json"]
+    result = run_cli("found", "draft", *tmp_path.glob("*/public.json"), *options).json
+    genesis = read_genesis(tmp_path / "draft")
+    assert genesis.config.active_aggregators["north"].other_addresses == ("north.example:7406", "north:1")
+    assert result["update_readers"] == [*sorted(MEMBERS), "audit"]
+    # A member sends 1.5 updates as 8+4 shards, and receives the model.
+    expected = 2.5 * genesis.update_length / 119_551 + 0.81
+    assert result["predicted_burst_seconds"] == pytest.approx(expected, abs=0.002)
+    text = run_cli("found", "show", tmp_path / "draft").stdout
+    for phrase in (
+        "north (3 machines)",
+        "future trainer",
+        "2 lying aggregator(s)",
+        f"at least {expected:.1f} s",
+    ):
+        assert phrase in text

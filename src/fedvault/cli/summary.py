@@ -3,13 +3,33 @@
 from collections.abc import Iterator
 from dataclasses import asdict
 
+from fedvault.adapters.payload import PayloadLayout
 from fedvault.cli.output import format_bytes, format_table, print_progress
+from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
 from fedvault.founding.planning import Tolerances, compute_tolerances
+from fedvault.founding.transfer_times import predict_burst_seconds
+from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.risks import compute_exposure, describe_risk
 
 
-def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
+def _describe_aggregators(config: Config) -> str:
+    names = [
+        f"{name} ({len(item.endpoints)} machines)" if item.other_addresses else name
+        for name, item in config.active_aggregators.items()
+    ]
+    return f"{config.aggregator_threshold} of {', '.join(names)} must agree"
+
+
+def _describe_readers(config: Config) -> str:
+    if config.update_readers == "members":
+        return "the aggregators and auditors, and every trainer"
+    if config.members_aggregate:
+        return "the auditors, and every present and future trainer that runs servers, as an aggregator"
+    return "the aggregators and auditors"
+
+
+def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: float) -> Iterator[str]:
     config, rounds, storage = genesis.config, genesis.config.rounds, genesis.config.storage
     rows = [
         (
@@ -17,15 +37,17 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
             item.region,
             ",".join(config.list_roles(item)),
             item.weight if item.name in config.trainers else None,
+            item.link_mbit,
             len(item.storage_nodes),
             item.validator and item.validator.address,
         )
         for item in config.members
     ]
-    yield from format_table(["member", "region", "roles", "weight", "storage nodes", "validator"], rows)
+    yield from format_table(
+        ["member", "region", "roles", "weight", "link_mbit", "storage nodes", "validator"], rows
+    )
     yield ""
     capacity = storage.node_capacity_bytes
-    member_readers = ", and every member" if config.update_readers == "members" else ""
     is_uniform = config.trainers.keys() == config.voters.keys()
     consent = (
         "" if is_uniform else " (the validators); wider access to updates also needs 2/3 of the trainers"
@@ -39,19 +61,21 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances) -> Iterator[str]:
         "Update": f"{len(genesis.spec.tensors)} tensors, {genesis.spec.dtype}, "
         f"{format_bytes(genesis.update_length)}",
         "Auditors": ", ".join(auditor.name for auditor in config.auditors),
-        "Aggregators": f"{config.aggregator_threshold} of {', '.join(config.aggregators)} must agree",
-        "Update readers": f"the aggregators and auditors{member_readers}",
+        "Aggregators": _describe_aggregators(config),
+        "Update readers": _describe_readers(config),
         "Models reveal": f"the update of {', '.join(compute_exposure(config).members) or 'no member'}",
         "Rounds": f"{config.rule} of at least {rounds.min_updates} updates; deadline "
         f"{rounds.deadline_seconds:g} s, grace {rounds.grace_seconds:g} s, close_early={rounds.close_early}",
+        "Round time": f"at least {burst_seconds:.1f} s on these links if all updates arrive at once",
         "Governance": f"{config.governance_threshold} of {len(config.voters)} members approve a "
         f"change{consent}",
         "Storage": f"{storage.code.data_shards}+{storage.code.parity_shards} shards; at most "
         f"{storage.member_cap} per member and {storage.region_cap} per region",
         "Storage nodes": f"lost after {storage.lost_after_seconds:g} s; capacity "
         f"{format_bytes(capacity) if capacity else 'as the disk allows'}",
-        "Rounds survive": f"{tolerances.validator_failures} validator(s) and "
-        f"{tolerances.aggregator_failures} aggregator(s) down or lying",
+        "Rounds survive": f"{tolerances.validator_failures} validator(s) down or lying, and "
+        f"{tolerances.aggregator_failures} aggregator(s) down",
+        "Models survive": f"{tolerances.lying_aggregators} lying aggregator(s) in total",
         "Data survives": f"the loss of any {tolerances.storage_node_losses} storage node(s), "
         f"{tolerances.member_losses} whole member(s) or {tolerances.region_losses} whole region(s)",
         "Writes stall": f"with as few as {tolerances.stalling_node_failures} storage node(s), or those of "
@@ -69,6 +93,8 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
     exposure = compute_exposure(config)
     if exposure.members:
         print_progress(f"RISK: {describe_risk(exposure)}")
+    model_bytes = PayloadLayout(genesis.spec, "float32").length
+    burst_seconds = predict_burst_seconds(config, genesis.update_length, model_bytes)
     result: dict[str, object] = {
         "name": genesis.name,
         "consortium_id": genesis.consortium_id.hex() if config.group_keys else None,
@@ -77,6 +103,8 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
         "roles": {member.name: config.list_roles(member) for member in config.members},
         "auditors": [auditor.name for auditor in config.auditors],
         "aggregators": config.aggregators,
+        "update_readers": [*sorted(list_reading_members(config)), *(item.name for item in config.auditors)],
+        "predicted_burst_seconds": round(burst_seconds, 3),
         "data_shards": config.storage.code.data_shards,
         "parity_shards": config.storage.code.parity_shards,
         "member_cap": config.storage.member_cap,
@@ -84,4 +112,4 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
         "tolerances": asdict(tolerances),
         "exposed_members": exposure.members,
     }
-    return result, _format_genesis(genesis, tolerances)
+    return result, _format_genesis(genesis, tolerances, burst_seconds)

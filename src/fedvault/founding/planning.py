@@ -128,10 +128,14 @@ def choose_storage(members: Sequence[Member], settings: StorageSettings) -> Stor
 
 @dataclass(frozen=True, slots=True)
 class Tolerances:
-    """How many simultaneous failures each layer survives. `stalling_*` is the fewest that stall writes."""
+    """How many simultaneous failures each layer survives. `stalling_*` is the fewest that stall writes.
+
+    Rounds finish with `aggregator_failures` down, and models are correct with `lying_aggregators`.
+    """
 
     validator_failures: int
     aggregator_failures: int
+    lying_aggregators: int
     storage_node_losses: int
     member_losses: int
     region_losses: int
@@ -193,6 +197,7 @@ def compute_tolerances(genesis: Genesis) -> Tolerances:
     return Tolerances(
         validator_failures=compute_fault_limit(len(config.validators)),
         aggregator_failures=len(config.aggregators) - config.aggregator_threshold,
+        lying_aggregators=config.aggregator_threshold - 1,
         storage_node_losses=parity,
         member_losses=parity // storage.member_cap,
         region_losses=parity // storage.region_cap,

@@ -85,12 +85,13 @@ def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
     help="The validator's port. The aggregator has the next, and the storage nodes those after it.",
 )
 @click.option("--storage-nodes", type=click.IntRange(0, 256), help=f"Default: {DEFAULT_STORAGE_NODE_COUNT}.")
+@click.option("--aggregator-machines", type=click.IntRange(1, 16), default=1, show_default=True)
 @click.option(
     "--address",
     "overrides",
     multiple=True,
     metavar="ROLE=HOST:PORT",
-    help="Another address for validator, aggregator or storage-N. Repeatable.",
+    help="Another address for validator, storage-N or aggregator[-N]. Repeatable.",
 )
 @offline_options
 def create_member(
@@ -101,20 +102,24 @@ def create_member(
     host: str | None,
     base_port: int,
     storage_nodes: int | None,
+    aggregator_machines: int,
     overrides: tuple[str, ...],
 ) -> None:
     """Each member: create a home, its keys and its public file.
 
     A member that only trains needs no --host.
     """
-    from fedvault.formats.config import MEMBER_ROLES
+    from fedvault.formats.config import MEMBER_ROLES, format_aggregator_process
     from fedvault.home.identity import create_member_home
 
     roles = roles or ROLE_CHOICES
     if storage_nodes and "storage" not in roles:
         raise click.UsageError("--storage-nodes needs --role storage")
+    if aggregator_machines > 1 and "aggregator" not in roles:
+        raise click.UsageError("--aggregator-machines needs --role aggregator")
     node_count = DEFAULT_STORAGE_NODE_COUNT if storage_nodes is None else storage_nodes
-    processes = ["validator", "aggregator", *(f"storage-{index}" for index in range(node_count))]
+    machines = list(map(format_aggregator_process, range(1, aggregator_machines)))
+    processes = ["validator", "aggregator", *(f"storage-{index}" for index in range(node_count)), *machines]
     addresses = {
         process: f"{host}:{port}"
         for port, process in enumerate(processes, base_port)
@@ -129,9 +134,10 @@ def create_member(
             raise click.UsageError(f"--address names the role {role!r}, expected one of {expected}")
         addresses[role] = address
     validator, aggregator = addresses.pop("validator", None), addresses.pop("aggregator", None)
+    other_addresses = [addresses.pop(process) for process in machines]
     member_roles = tuple(role for role in MEMBER_ROLES if role in roles)
     create_member_home(
-        home, name, region, validator, aggregator, list(addresses.values()), roles=member_roles
+        home, name, region, validator, aggregator, list(addresses.values()), other_addresses, member_roles
     )
     _print_home(home, name)
 
