@@ -103,6 +103,9 @@ class CaseRunner:
         self._benchmark, self._cluster, self._arguments = benchmark, benchmark.cluster, arguments
         self._faults = plan_faults(benchmark)
         self._names = list(benchmark.genesis.config.trainers)
+        # Round 1 has plain traffic, so the first healthy round would be the only one with cold auditors.
+        self.select_arrivals(0)
+        self._warm_up()
 
     def select_arrivals(self, seed):
         faults = [self._faults[case.partition("@")[0]] for case in self._arguments.cases if "@" in case]
@@ -207,7 +210,7 @@ def run_cases(arguments):
     )
     profile = load_profile(arguments.network, seed=arguments.seed)
     conditions = Conditions(traffic, profile, arguments.scale, arguments.declare_links)
-    round_count = arguments.repeats * (1 + 2 * len(arguments.cases))
+    round_count = 1 + arguments.repeats * (1 + 2 * len(arguments.cases))
     options = (arguments.layout, arguments.directory, round_count, arguments.timeout, conditions)
     results = defaultdict(list)
     with run_benchmark_cluster(settings, *options) as benchmark:

@@ -14,7 +14,7 @@ member that fails before its update is saved makes the round wait for its deadli
 | A fault starts when 3/4, or all, of the updates are in the ledger | It hits the same phase in a burst and on any network | A fixed time after the start |
 | The fault lasts until every other member holds the model | No figure gains from an early recovery | A fixed duration |
 | A killed host's client is only paused | It moves no bytes either way, and its copy of the model is checked afterwards | |
-| An untimed burst follows each fault | Restarted processes would make the next case a cold one | |
+| An untimed burst precedes the first round and follows each fault | New or restarted processes would make the next round a cold one | |
 | `start` restarts every server and member | It can be repeated, with realistic traffic | Round 1, which has no history to audit. A restart does keep the page cache. |
 
 A killed process resets its connections, and a paused one still acknowledges packets. Only `cut-region` is silent, as a machine
