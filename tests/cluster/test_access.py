@@ -6,12 +6,12 @@ from fedvault import RefusedError
 from fedvault.consensus.messages import Envelope
 from fedvault.errors import FedvaultError
 from fedvault.formats import requests, storage_requests
-from fedvault.formats.encoding import Tag
+from fedvault.formats.aggregator_requests import ForwardShard, RoundReport
+from fedvault.formats.model_requests import GetModelTable
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.runtime.loop import run_event_loop
-from fedvault.services.aggregator import messages
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_rounds import ControlledRound
@@ -55,7 +55,7 @@ def test_key_without_a_network_role_gets_nothing(ended, key_name):
     calls = [
         *((member.validator, requests.GetBlocks(1, 0)) for member in config.validators),
         *((node.endpoint, requests.ReadShard(model.blob, 0, 0, 1, True)) for node in config.nodes.values()),
-        *((item.endpoint, messages.AggregatorHeartbeat()) for item in config.active_aggregators.values()),
+        *((item.endpoint, GetModelTable(ended.number)) for item in config.active_aggregators.values()),
     ]
     for endpoint, request in calls:
         assert get_error_code(key, endpoint, request) == "unauthorized"
@@ -79,7 +79,6 @@ def test_requests_need_their_role(ended):
         "aggregator": load_key(cluster, "member-01", "aggregator"),
         "unselected aggregator": load_key(cluster, COMPETITOR, "aggregator"),
     }
-    signature = keys["aggregator"].sign(Tag.ATTESTATION, cluster.genesis.consortium_id, manifest)
     model_holder = config.nodes[find_record(ended, "").holders[0]].endpoint
     model_read = requests.ReadShard(manifest.model.blob, 0, 0, 0, True)
     # Aggregators lose access to an update when its holder learns that the round has ended.
@@ -88,14 +87,12 @@ def test_requests_need_their_role(ended):
         (validator, Envelope(()), {"validator"}),
         (validator, storage_requests.ReportNode(located.holders[0], None), {"validator", "storage"}),
         (holder, read, {"auditor"}),
-        (model_holder, model_read, {"member", "auditor", "storage", "aggregator"}),
+        (model_holder, model_read, {"member", "auditor", "aggregator"}),
         (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32)), {"validator", "storage"}),
         (holder, storage_requests.ChallengeParity(blob, bytes(32), ()), {"validator", "storage"}),
         (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),
-        (aggregator, messages.RelayShard(model_holder.public_key, model_read), {"aggregator"}),
-        (aggregator, messages.ShareAttestation(manifest, signature), {"aggregator"}),
-        (aggregator, messages.ReportUnreadable(1, SENDER, None), {"aggregator"}),
-        (aggregator, messages.AggregatorHeartbeat(), {"aggregator"}),
+        (aggregator, ForwardShard(model_holder.public_key, model_read), {"aggregator"}),
+        (aggregator, RoundReport(1, 0, ()), {"aggregator"}),
     ]:
         roles = {
             role for role, key in keys.items() if get_error_code(key, endpoint, request) != "unauthorized"

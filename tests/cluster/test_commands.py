@@ -2,9 +2,8 @@
 
 import os
 
-from blake3 import blake3
-
 from fedvault import Client
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
 
 TRAINED = ADAPTERS / "llama_f32" / "trained"
@@ -56,11 +55,11 @@ def test_round_through_the_commands(create_cluster, tmp_path):
     assert [item["member"] for item in manifest["inputs"]] == [sender, *others]
     assert manifest["excluded"] == [{"member": diverged, "reason": "non_finite"}]
     weights = (tmp_path / "global" / "adapter_model.safetensors").read_bytes()
-    assert blake3(weights).hexdigest() == manifest["fingerprint"]
+    assert compute_fingerprint(weights).hex() == manifest["fingerprint"]
     get_update = ("update", "get", "--round", 1, "--member", sender, "--output", tmp_path / "update")
     assert get_error(*get_update, home=revoker) == "unauthorized"
     assert cluster.run_cli(*get_update) == certificate
-    assert blake3((tmp_path / "update").read_bytes()).hexdigest() == certificate["fingerprint"]
+    assert compute_fingerprint((tmp_path / "update").read_bytes()).hex() == certificate["fingerprint"]
     log = cluster.run_cli("ledger", "log")
     assert [entry["index"] for entry in log] == list(range(len(log)))
     assert log[certificate["ledger_index"]]["member"] == sender

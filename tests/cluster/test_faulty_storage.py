@@ -1,7 +1,6 @@
-"""As many storage nodes are faulty as the code tolerates: 4 of 12, with 8+4 shards of two stripes."""
+"""As many storage nodes are faulty as the code tolerates: 4 of 12, with 8+4 shards of 18 stripes."""
 
 import pytest
-from fedvault.remote.hedging import NodeHealth
 
 from fedvault import Client, IntegrityError
 from tests.cluster.harness import TIMEOUT, write_small_layout
@@ -48,12 +47,12 @@ def test_round_and_reads_are_right_with_a_faulty_member_of_four_nodes(shared_clu
     with run_faulty(cluster, behavior, cluster.list_names("storage", "member-00"), *arguments):
         # A client that still avoids these nodes after an earlier case would never meet the fault.
         for member in cluster.members:
-            cluster.get_client(member).session.reader.health = NodeHealth()
-        current.submit_updates()
+            with Client(cluster.get_home(member)) as client:
+                client.submit_update(current.updates[member], current.number, timeout=TIMEOUT)
         check_reads(current, current.check_model())
 
 
-def test_model_read_without_chunk_hashes_detects_wrong_bytes(shared_cluster):
+def test_model_read_detects_wrong_bytes(shared_cluster):
     """Any 8 of the 12 holders that a read starts with include one of these 4."""
     cluster = shared_cluster
     model = cluster.run_round()

@@ -1,16 +1,15 @@
 """What one member's server keys can fetch from other storage nodes, and store on them."""
 
-from fedvault.services.aggregator.messages import RelayShard
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
-from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Receipt
+from fedvault.formats.aggregator_requests import ForwardShard
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, PayloadShape, Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import (
     DamageReport,
     ReadForRebuild,
-    ReadMirror,
     RebuildShard,
     StoreRepairedShard,
 )
@@ -97,12 +96,11 @@ def test_former_aggregator_gets_no_shard_but_its_own(create_cluster):
     # Every repair stays due.
     start_faulty(cluster, interrupted_repairs.withhold_relocations, cluster.list_names("storage"))
 
-    relay = config.active_aggregators["member-01"].endpoint
+    forwarder = config.active_aggregators["member-01"].endpoint
     for key_name in ("storage-0", "validator", "aggregator", "client"):
         for create_call in (
             read_directly,
-            lambda holder, read: (holder, ReadMirror(read)),
-            lambda holder, read: (relay, RelayShard(holder.public_key, read)),
+            lambda holder, read: (forwarder, ForwardShard(holder.public_key, read)),
         ):
             assert fetch_shards(cluster, (FORMER_AGGREGATOR, key_name), entry, create_call) == []
     assert fetch_shards(cluster, repairer_caller, entry, read_directly) == []
@@ -153,10 +151,10 @@ def test_server_keys_read_only_the_model_of_the_current_round(cluster):
     cluster.run_round()
     client = cluster.get_client()
     old, new = (client.run(locate_blob(client.session.ledger, n, MODEL_MEMBER), TIMEOUT)[1] for n in (0, 1))
-    for key_name in ("storage-0", "aggregator"):
-        caller = ("member-00", key_name)
-        assert fetch_shards(cluster, caller, new, read_directly)
-        wait_until(lambda: not fetch_shards(cluster, caller, old, read_directly))  # noqa: B023
+    aggregator, node = ("member-00", "aggregator"), ("member-00", "storage-0")
+    assert fetch_shards(cluster, aggregator, new, read_directly)
+    wait_until(lambda: not fetch_shards(cluster, aggregator, old, read_directly))
+    assert [fetch_shards(cluster, node, entry, read_directly) for entry in (old, new)] == [[], []]
 
 
 def test_empty_disk_is_restored_while_one_repairer_is_down_and_others_lie(create_cluster):
@@ -209,8 +207,8 @@ def test_repaired_shards_need_a_due_move_and_count_against_the_senders_member(cr
         except FedvaultError as error:
             return error.code
 
-    header = BlobHeader(1, sender, cluster.genesis.update_length, config.storage.code)
-    largest_header = replace(header, length=cluster.genesis.max_payload_length)
+    header = BlobHeader(1, sender, cluster.genesis.update_shape, config.storage.code)
+    largest_header = replace(header, size=PayloadShape(0, cluster.genesis.max_payload_length // 4, 4))
     admitted_count = compute_file_size(largest_header) // compute_file_size(header)
     while min(len(list_moves(f"storage-{index}")) for index in range(3)) <= admitted_count:
         entries += list_entries(cluster, [cluster.run_round().round_number])

@@ -20,13 +20,16 @@ def get_endpoint(cluster, name):
 
 def call_node(cluster, caller, request, response_type, node, timeout=TIMEOUT, **options):
     """Send `request` to the storage node `node`. `caller` is an organization and the name of its key."""
+    return call_endpoint(
+        cluster, caller, request, response_type, get_endpoint(cluster, node), timeout, **options
+    )
 
+
+def call_endpoint(cluster, caller, request, response_type, endpoint, timeout=TIMEOUT, **options):
     async def call():
         pool = ConnectionPool(load_key(cluster, *caller))
         try:
-            return await pool.call(
-                get_endpoint(cluster, node), request, response_type, timeout=timeout, **options
-            )
+            return await pool.call(endpoint, request, response_type, timeout=timeout, **options)
         finally:
             await pool.close()
 

@@ -73,6 +73,7 @@ class StorageServer:
         """Call once the replica has caught up past a read barrier."""
         self._is_ready.set()
         self._node.follower.listeners.append(lambda blocks: self._relay.observe_ledger())
+        self._relay.observe_ledger()
         for step in (
             self._scrubber.run_inventory,
             self._scrubber.scrub_next_shard,
