@@ -86,15 +86,28 @@ class Upload:
         self._check_receipt(config, source.part, receipt)
         self.receipts.setdefault(source.part, receipt)
 
-    def _rank_nodes(self, config: Config) -> list[int]:
-        header, transfers = self.blob.header, self.transfers
-        ranking = rank_upload_nodes(config, self.consortium_id, header.round_number, header.member)
+    def _adjust_ranking(self, config: Config, ranking: list[int]) -> None:
+        transfers = self.transfers
         _sort_candidates(config, ranking, lambda node_id: transfers.is_slow(config.nodes[node_id].endpoint))
         ranking.sort(key=lambda node_id: transfers.is_suspect(config.nodes[node_id].endpoint))
         ranking.sort(key=lambda node_id: config.node_owners[node_id].name in self._avoided_members)
-        return ranking
 
-    def _list_sources(self, config: Config, ranking: list[int], job: Job) -> list[Source]:
+    def _select_node(
+        self, config: Config, node_ids: list[int], default_holders: list[int], shard_index: int
+    ) -> int:
+        """Return the node of `node_ids` that gets the next shard."""
+        if self.uses_own_link:
+            # A distant node that started last would finish alone on an idle link (journal/38).
+            return max(
+                node_ids, key=lambda item: self.transfers.pool.get_round_trip(config.nodes[item].endpoint)
+            )
+        # Several aggregators ask at once, and a node would pull one shard for each index that they name.
+        indexes = {node_id: index for index, node_id in enumerate(default_holders)}
+        return min(node_ids, key=lambda item: (indexes.get(item) != shard_index, item in indexes))
+
+    def _list_sources(
+        self, config: Config, ranking: list[int], default_holders: list[int], job: Job
+    ) -> list[Source]:
         """Return the next shard to send, with its node. Unsent shards precede the late ones."""
         tried, started = set(map(_get_node_id, job.tried)), {source.part for source in job.running}
         missing = (
@@ -113,12 +126,9 @@ class Upload:
             holders = [receipt.node_id for receipt in self.receipts.values()]
             holders += [_get_node_id(source) for source in job.running if source.part != shard_index]
             node_ids = select_nodes(config, self.storage, holders, untried, max(1, len(missing - started)))
-            sources = [
-                Source(shard_index, config.nodes[node_id].endpoint, route=node_id) for node_id in node_ids
-            ]
-            if sources:
-                # A distant node that started last would finish alone on an idle link (journal/38).
-                return [max(sources, key=lambda source: self.transfers.pool.get_round_trip(source.peer))]
+            if node_ids:
+                node_id = self._select_node(config, node_ids, default_holders, shard_index)
+                return [Source(shard_index, config.nodes[node_id].endpoint, route=node_id)]
         return []
 
     def _record_silent_regions(self, config: Config, node_ids: Iterable[int]) -> None:
@@ -150,7 +160,10 @@ class Upload:
                 raise error
 
         size = Geometry(header).shard_bytes
-        list_sources = partial(self._list_sources, config, self._rank_nodes(config))
+        ranking = rank_upload_nodes(config, self.consortium_id, header.round_number, header.member)
+        default_holders = select_nodes(config, self.storage, (), ranking, header.code.shard_count)
+        self._adjust_ranking(config, ranking)
+        list_sources = partial(self._list_sources, config, ranking, default_holders)
         job = Job(
             header.code.shard_count - len(self.receipts), size, list_sources, uses_link=self.uses_own_link
         )

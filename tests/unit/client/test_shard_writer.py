@@ -45,8 +45,8 @@ class Uploader:
     def __init__(self, round_number=1):
         self.consortium, self.round_number = Consortium(40), round_number
         self.config = create_config(self.consortium, "{}.example".format)
-        round_trips = {node.endpoint: node_id / 1000 for node_id, node in self.config.nodes.items()}
-        pool = SimpleNamespace(get_round_trip=round_trips.get)
+        self.round_trips = {node.endpoint: node_id / 1000 for node_id, node in self.config.nodes.items()}
+        pool = SimpleNamespace(get_round_trip=self.round_trips.get)
         self.transfers = Transfers(pool, UPLOAD_SLACK_SECONDS, read_loop_time)
 
     def select_holders(self, member="member-00"):
@@ -54,7 +54,7 @@ class Uploader:
         ranking = shard_writer.rank_upload_nodes(config, consortium_id, self.round_number, member)
         return select_nodes(config, config.storage, (), ranking, 14)
 
-    async def upload_blob(self, transfer, member="member-00", length=1000):
+    async def upload_blob(self, transfer, member="member-00", length=1000, **options):
         """Return the start time of each transfer by node id, in order. A node awaits `transfer(node_id)`."""
         consortium, config, start_times = self.consortium, self.config, {}
         header = BlobHeader(self.round_number, member, PayloadShape(0, length // 4, 4), Code(10, 4))
@@ -66,8 +66,9 @@ class Uploader:
             claim = ReceiptClaim(blob, shard_index, 0)
             return Receipt(0, consortium.sign(node.endpoint.public_key, Tag.RECEIPT, claim))
 
-        upload = Upload(consortium.consortium_id, blob, config.storage, self.transfers, send)
-        check_receipts(consortium.consortium_id, config, config, blob, await upload.complete(config))
+        upload = Upload(consortium.consortium_id, blob, config.storage, self.transfers, send, **options)
+        self.receipts = await upload.complete(config)
+        check_receipts(consortium.consortium_id, config, config, blob, self.receipts)
         return start_times
 
 
@@ -100,6 +101,22 @@ def test_few_shards_are_sent_at_a_time_and_the_most_distant_first():
     )
     assert list(start_times) == sorted(uploader.select_holders(), reverse=True)
     assert 1 < max(Counter(start_times.values()).values()) <= 7
+
+
+@pytest.mark.parametrize("suspect_count", [0, 1])
+def test_aggregators_ask_each_holder_for_the_same_shard(suspect_count):
+    """Otherwise a holder pulls one shard for each aggregator. Their measurements of the nodes differ."""
+    first, second = Uploader(), Uploader()
+    second.round_trips.update({endpoint: 1 - seconds for endpoint, seconds in first.round_trips.items()})
+
+    async def request_pulls():
+        for node_id in second.select_holders("")[:suspect_count]:
+            second.transfers.record_failure(second.config.nodes[node_id].endpoint)
+        for uploader in (first, second):
+            await uploader.upload_blob(create_transfer(), "", uses_own_link=False)
+
+    run_in_virtual_time(request_pulls())
+    assert len(set(first.receipts) - set(second.receipts)) == suspect_count
 
 
 def test_small_shards_are_not_queued():
