@@ -102,14 +102,16 @@ def test_round_with_realistic_traffic_crosses_every_link(require_namespaces, arg
     assert "; floor 0.5" in text and all(f"\n{name} " in text for name in MEMBERS)
 
 
-def test_each_aggregator_machine_has_its_own_link(require_namespaces, arguments):
+def test_each_aggregator_machine_has_its_own_link(require_namespaces, arguments, tmp_path):
+    # The update needs enough slices for every machine to get some.
+    arguments += ["--layout", write_small_layout(tmp_path, 2**19)]
     options = ["--network", "uneven", "--declare-links", "--arrivals", "uneven", "--spread-seconds", 1]
     options += ["--aggregators", "members", "--aggregator-machines", 2]
     report = run_cli(*arguments, *options, "--rounds", 1, "--json").json
     (entry,) = report["rounds"]
     machines = {f"{name}-{process}" for name in MEMBERS for process in ("aggregator", "aggregator-1")}
     assert report["network"]["links"].keys() == {*MEMBERS, *machines, "auditor-0"}
-    assert {use["host"] for use in entry["links"] if use["bytes"] > 10_000} >= machines
+    assert {use["host"] for use in entry["links"] if use["bytes"] > 100_000} >= machines
     assert entry["worst_link_ratios"]["saved"]["member"] in MEMBERS
     assert "uneven worst ratio to 1.25 x own transfer + 1 s: time to" in "\n".join(format_report(report))
 
