@@ -1,5 +1,7 @@
 """A validator's close votes for the open round, and the close record that a quorum of them forms."""
 
+from functools import lru_cache
+
 from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import CloseVote
 from fedvault.consensus.pool import RecordPool
@@ -9,7 +11,11 @@ from fedvault.formats.round_records import CloseRecord, RevocationRecord, Update
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger.executor import Snapshot
-from fedvault.ledger.rounds import find_missing_members, is_round_complete
+from fedvault.ledger.rounds import find_missing_members
+
+
+def _find_missing_after(snapshot: Snapshot) -> set[str]:
+    return find_missing_members(snapshot.state.round, snapshot.round_config, snapshot.config)
 
 
 class RoundCloser:
@@ -22,6 +28,8 @@ class RoundCloser:
 
     def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
         self._context, self._pool = context, pool
+        # Each batch of events asks about the head and the proposal, and the answer takes time per trainer.
+        self._find_missing_members = lru_cache(maxsize=2)(_find_missing_after)
         self._round_number = self._epoch = -1
         self._opened_ms = context.now_ms
         self._cutoffs_ms: dict[bool, int] = {}
@@ -70,7 +78,7 @@ class RoundCloser:
             True not in self._cutoffs_ms
             and round_state.number == self._round_number
             and snapshot.round_config.rounds.close_early
-            and is_round_complete(round_state, snapshot.round_config, snapshot.config)
+            and not self._find_missing_members(snapshot)
         ):
             self._cutoffs_ms[True] = self._context.now_ms
 
@@ -78,7 +86,7 @@ class RoundCloser:
         head, entries = self._context.ledger.head, self._pool.list_burst_updates()
         if True in self._cutoffs_ms or not entries or not head.round_config.rounds.close_early:
             return
-        missing_members = find_missing_members(head.state.round, head.round_config, head.config)
+        missing_members = self._find_missing_members(head)
         if len(entries) >= len(missing_members) and missing_members <= {
             get_record_subject(entry.record)[1] for entry in entries
         }:

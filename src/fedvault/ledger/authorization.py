@@ -1,17 +1,24 @@
 """Checks of statements, attestations and receipts. Validators and storage nodes share them."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import pairwise
 
 from fedvault.aggregation.partitions import Partition
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
-from fedvault.formats.config import Config, Group
+from fedvault.formats.config import Config, Group, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.state import FingerprintEntry, RoundState
-from fedvault.formats.statements import Manifest, MemberSignature, SignedStatement, Statement
+from fedvault.formats.statements import (
+    MAX_MEMBER_COUNT,
+    Manifest,
+    MemberSignature,
+    SignedStatement,
+    Statement,
+)
 from fedvault.ledger.placement import is_within_caps
 
 
@@ -171,11 +178,25 @@ def check_manifest(
 
 def check_receipt(consortium_id: bytes, config: Config, claim: ReceiptClaim, receipt: Receipt) -> None:
     """Raise UnavailableError if the node takes no shards or has another key: the sender then replaces it."""
-    node = config.nodes.get(receipt.node_id)
+    _check_node_receipt(consortium_id, config.nodes.get(receipt.node_id), claim, receipt)
+
+
+def _check_node_receipt(
+    consortium_id: bytes, node: StorageNode | None, claim: ReceiptClaim, receipt: Receipt
+) -> None:
     if node is None or node.state != "active":
         raise UnavailableError(f"shard {claim.shard_index} is on node {receipt.node_id}, which is not active")
     if not is_signature_valid(node.endpoint.public_key, Tag.RECEIPT, consortium_id, claim, receipt.signature):
         raise UnavailableError(f"the receipt of {node.name} for shard {claim.shard_index} is invalid")
+
+
+@lru_cache(maxsize=2 * MAX_MEMBER_COUNT)
+def _check_blob_receipts(
+    consortium_id: bytes, nodes: tuple[StorageNode | None, ...], blob: Blob, receipts: tuple[Receipt, ...]
+) -> None:
+    """Each commit checks pending updates again, and a burst can exceed the cache of single signatures."""
+    for shard_index, (node, receipt) in enumerate(zip(nodes, receipts, strict=True)):
+        _check_node_receipt(consortium_id, node, ReceiptClaim(blob, shard_index, 0), receipt)
 
 
 def check_receipts(
@@ -184,7 +205,7 @@ def check_receipts(
     """Check that every shard of a new blob has a receipt, within the round's caps."""
     if len(receipts) != blob.header.code.shard_count:
         raise InvalidInputError(f"found {len(receipts)} receipts, expected {blob.header.code.shard_count}")
-    for shard_index, receipt in enumerate(receipts):
-        check_receipt(consortium_id, config, ReceiptClaim(blob, shard_index, 0), receipt)
+    nodes = tuple(config.nodes.get(receipt.node_id) for receipt in receipts)
+    _check_blob_receipts(consortium_id, nodes, blob, tuple(receipts))
     if not is_within_caps(config, round_config.storage, [receipt.node_id for receipt in receipts]):
         raise InvalidInputError("the receipts repeat a node, or exceed the member or region cap")
