@@ -44,8 +44,10 @@ class _EarlyDownload:
             head = await session.ledger.wait_for_head(decided_round=round_number)
             if head.state.round.number != round_number:
                 return None
+            set_stage(f"waiting for the aggregators to attest the model of round {round_number}")
             model, table = await fetch_model_table(session.downloads, genesis, head)
             self.model, header = model, model.blob.header
+            set_stage(f"reading {describe_blob(header)}")
             cipher = await session.keyring.wait_for_model_cipher(session.ledger, header, model.key_generation)
             routes, payload = (
                 ModelRoutes(genesis, head.config, head.state.absent_aggregators),
@@ -53,6 +55,7 @@ class _EarlyDownload:
             )
             await download_model(session.downloads, routes, session.home.name, cipher, table, payload)
             cipher.verify_fingerprint(table.hashes, model.fingerprint)
+            set_stage(f"waiting for the ledger to certify {describe_blob(header)}")
             return payload
         return None
 
