@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from fedvault.aggregation.rules import compute_trim_count
 from fedvault.formats.blobs import SEGMENT_ELEMENTS as SEGMENT_ELEMENTS
 from fedvault.formats.encoding import Struct
+from fedvault.formats.sizes import round_up
 
 # Part of the definition of the norm, like SEGMENT_ELEMENTS.
 LANE_COUNT = 32
@@ -28,6 +29,8 @@ _ROUNDING_OFFSET = np.array(1.5 * 2.0**52)
 _ROUNDING_OFFSET_BITS = int(_ROUNDING_OFFSET.view(np.uint64))
 _ROUNDING_LIMIT = 2.0**50
 _SORT_BLOCK_ELEMENTS = 2048
+# One numpy call covers this many elements. With fewer, threads mostly wait for the interpreter lock.
+_BLOCK_ELEMENTS = 8 * SEGMENT_ELEMENTS
 
 Elements: TypeAlias = NDArray[Any]
 Reason: TypeAlias = Literal["non_finite", "out_of_range"]
@@ -40,41 +43,44 @@ class Measurement(Struct, frozen=True):
     non_finite: bool
     out_of_range: bool
 
+    @property
+    def bound(self) -> float:
+        """An upper bound of the magnitude of each element in the segments that passed."""
+        return math.sqrt(max(self.square_sums, default=0.0))
 
-def _allocate_segment() -> NDArray[np.float64]:
-    """Return a float64 segment aligned to 64 bytes, so that no vector load spans two cache lines."""
-    buffer = np.empty(SEGMENT_ELEMENTS + 8, np.float64)
+
+def _allocate_block() -> NDArray[np.float64]:
+    """Return a float64 block aligned to 64 bytes, so that no vector load spans two cache lines."""
+    buffer = np.empty(_BLOCK_ELEMENTS + 8, np.float64)
     start = -buffer.ctypes.data % 64 // 8
-    return buffer[start : start + SEGMENT_ELEMENTS]
+    return buffer[start : start + _BLOCK_ELEMENTS]
 
 
 class _Scratch:
-    """Reused operands of one segment, with every view created once."""
+    """The reused operands of one block."""
 
     def __init__(self) -> None:
-        self.parent = _allocate_segment()
-        self.delta = _allocate_segment()
-        self.delta_bits = self.delta.view(np.uint64)
-        self.squares = _allocate_segment()
-        self.lanes = self.squares[:LANE_COUNT]
-        self.folds = []
-        width = SEGMENT_ELEMENTS // 2
-        while width >= LANE_COUNT:
-            self.folds.append((self.squares[:width], self.squares[width : 2 * width]))
-            width //= 2
+        self.parent, self.delta, self.squares = (_allocate_block() for _ in range(3))
 
-    def compute_delta(self, update: Elements) -> float:
-        """Set `delta` to the segment `update` minus `parent`, and return its sum of squares.
+    def load_parent(self, parent: Elements) -> NDArray[np.float64]:
+        self.parent[: len(parent)] = parent
+        return self.parent[: len(parent)]
 
-        No finite float32 input overflows, so the result is finite exactly if every element is.
-        """
-        _load_segment(self.delta, update)
-        np.subtract(self.delta, self.parent, self.delta)
-        np.multiply(self.delta, self.delta, self.squares)
-        add = np.add
-        for lower, upper in self.folds:
-            add(lower, upper, lower)
-        return math.fsum(self.lanes.tolist())
+    def compute_delta(self, update: Elements) -> NDArray[np.float64]:
+        """Return `update` minus the loaded parent."""
+        delta = self.delta[: len(update)]
+        np.subtract(update, self.parent[: len(update)], delta, dtype=np.float64)
+        return delta
+
+    def sum_squares(self, delta: NDArray[np.float64]) -> list[float]:
+        """Return the sum for each segment. No float32 input overflows, so it is finite if they all are."""
+        squares = self.squares[: round_up(len(delta), SEGMENT_ELEMENTS)]
+        np.multiply(delta, delta, squares[: len(delta)])
+        squares[len(delta) :] = 0.0
+        rows = squares.reshape(-1, SEGMENT_ELEMENTS)
+        while (width := rows.shape[1] // 2) >= LANE_COUNT:
+            rows = np.add(rows[:, :width], rows[:, width:], rows[:, :width])
+        return list(map(math.fsum, rows.tolist()))
 
 
 _thread_state = threading.local()
@@ -87,15 +93,6 @@ def _get_scratch() -> _Scratch:
     return scratch
 
 
-def _load_segment(target: NDArray[np.float64], source: Elements) -> None:
-    """Convert `source` to float64 in `target`, padding a short last segment with zeros."""
-    if len(source) == SEGMENT_ELEMENTS:
-        target[...] = source
-    else:
-        target[: len(source)] = source
-        target[len(source) :] = 0.0
-
-
 def _split_range(parent: Elements, others: Iterable[Elements], step: int) -> Iterator[slice]:
     for other in others:
         if other.shape != parent.shape:
@@ -103,52 +100,60 @@ def _split_range(parent: Elements, others: Iterable[Elements], step: int) -> Ite
     return (slice(start, start + step) for start in range(0, len(parent), step))
 
 
-def _process_updates(
-    sums: NDArray[np.int64] | None, parent: Elements, updates: Sequence[tuple[Elements, float]]
-) -> list[Measurement]:
-    """Measure every update, and add it to `sums` if given. Parent and sums leave the cache only once."""
-    scratch = _get_scratch()
-    delta = scratch.delta
-    square_sums: list[list[float]] = [[] for _ in updates]
-    non_finite = [False] * len(updates)
-    out_of_range = [False] * len(updates)
-    arrays = [update for update, _ in updates] + ([] if sums is None else [sums])
+def _find_magnitude(delta: NDArray[np.float64]) -> float:
+    return float(max(delta.max(), -delta.min()))
+
+
+def _measure_block(delta: NDArray[np.float64]) -> Measurement:
+    """Measure `delta`, and set each of its segments that is invalid to zero."""
+    square_sums, non_finite, out_of_range = [], False, False
+    for index, square_sum in enumerate(_get_scratch().sum_squares(delta)):
+        segment = delta[index * SEGMENT_ELEMENTS : (index + 1) * SEGMENT_ELEMENTS]
+        if not math.isfinite(square_sum):
+            non_finite, segment[:] = True, 0.0
+        # The segment's norm bounds every element, so the elements rarely need inspection.
+        elif square_sum >= DELTA_LIMIT**2 and _find_magnitude(segment) >= DELTA_LIMIT:
+            out_of_range, segment[:] = True, 0.0
+        else:
+            square_sums.append(square_sum)
+    return Measurement(tuple(square_sums), non_finite, out_of_range)
+
+
+def _add_block(target: NDArray[np.int64], terms: Iterable[tuple[NDArray[np.float64], float, float]]) -> None:
+    """Add rint(delta * multiplier) for each (delta, multiplier, bound of its elements). Overwrites delta."""
     # Unsigned addition wraps, so the rounding offsets cancel exactly.
-    unsigned_sums = None if sums is None else sums.view(np.uint64)
+    total, offset_count = target.view(np.uint64), 0
+    for delta, multiplier, bound in terms:
+        np.multiply(delta, multiplier, delta)
+        if bound * abs(multiplier) <= _ROUNDING_LIMIT or _find_magnitude(delta) <= _ROUNDING_LIMIT:
+            np.add(total, np.add(delta, _ROUNDING_OFFSET, delta).view(np.uint64), total)
+            offset_count += 1
+        else:
+            np.add(total, np.rint(delta, delta).astype(np.int64).view(np.uint64), total)
+    if offset_count:
+        np.subtract(total, np.uint64(offset_count * _ROUNDING_OFFSET_BITS % 2**64), total)
+
+
+def _concatenate_measurements(parts: Sequence[Measurement]) -> Measurement:
+    return Measurement(
+        tuple(value for part in parts for value in part.square_sums),
+        any(part.non_finite for part in parts),
+        any(part.out_of_range for part in parts),
+    )
+
+
+def add_measured_updates(
+    sums: NDArray[np.int64], parent: Elements, updates: Sequence[tuple[Elements, float, float]]
+) -> None:
+    """Like `accumulate_updates`, for each (valid update, multiplier, `bound` of its measurement)."""
+    scratch = _get_scratch()
     with np.errstate(all="ignore"):
-        for segment in _split_range(parent, arrays, SEGMENT_ELEMENTS):
-            _load_segment(scratch.parent, parent[segment])
-            target = None if unsigned_sums is None else unsigned_sums[segment]
-            offset_count = 0
-            for index, (update, multiplier) in enumerate(updates):
-                square_sum = scratch.compute_delta(update[segment])
-                if not math.isfinite(square_sum):
-                    non_finite[index] = True
-                    continue
-                # The segment's norm bounds every element, so the elements rarely need inspection.
-                bound = math.sqrt(square_sum)
-                if bound >= DELTA_LIMIT or bound * abs(multiplier) > _ROUNDING_LIMIT:
-                    bound = float(np.abs(delta, scratch.squares).max())
-                if bound >= DELTA_LIMIT:
-                    out_of_range[index] = True
-                    continue
-                square_sums[index].append(square_sum)
-                if target is None:
-                    continue
-                np.multiply(delta, multiplier, delta)
-                if bound * abs(multiplier) <= _ROUNDING_LIMIT:
-                    np.add(delta, _ROUNDING_OFFSET, delta)
-                    terms = scratch.delta_bits
-                    offset_count += 1
-                else:
-                    terms = np.rint(delta, delta).astype(np.int64).view(np.uint64)
-                np.add(target, terms[: len(target)], target)
-            if target is not None and offset_count:
-                np.subtract(target, np.uint64(offset_count * _ROUNDING_OFFSET_BITS % 2**64), target)
-    return [
-        Measurement(tuple(square_sums[index]), non_finite[index], out_of_range[index])
-        for index in range(len(updates))
-    ]
+        for block in _split_range(parent, [sums, *(item[0] for item in updates)], _BLOCK_ELEMENTS):
+            scratch.load_parent(parent[block])
+            terms = (
+                (scratch.compute_delta(update[block]), factor, bound) for update, factor, bound in updates
+            )
+            _add_block(sums[block], terms)
 
 
 def accumulate_updates(
@@ -160,12 +165,29 @@ def accumulate_updates(
     the caller subtracts an update that it excludes. Rounding to even is symmetric, so accumulating with
     `-multiplier` is the exact inverse, for any update.
     """
-    return _process_updates(sums, parent, updates)
+    scratch, parts = _get_scratch(), list[Measurement]()
+
+    def iterate_terms(block: slice) -> Iterator[tuple[NDArray[np.float64], float, float]]:
+        for update, multiplier in updates:
+            delta = scratch.compute_delta(update[block])
+            parts.append(_measure_block(delta))
+            yield delta, multiplier, parts[-1].bound
+
+    with np.errstate(all="ignore"):
+        for block in _split_range(parent, [sums, *(update for update, _ in updates)], _BLOCK_ELEMENTS):
+            scratch.load_parent(parent[block])
+            _add_block(sums[block], iterate_terms(block))
+    return [_concatenate_measurements(parts[index :: len(updates)]) for index in range(len(updates))]
 
 
 def measure_update(parent: Elements, update: Elements) -> Measurement:
     """Return the measurement that `accumulate_updates` would, without accumulating."""
-    return _process_updates(None, parent, [(update, 0.0)])[0]
+    scratch, parts = _get_scratch(), []
+    with np.errstate(all="ignore"):
+        for block in _split_range(parent, [update], _BLOCK_ELEMENTS):
+            scratch.load_parent(parent[block])
+            parts.append(_measure_block(scratch.compute_delta(update[block])))
+    return _concatenate_measurements(parts)
 
 
 def merge_measurements(parts: Iterable[Measurement]) -> tuple[float, Reason | None]:
@@ -185,13 +207,10 @@ def finalize_mean(sums: NDArray[np.int64], parent: Elements, divisor: float, out
     """Write float32(parent + sums / divisor) to `output`. `sums` is unchanged."""
     scratch = _get_scratch()
     with np.errstate(under="ignore"):
-        for segment in _split_range(parent, [sums, output], SEGMENT_ELEMENTS):
-            _load_segment(scratch.parent, parent[segment])
-            _load_segment(scratch.delta, sums[segment])
-            np.divide(scratch.delta, divisor, scratch.delta)
-            np.add(scratch.delta, scratch.parent, scratch.delta)
-            target = output[segment]
-            target[...] = scratch.delta[: len(target)]
+        for block in _split_range(parent, [sums, output], _BLOCK_ELEMENTS):
+            base = scratch.load_parent(parent[block])
+            mean = np.divide(sums[block], divisor, scratch.delta[: len(base)], dtype=np.float64)
+            output[block] = np.add(mean, base, mean)
 
 
 def compute_trimmed_mean(parent: Elements, updates: Sequence[Elements], output: Elements) -> None:

@@ -57,11 +57,13 @@ class Workspace:
         self._update_layout = PayloadLayout(genesis.spec)
         self._model_header = PayloadLayout(genesis.spec, "float32").header
         self._sums = [_RunningSum() for _ in range(genesis.model_shape.slice_count)]
+        self._bounds: dict[tuple[Statement, int], float] = {}
         self.parents: dict[int, Array] = {}
 
     def close(self) -> None:
         self._store.close()
         self._sums.clear()
+        self._bounds.clear()
         self.parents.clear()
 
     def _get_elements(self, statement: Statement, index: int) -> Array:
@@ -81,6 +83,7 @@ class Workspace:
             result = kernels.measure_update(
                 self.parents[index], np.frombuffer(data, self._update_layout.dtype)
             )
+            self._bounds[statement, index] = result.bound
             measurements.append(InputMeasurement(kernels.merge_measurements([result])[1], result.square_sums))
         return measurements
 
@@ -90,8 +93,11 @@ class Workspace:
             state.values = np.zeros(len(parent), np.int64)
         terms = [(item, -value) for item, value in state.multipliers.items() - multipliers.items()]
         terms += multipliers.items() - state.multipliers.items()
-        updates = [(self._get_elements(statement, index), value) for statement, value in terms]
-        kernels.accumulate_updates(state.values, parent, updates)
+        updates = [
+            (self._get_elements(statement, index), value, self._bounds[statement, index])
+            for statement, value in terms
+        ]
+        kernels.add_measured_updates(state.values, parent, updates)
         state.multipliers = multipliers
         return state.values
 
