@@ -51,7 +51,8 @@ def describe_round(benchmark, figures):
     last_saved_at = max(member.saved_at for member in benchmark.member_times)
     start = min(member.submitted_at for member in benchmark.member_times)
     parts = [
-        f"round {figures.round_seconds:.1f} saved {median(figures.saved_seconds):.2f}/{max(figures.saved_seconds):.2f}"
+        f"round {figures.round_seconds:.1f}",
+        f"saved {median(figures.saved_seconds):.2f}/{max(figures.saved_seconds):.2f}",
     ]
     steps = {step: list(times.values()) for step, times in read_step_times(benchmark, start).items()}
     for step in sorted(steps, key=lambda step: median(steps[step])):
