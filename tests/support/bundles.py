@@ -1,7 +1,6 @@
 """A ledger in memory whose rounds have real payloads, and its exports, for audits without processes."""
 
 import numpy as np
-from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.adapters.payload import PayloadLayout
@@ -11,6 +10,7 @@ from fedvault.audit.anchors import create_canonical_anchor
 from fedvault.audit.chain import create_genesis_opening
 from fedvault.audit.rounds import list_payloads
 from fedvault.audit.verify import derive_rounds
+from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import GenesisFile
@@ -24,6 +24,9 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_config
+from fedvault.ledger.v1.upgrade import derive_upgrade_record
+from fedvault.shards.fingerprints import compute_fingerprint
+from tests.support.blocks import build_unchecked_block
 from tests.support.consortium import Consortium
 from tests.support.memory_store import MemoryStore
 
@@ -34,33 +37,56 @@ def create_spec(element_count=24, dtype="float32"):
 
 
 class AuditedConsortium(Consortium):
-    """Starts with round 1 open. `payloads` maps each fingerprint to its bytes."""
+    """Starts with round 1 open, or else in round 0. `payloads` maps each fingerprint to its bytes."""
 
-    def __init__(self, member_count=4, spec=None, rule="clipped_mean", **options):
+    def __init__(self, member_count=4, spec=None, rule="clipped_mean", has_initial_model=True, **options):
         super().__init__(member_count, **options)
         spec = spec or create_spec()
         self.layout, self.model_layout = PayloadLayout(spec), PayloadLayout(spec, "float32")
-        self.generator, self.payloads = np.random.default_rng(0), {}
+        self.generator, self.payloads, self.sizes = np.random.default_rng(0), {}, {}
         values = self.generator.standard_normal(self.layout.element_count, np.float32)
-        fingerprint = self.add_payload(self.model_layout.header + values.tobytes())
+        self.initial_model = self.model_layout.header + values.tobytes()
+        size = self.model_layout.length if self.genesis.version == 1 else self.model_layout.shape
         self.genesis = replace(
             self.genesis,
             config=replace(self.genesis.config, rule=rule),
             spec=spec,
             update_length=self.layout.length,
-            model_fingerprint=fingerprint,
+            model_fingerprint=compute_fingerprint(self.initial_model, size),
         )
         self.consortium_id = self.genesis.consortium_id
         self.ledger = Ledger(self.genesis, MemoryStore())
-        self.certify(self.set_model(self.create_manifest(self.head), fingerprint))
+        if has_initial_model:
+            self.certify_initial_model(self.initial_model)
+
+    def certify_initial_model(self, payload):
+        return self.certify(self.set_model(self.create_manifest(self.head), self.add_payload(payload)))
+
+    def commit(self, ledger, *records):
+        """Validators build no version 1 block any more, so such a block skips their checks."""
+        head = ledger.head
+        if head.config.version > 1:
+            return super().commit(ledger, *records)
+        snapshot = build_unchecked_block(ledger, head, head.state.epoch, head.header.view + 1, *records)
+        ledger.commit(snapshot, self.create_commit_proof(snapshot.header))
+        return snapshot
+
+    def upgrade_ledger(self):
+        self.commit(self.ledger, derive_upgrade_record(self.ledger.tables, self.head.state.round))
+        self.rotate_due_keys(self.ledger)
 
     @property
     def head(self):
         return self.ledger.head
 
-    def add_payload(self, payload):
-        fingerprint = blake3(payload).digest()
-        self.payloads[fingerprint] = payload
+    def add_payload(self, payload, size=None):
+        """`size` is the one to sign; by default that of the layout with the payload's length."""
+        shapes = {layout.length: layout.shape for layout in (self.layout, self.model_layout)}
+        if self.head.round_config.version == 1:
+            size = len(payload)
+        size = size or shapes.get(len(payload), PayloadShape(len(payload) - 4, 1, 4))
+        fingerprint = compute_fingerprint(payload, size)
+        self.payloads[fingerprint], self.sizes[fingerprint] = payload, size
         return fingerprint
 
     def get_parent_elements(self):
@@ -73,13 +99,13 @@ class AuditedConsortium(Consortium):
 
     def create_sized_blob(self, member, fingerprint):
         blob = self.create_blob(self.head, member, fingerprint)
-        return replace(blob, header=replace(blob.header, length=len(self.payloads[fingerprint])))
+        return replace(blob, header=replace(blob.header, size=self.sizes[fingerprint]))
 
-    def submit(self, member_index, payload=None):
+    def submit(self, member_index, payload=None, size=None):
         """Commit an update in a block of its own, and return its record."""
         self.rotate_due_keys(self.ledger)
         member, head = f"member-{member_index:02}", self.head
-        fingerprint = self.add_payload(payload or self.create_payload())
+        fingerprint = self.add_payload(payload or self.create_payload(), size)
         blob = self.create_sized_blob(member, fingerprint)
         statement = self.create_update(head, member, fingerprint=fingerprint).signed.statement
         record = self.create_update_record(head, replace(statement, blob=blob))
@@ -199,7 +225,7 @@ class AuditedConsortium(Consortium):
         with writer.stage_bundle(output_directory) as directory:
             write_ledger_files(directory, proof, blocks)
             rounds = derive_rounds(directory, self.genesis, proof)
-            payloads = dict(item for ended in rounds for item in list_payloads(self.genesis, ended).items())
+            payloads = dict(item for ended in rounds for item in list_payloads(ended).items())
             for fingerprint in payloads.values():
                 writer.write_payload(directory, fingerprint, self.payloads[fingerprint])
             writer.write_readme(directory, payloads)

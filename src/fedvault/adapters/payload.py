@@ -6,8 +6,15 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.encoding import Buffer
-from fedvault.formats.spec import DATA_ALIGNMENT, AdapterSpec, build_payload_header
+from fedvault.formats.spec import (
+    DATA_ALIGNMENT,
+    ELEMENT_BYTES,
+    SAFETENSORS_DTYPES,
+    AdapterSpec,
+    build_payload_header,
+)
 
 Array: TypeAlias = NDArray[Any]
 
@@ -44,7 +51,8 @@ class PayloadLayout:
             start = end
         self.header = build_payload_header(spec, dtype)
         self.element_count = start
-        self.length = len(self.header) + start * self.dtype.itemsize
+        self.shape = PayloadShape(len(self.header), start, ELEMENT_BYTES[SAFETENSORS_DTYPES[dtype]])
+        self.length = self.shape.length
 
     def matches(self, buffer: Buffer) -> bool:
         """Return whether `buffer` has exactly this layout's length and header."""

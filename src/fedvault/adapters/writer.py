@@ -32,7 +32,7 @@ def _replace_adapter(directory: Path, payload: Buffer, config: bytes) -> None:
 def save_adapter(directory: str | os.PathLike[str], payload: Buffer, spec: AdapterSpec) -> None:
     """Write `payload` as an adapter that PeftModel.from_pretrained loads, whole or not at all.
 
-    The weights file is the payload, so its BLAKE3 is the fingerprint. In an existing directory, an earlier
+    The weights file is the payload, and has its fingerprint. In an existing directory, an earlier
     adapter is replaced and every other file is kept. Raises InvalidInputError if the path is not writable.
     """
     path = Path(directory)

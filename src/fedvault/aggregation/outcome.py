@@ -13,7 +13,7 @@ from fedvault.formats.statements import Exclusion, ExclusionReason, Manifest, Ma
 class Assessment:
     """The norm of an update's delta, or the first of these reasons that applies.
 
-    "spec_mismatch" if the certified length is not the spec's; "corrupt_payload" if the shards do not decode
+    "spec_mismatch" if the certified shape is not the spec's; "corrupt_payload" if the shards do not decode
     to the fingerprint; "spec_mismatch" if the header is not the spec's; "non_finite"; "out_of_range".
     """
 

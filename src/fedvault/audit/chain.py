@@ -25,13 +25,13 @@ from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 class EndedRound:
     """A round as the rules derived it. `manifest` is None if governance ended the round.
 
-    `update_lengths` has the signed byte length of each certified update.
+    `mismatched_members` signed another payload shape than the spec's, or in version 1 another length.
     """
 
     state: RoundState
     config: Config
     manifest: Manifest | None
-    update_lengths: dict[str, int]
+    mismatched_members: frozenset[str]
 
 
 def create_genesis_opening(genesis: Genesis) -> Opening:
@@ -107,8 +107,11 @@ class ChainReplay:
             entry.member: tables.get(build_key(Table.BLOB, round_number, entry.member), BlobEntry)
             for entry in ended.updates
         }
-        lengths = {member: entry.blob.header.length for member, entry in blobs.items() if entry}
-        return EndedRound(ended, parent.round_config, manifest, lengths)
+        sizes = (self._genesis.update_length, self._genesis.update_shape)
+        mismatched = (
+            member for member, entry in blobs.items() if entry and entry.blob.header.size not in sizes
+        )
+        return EndedRound(ended, parent.round_config, manifest, frozenset(mismatched))
 
 
 def verify_links(parent: Header, blocks: Iterable[Block]) -> Iterator[Block]:

@@ -1,14 +1,13 @@
 """Hashing of payload files and recomputation of a model from them, on several cores in bounded memory.
 
-Threads hash each file from start to end. Meanwhile processes each take one range of elements from all files,
-because numpy holds the GIL between its short operations. Both report a digest of every range that they read,
-so the arithmetic is known to have run on the bytes that match the fingerprint, even if a file changes.
+Processes each take one slice of all files, because numpy holds the GIL between its short operations. They
+hash the bytes on which they compute, so the result belongs to the fingerprints even if a file changes.
 """
 
 import multiprocessing
 import os
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -19,14 +18,17 @@ from typing import Self
 import numpy as np
 from blake3 import blake3
 
-from fedvault.adapters.payload import PayloadLayout, allocate_buffer, get_dtype
+from fedvault.adapters.payload import Array, PayloadLayout, allocate_buffer, get_dtype
 from fedvault.aggregation import kernels
 from fedvault.audit.bundle import open_regular_file
 from fedvault.audit.checks import Check, CheckError
 from fedvault.errors import UnavailableError
+from fedvault.formats.blobs import get_parts
+from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.runtime.host_resources import count_usable_cores
 from fedvault.runtime.worker_processes import initialize_worker
+from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
 
 RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
 MAX_WORKER_COUNT = 8
@@ -36,18 +38,10 @@ MIN_PARALLEL_BYTES = 128 * 2**20
 
 @dataclass(frozen=True, slots=True)
 class PayloadFile:
-    """A file whose elements, if it matches its layout, have `dtype` and start at `data_offset`."""
+    """A file that is expected to have `layout`."""
 
     path: Path
-    dtype: str
-    data_offset: int
-
-
-@dataclass(frozen=True, slots=True)
-class FileDigests:
-    fingerprint: bytes
-    matches_layout: bool
-    range_digests: list[bytes]
+    layout: PayloadLayout
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,81 +51,130 @@ class Computation:
     `divisor` is None for the trimmed mean. Without `has_model`, the inputs too are only measured.
     """
 
-    element_count: int
     parent: PayloadFile
-    inputs: Sequence[PayloadFile]
-    multipliers: Sequence[float]
-    divisor: float | None
-    measured_only: Sequence[PayloadFile]
-    has_model: bool
+    inputs: Sequence[PayloadFile] = ()
+    multipliers: Sequence[float] = ()
+    divisor: float | None = None
+    measured_only: Sequence[PayloadFile] = ()
+    hashed_only: Sequence[PayloadFile] = ()
+    has_model: bool = False
 
     @property
     def files(self) -> list[PayloadFile]:
-        return [self.parent, *self.inputs, *self.measured_only]
+        return [self.parent, *self.inputs, *self.measured_only, *self.hashed_only]
 
 
 @dataclass(frozen=True, slots=True)
-class RangeResult:
-    """`digests` is in the order of `Computation.files`, and so is `measurements`, without the parent."""
+class FileResult:
+    """What was read of a file. `digest` is the hash of one slice, or the version 2 fingerprint of all."""
 
-    digests: list[bytes]
+    digest: bytes
+    matches_header: bool
     measurements: list[kernels.Measurement]
-    model_bytes: bytes
 
 
-def hash_payload(path: Path, layout: PayloadLayout) -> FileDigests:
-    buffer = allocate_buffer(RANGE_ELEMENTS * layout.dtype.itemsize)
-    range_digests = []
-    with open_regular_file(path) as file:
-        header = file.read(len(layout.header))
-        hasher, length = blake3(header), len(header)
+def _get_header_part(layout: PayloadLayout, slice_index: int) -> memoryview:
+    return get_parts(layout.header, layout.shape.locate_slice(slice_index))[1]
+
+
+def compute_streamed_fingerprint(layout: PayloadLayout, slices: Iterable[Buffer]) -> bytes:
+    """Return the version 2 fingerprint of `layout.header` followed by the elements of each of `slices`."""
+    slice_hashes = (hash_slice((data, _get_header_part(layout, index))) for index, data in enumerate(slices))
+    return combine_slice_hashes(layout.shape, slice_hashes)
+
+
+def hash_version_1_file(payload: PayloadFile) -> tuple[bytes, bytes | None]:
+    """Return the version 1 fingerprint and, if the same bytes have the layout, that of version 2."""
+    layout, hasher = payload.layout, blake3()
+    buffer = allocate_buffer(layout.shape.slice_elements * layout.shape.element_bytes)
+
+    def read_slices() -> Iterator[memoryview]:
         while byte_count := file.readinto(buffer):  # type: ignore[attr-defined]
             hasher.update(buffer[:byte_count])
-            range_digests.append(blake3(buffer[:byte_count]).digest())
-            length += byte_count
-    return FileDigests(hasher.digest(), header == layout.header and length == layout.length, range_digests)
+            yield buffer[:byte_count]
+
+    with open_regular_file(payload.path) as file:
+        hasher.update(header := file.read(len(layout.header)))
+        fingerprint = compute_streamed_fingerprint(layout, read_slices())
+        return hasher.digest(), fingerprint if (header, file.tell()) == (
+            layout.header,
+            layout.length,
+        ) else None
 
 
 _range_buffers: list[memoryview] = []
 
 
-def _read_range(payload: PayloadFile, start: int, count: int, buffer: memoryview) -> memoryview:
-    item_bytes = get_dtype(payload.dtype).itemsize
-    data = buffer[: count * item_bytes]
-    # A short file leaves arbitrary bytes in `data`. Its fingerprint or its range digest then fails.
-    with open(payload.path, "rb", buffering=0) as file:
-        os.preadv(file.fileno(), [data], payload.data_offset + start * item_bytes)
-    return data
+def _read_bytes(path: Path, offset: int, buffer: memoryview) -> memoryview:
+    # A short file leaves arbitrary bytes in `buffer`. Its length or its fingerprint then fails.
+    with open(path, "rb", buffering=0) as file:
+        os.preadv(file.fileno(), [buffer], offset)
+    return buffer
 
 
-def compute_range(computation: Computation, start: int, buffers: list[memoryview]) -> RangeResult:
-    """Process the RANGE_ELEMENTS elements from `start`. `buffers` is scratch space, which this extends."""
-    files, count = computation.files, min(RANGE_ELEMENTS, computation.element_count - start)
-    buffers += (allocate_buffer(4 * RANGE_ELEMENTS) for _ in range(len(files) - len(buffers)))
-    digests, arrays = [], []
-    for payload, buffer in zip(files, buffers, strict=False):
-        data = _read_range(payload, start, count, buffer)
-        digests.append(blake3(data).digest())
-        arrays.append(np.frombuffer(data, get_dtype(payload.dtype)))
-    parent, *updates = arrays
+def _compute_range(
+    computation: Computation, arrays: Sequence[Array]
+) -> tuple[list[kernels.Measurement], Array]:
+    """Return each update's measurement and the model's elements, from one range of `computation.files`."""
+    parent, *updates = arrays[: len(arrays) - len(computation.hashed_only)]
     inputs, measurements = updates[: len(computation.inputs)], []
-    output = np.empty(count if computation.has_model else 0, get_dtype("float32"))
+    output = np.empty(len(parent) if computation.has_model else 0, get_dtype("float32"))
     # Nothing is verified yet, so any value may be non-finite.
     with np.errstate(all="ignore"):
         if computation.has_model and computation.divisor is None:
             kernels.compute_trimmed_mean(parent, inputs, output)
         elif computation.has_model and computation.divisor is not None:
-            sums = np.frombuffer(allocate_buffer(8 * count), np.int64)
+            sums = np.frombuffer(allocate_buffer(8 * len(parent)), np.int64)
             sums.fill(0)
             weighted = list(zip(inputs, computation.multipliers, strict=True))
             measurements = kernels.accumulate_updates(sums, parent, weighted)
             kernels.finalize_mean(sums, parent, computation.divisor, output)
         measurements += [kernels.measure_update(parent, update) for update in updates[len(measurements) :]]
-    return RangeResult(digests, measurements, output.tobytes())
+    return measurements, output
 
 
-def _compute_range_in_worker(computation: Computation, start: int) -> RangeResult:
-    return compute_range(computation, start, _range_buffers)
+def compute_slice(
+    computation: Computation, slice_index: int, buffers: list[memoryview]
+) -> tuple[list[FileResult], bytes]:
+    """Return a result for each of `computation.files`, and the hash of the model's slice.
+
+    `buffers` is scratch space, which this extends to RANGE_ELEMENTS elements for each file.
+    """
+    files, model_layout = computation.files, computation.parent.layout
+    buffers += (allocate_buffer(4 * RANGE_ELEMENTS) for _ in range(len(files) - len(buffers)))
+    model_hasher, hashers = blake3(), [blake3() for _ in files]
+    measurements: list[list[kernels.Measurement]] = [[] for _ in files]
+    step = model_layout.shape.slice_elements
+    end = min((slice_index + 1) * step, model_layout.element_count)
+    for start in range(slice_index * step, end, RANGE_ELEMENTS):
+        arrays, count = [], min(RANGE_ELEMENTS, end - start)
+        for file, hasher, buffer in zip(files, hashers, buffers, strict=False):
+            shape = file.layout.shape
+            offset = shape.header_bytes + start * shape.element_bytes
+            hasher.update(data := _read_bytes(file.path, offset, buffer[: count * shape.element_bytes]))
+            arrays.append(np.frombuffer(data, file.layout.dtype))
+        range_measurements, output = _compute_range(computation, arrays)
+        model_hasher.update(output.view(np.uint8).data)
+        for file_index, measurement in enumerate(range_measurements, 1):
+            measurements[file_index].append(measurement)
+    results = []
+    for file, hasher, parts in zip(files, hashers, measurements, strict=True):
+        offsets = file.layout.shape.locate_slice(slice_index)[1]
+        hasher.update(data := _read_bytes(file.path, offsets.start, memoryview(bytearray(len(offsets)))))
+        results.append(FileResult(hasher.digest(), data == _get_header_part(file.layout, slice_index), parts))
+    return results, model_hasher.update(_get_header_part(model_layout, slice_index)).digest()
+
+
+def _compute_slice_in_worker(computation: Computation, slice_index: int) -> tuple[list[FileResult], bytes]:
+    return compute_slice(computation, slice_index, _range_buffers)
+
+
+def _merge_slices(file: PayloadFile, parts: Sequence[FileResult]) -> FileResult:
+    return FileResult(
+        combine_slice_hashes(file.layout.shape, (part.digest for part in parts)),
+        all(part.matches_header for part in parts),
+        [measurement for part in parts for measurement in part.measurements],
+    )
 
 
 def _get_worker_count(requested_count: int | None) -> int:
@@ -174,19 +217,23 @@ class Workers:
         if self._processes:
             self._processes.shutdown(cancel_futures=True)
 
-    def start_hashing(self, path: Path, layout: PayloadLayout) -> Callable[[], FileDigests]:
-        """Return a function that waits for the digests."""
-        return self._threads.submit(hash_payload, path, layout).result
+    def start_hashing(self, payload: PayloadFile) -> Callable[[], tuple[bytes, bytes | None]]:
+        """Return a function that waits for the result of `hash_version_1_file`."""
+        return self._threads.submit(hash_version_1_file, payload).result
 
-    def compute_ranges(self, computation: Computation) -> Iterator[RangeResult]:
-        """Yield the result of every range, in order."""
-        starts = range(0, computation.element_count, RANGE_ELEMENTS)
+    def run_computation(self, computation: Computation) -> tuple[list[FileResult], bytes]:
+        """Return a result for each of `computation.files`, and the model's version 2 fingerprint."""
+        shape = computation.parent.layout.shape
+        indexes = range(shape.slice_count)
         try:
             if self._processes:
-                yield from self._processes.map(partial(_compute_range_in_worker, computation), starts)
+                slices = self._processes.map(partial(_compute_slice_in_worker, computation), indexes)
             else:
-                yield from map(partial(compute_range, computation, buffers=[]), starts)
+                slices = map(partial(compute_slice, computation, buffers=[]), indexes)
+            results, model_hashes = zip(*slices, strict=True)
         except BrokenExecutor as error:
             raise create_lost_worker_error() from error
         except OSError as error:
             raise CheckError(Check.FINGERPRINTS, f"cannot read a payload: {error}") from error
+        merged = map(_merge_slices, computation.files, zip(*results, strict=True))
+        return list(merged), combine_slice_hashes(shape, model_hashes)

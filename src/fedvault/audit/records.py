@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedvault.audit.anchors import verify_trust_root
 from fedvault.audit.bundle import RECORD_MAGIC, RecordFile, read_versioned_file
 from fedvault.audit.checks import Check, run_check
@@ -14,6 +16,7 @@ from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
     EvidenceRecord,
     ModelRecord,
+    PartitionEvidenceRecord,
     RevocationRecord,
     UpdateRecord,
 )
@@ -55,6 +58,9 @@ def _is_signed_by_genesis_key(genesis: Genesis, record: Record, member_name: str
     if isinstance(record, AttestationEvidenceRecord) and member.aggregator:
         key = member.aggregator.endpoint.public_key
         signed = [(Tag.ATTESTATION, record.manifest, record.attestation.signature)]
+    if isinstance(record, PartitionEvidenceRecord) and member.aggregator:
+        key, claim = member.aggregator.endpoint.public_key, replace(record.claim, rows_hash=record.wrong_hash)
+        signed = [(Tag.PARTITION, claim, record.attestation.signature)]
     return bool(signed) and all(
         key and is_signature_valid(key, tag, genesis.consortium_id, value, signature)
         for tag, value, signature in signed

@@ -1,9 +1,9 @@
 """Recomputation of one ended round from its plaintext payloads."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
-
-from blake3 import blake3
+from typing import TypeAlias
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation import kernels
@@ -12,7 +12,7 @@ from fedvault.aggregation.rules import compute_divisor
 from fedvault.audit.bundle import get_payload_name
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.checks import Check, CheckError
-from fedvault.audit.payloads import Computation, FileDigests, PayloadFile, Workers
+from fedvault.audit.payloads import Computation, FileResult, PayloadFile, Workers, hash_version_1_file
 from fedvault.audit.reports import ExclusionReport, InputReport, RevocationReport, RoundReport
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.genesis import Genesis
@@ -21,8 +21,11 @@ from fedvault.formats.statements import Manifest
 # A bundle has no plaintext for these, and without a key nobody can check ciphertext.
 ATTESTED_REASONS = ("unreadable", "corrupt_payload")
 
+# A round and a member.
+PayloadKey: TypeAlias = tuple[int, str]
 
-def list_payloads(genesis: Genesis, ended: EndedRound) -> dict[tuple[int, str], bytes]:
+
+def list_payloads(ended: EndedRound) -> dict[PayloadKey, bytes]:
     """Return the fingerprint of each payload that verifying the round needs, by (round, member)."""
     state, manifest = ended.state, ended.manifest
     if manifest is None:
@@ -34,11 +37,23 @@ def list_payloads(genesis: Genesis, ended: EndedRound) -> dict[tuple[int, str], 
         payloads[state.number, MODEL_MEMBER] = manifest.model.fingerprint
     reasons = {item.member: item.reason for item in manifest.excluded}
     for entry in state.get_input_set():
-        # A signed length other than the spec's proves a mismatch without the payload.
-        has_spec_length = ended.update_lengths[entry.member] == genesis.update_length
-        if has_spec_length and reasons.get(entry.member) not in ATTESTED_REASONS:
+        # A signed shape other than the spec's proves a mismatch without the payload.
+        if entry.member not in ended.mismatched_members and reasons.get(entry.member) not in ATTESTED_REASONS:
             payloads[state.number, entry.member] = entry.fingerprint
     return payloads
+
+
+@dataclass(frozen=True, slots=True)
+class Recomputation:
+    """What follows from a round's payloads. `assessments` covers each update that has one.
+
+    In a round with a parent and a model, the other fields are the version 2 fingerprints of the recomputed
+    model and of the certified model's payload, also in a version 1 round.
+    """
+
+    assessments: dict[str, Assessment]
+    recomputed: bytes
+    certified: bytes
 
 
 class BundleMeasurer:
@@ -49,74 +64,84 @@ class BundleMeasurer:
         self._update_layout = PayloadLayout(genesis.spec)
         self._model_layout = PayloadLayout(genesis.spec, "float32")
 
-    def _get_path(self, fingerprint: bytes) -> Path:
-        return self._directory / get_payload_name(fingerprint)
+    def _get_file(self, key: PayloadKey, fingerprint: bytes) -> PayloadFile:
+        layout = self._model_layout if key[1] == MODEL_MEMBER else self._update_layout
+        return PayloadFile(self._directory / get_payload_name(fingerprint), layout)
 
-    def _create_computation(
-        self, ended: EndedRound, manifest: Manifest, parent: bytes, files: dict[str, PayloadFile]
-    ) -> Computation:
-        """Assume the manifest's clip factors and exclusions. The same pass measures what confirms them."""
-        inputs = [item for item in manifest.inputs if item.member in files]
-        multipliers = [get_multiplier(ended.config, item.member) for item in inputs]
-        return Computation(
-            element_count=self._model_layout.element_count,
-            parent=PayloadFile(self._get_path(parent), "float32", len(self._model_layout.header)),
-            inputs=[files[item.member] for item in inputs],
-            multipliers=[value * item.clip_factor for value, item in zip(multipliers, inputs, strict=True)],
-            divisor=None if manifest.rule == "trimmed_mean" else compute_divisor(multipliers),
-            measured_only=list(files.values())[len(inputs) :],
-            has_model=bool(manifest.model and inputs),
-        )
+    def _verify_version_2_file(
+        self, key: PayloadKey, fingerprint: bytes, result: FileResult, is_parent: bool
+    ) -> bool:
+        """Check a payload of a version 2 round, and return whether it has the spec's layout."""
+        file, genesis = self._get_file(key, fingerprint), self._genesis
+        if (length := file.path.stat().st_size) != file.layout.length:
+            raise _create_file_error(key, fingerprint, f"has {length} bytes, expected {file.layout.length}")
+        # A bundle need not show in which version its first parent was certified. No payload has the length
+        # of the input of a version 2 fingerprint, so a fingerprint fits in only one version.
+        if result.digest != fingerprint and is_parent and genesis.version == 1:
+            return _verify_version_1_file(key, fingerprint, result, hash_version_1_file(file))
+        if result.digest != fingerprint:
+            raise _create_file_error(key, fingerprint, f"has the fingerprint {result.digest.hex()}")
+        if key == (0, MODEL_MEMBER) and genesis.version == 1:
+            digests = hash_version_1_file(file)
+            _verify_same_bytes(key, fingerprint, result, digests[1])
+            verify_initial_model(genesis, digests[0])
+        return result.matches_header
 
-    def measure_updates(self, ended: EndedRound, manifest: Manifest) -> tuple[dict[str, Assessment], bytes]:
-        """Assess each update that has a payload, and return the recomputed model's fingerprint too."""
-        state, payloads = ended.state, list_payloads(self._genesis, ended)
-        pending_digests = {
-            key: self._workers.start_hashing(
-                self._get_path(fingerprint),
-                self._model_layout if key[1] == MODEL_MEMBER else self._update_layout,
-            )
-            for key, fingerprint in payloads.items()
-        }
+    def measure_updates(self, ended: EndedRound, manifest: Manifest) -> Recomputation:
+        state, payloads = ended.state, list_payloads(ended)
+        model_key = (state.number, MODEL_MEMBER)
+        parent_key = (state.parent.round_number, MODEL_MEMBER) if state.parent else model_key
         members = [item.member for item in manifest.inputs] + [item.member for item in manifest.excluded]
-        files = {
-            member: PayloadFile(
-                self._get_path(payloads[state.number, member]),
-                self._genesis.spec.dtype,
-                len(self._update_layout.header),
-            )
-            for member in members
-            if (state.number, member) in payloads
+        keys = [parent_key, *((state.number, member) for member in members), model_key]
+        files = {key: self._get_file(key, payloads[key]) for key in keys if key in payloads}
+        pending = {
+            key: self._workers.start_hashing(file) for key, file in files.items() if ended.config.version == 1
         }
-        model_hasher, range_digests, measurements = blake3(self._model_layout.header), [], []
-        if state.parent:
-            computation = self._create_computation(ended, manifest, state.parent.fingerprint, files)
-            for result in self._workers.compute_ranges(computation):
-                model_hasher.update(result.model_bytes)
-                range_digests.append(result.digests)
-                measurements.append(result.measurements)
-        digests = {key: get_digests() for key, get_digests in pending_digests.items()}
-        for key, fingerprint in payloads.items():
-            _verify_fingerprint(key, fingerprint, digests[key])
-        if state.parent is None:
-            return {}, digests[state.number, MODEL_MEMBER].fingerprint
-        keys = [(state.parent.round_number, MODEL_MEMBER), *((state.number, member) for member in files)]
-        for key, read_digests in zip(keys, zip(*range_digests, strict=True), strict=True):
-            if digests[key].matches_layout and digests[key].range_digests != list(read_digests):
-                raise CheckError(Check.FINGERPRINTS, f"{_describe_payload(key)} changed while it was read")
-        assessments = {
-            member: Assessment(*kernels.merge_measurements(parts))
-            if digests[state.number, member].matches_layout
-            else Assessment(reason="spec_mismatch")
-            for member, parts in zip(files, zip(*measurements, strict=True), strict=True)
-        }
-        return assessments, model_hasher.digest()
+        computation = _create_computation(ended, manifest, files)
+        file_results, recomputed = self._workers.run_computation(computation)
+        assessments = {}
+        for key, result in zip(files, file_results, strict=True):
+            if key in pending:
+                matches_layout = _verify_version_1_file(key, payloads[key], result, pending[key]())
+            else:
+                matches_layout = self._verify_version_2_file(
+                    key, payloads[key], result, key[0] < state.number
+                )
+            if key[1] == MODEL_MEMBER:
+                verify_model_layout(key, matches_layout)
+            elif matches_layout:
+                assessments[key[1]] = Assessment(*kernels.merge_measurements(result.measurements))
+            else:
+                assessments[key[1]] = Assessment(reason="spec_mismatch")
+        return Recomputation(assessments, recomputed, file_results[-1].digest)
+
+
+def _create_computation(
+    ended: EndedRound, manifest: Manifest, files: dict[PayloadKey, PayloadFile]
+) -> Computation:
+    """Assume the manifest's clip factors and exclusions. The same pass measures what confirms them.
+
+    `files` is in the order of `Computation.files`.
+    """
+    inputs = [item for item in manifest.inputs if (manifest.round_number, item.member) in files]
+    multipliers = [get_multiplier(ended.config, item.member) for item in inputs]
+    parent, *others = files.values()
+    update_count = sum(member != MODEL_MEMBER for _, member in files)
+    return Computation(
+        parent,
+        inputs=others[: len(inputs)],
+        multipliers=[value * item.clip_factor for value, item in zip(multipliers, inputs, strict=True)],
+        divisor=None if manifest.rule == "trimmed_mean" else compute_divisor(multipliers),
+        measured_only=others[len(inputs) : update_count],
+        hashed_only=others[update_count:],
+        has_model=bool(manifest.model and inputs),
+    )
 
 
 def verify_round(
     genesis: Genesis,
     ended: EndedRound,
-    measure_updates: Callable[[EndedRound, Manifest], tuple[dict[str, Assessment], bytes]],
+    measure_updates: Callable[[EndedRound, Manifest], Recomputation],
 ) -> RoundReport:
     """Run the checks from the fingerprints to the model."""
     state, manifest = ended.state, ended.manifest
@@ -124,24 +149,24 @@ def verify_round(
     excluded: list[ExclusionReport] = []
     fingerprint = None
     if manifest:
-        measured, recomputed = measure_updates(ended, manifest)
-        # An update of the spec's length lacks a payload only if the manifest attests its exclusion.
+        result = measure_updates(ended, manifest)
+        # An update of the spec's shape lacks a payload only if the manifest attests its exclusion.
         assessments = {
-            member: Assessment(
-                reason="corrupt_payload" if length == genesis.update_length else "spec_mismatch"
+            entry.member: Assessment(
+                reason="spec_mismatch" if entry.member in ended.mismatched_members else "corrupt_payload"
             )
-            for member, length in ended.update_lengths.items()
-        } | measured
+            for entry in state.updates
+        } | result.assessments
         expected = decide_outcome(state, ended.config, assessments)
         excluded = _verify_exclusions(manifest, expected)
         inputs = _verify_clip_factors(manifest, expected, assessments)
-        if manifest.model and manifest.model.fingerprint != recomputed:
+        if manifest.model and state.parent and result.recomputed != result.certified:
             raise CheckError(
                 Check.MODEL,
-                f"the inputs of round {state.number} give the model {recomputed.hex()}, "
+                f"the inputs of round {state.number} give the model {result.recomputed.hex()}, "
                 f"but the ledger certified {manifest.model.fingerprint.hex()}",
             )
-        fingerprint = recomputed.hex() if manifest.model else None
+        fingerprint = manifest.model.fingerprint.hex() if manifest.model else None
     input_members = {entry.member for entry in state.get_input_set()}
     return RoundReport(
         round=state.number,
@@ -164,25 +189,43 @@ def verify_round(
     )
 
 
-def _describe_payload(key: tuple[int, str]) -> str:
+def _describe_payload(key: PayloadKey) -> str:
     round_number, member = key
     if member == MODEL_MEMBER:
         return f"the model of round {round_number}"
     return f"the update of {member!r} in round {round_number}"
 
 
-def _verify_fingerprint(key: tuple[int, str], fingerprint: bytes, digests: FileDigests) -> None:
-    if digests.fingerprint != fingerprint:
-        raise CheckError(
-            Check.FINGERPRINTS,
-            f"{get_payload_name(fingerprint)}, {_describe_payload(key)}, "
-            f"has the BLAKE3 {digests.fingerprint.hex()}",
-        )
-    if key[1] == MODEL_MEMBER:
-        verify_model_layout(key, digests.matches_layout)
+def _create_file_error(key: PayloadKey, fingerprint: bytes, detail: str) -> CheckError:
+    return CheckError(
+        Check.FINGERPRINTS, f"{get_payload_name(fingerprint)}, {_describe_payload(key)}, {detail}"
+    )
 
 
-def verify_model_layout(key: tuple[int, str], matches_layout: bool) -> None:
+def _verify_same_bytes(key: PayloadKey, fingerprint: bytes, result: FileResult, reread: bytes | None) -> None:
+    """`reread` is the second result of `hash_version_1_file`."""
+    if reread != (result.digest if result.matches_header else None):
+        raise _create_file_error(key, fingerprint, "changed while it was read")
+
+
+def _verify_version_1_file(
+    key: PayloadKey, fingerprint: bytes, result: FileResult, digests: tuple[bytes, bytes | None]
+) -> bool:
+    """Check the `digests` from `hash_version_1_file`, and return whether the file has the spec's layout."""
+    if digests[0] != fingerprint:
+        raise _create_file_error(key, fingerprint, f"has the version 1 fingerprint {digests[0].hex()}")
+    if digests[1]:
+        _verify_same_bytes(key, fingerprint, result, digests[1])
+    return digests[1] is not None
+
+
+def verify_initial_model(genesis: Genesis, fingerprint: bytes) -> None:
+    """Check model 0's `fingerprint` in the genesis's version. After an upgrade in round 0, no rule can."""
+    if fingerprint != genesis.model_fingerprint:
+        raise CheckError(Check.MODEL, "the model of round 0 is not the one that the genesis names")
+
+
+def verify_model_layout(key: PayloadKey, matches_layout: bool) -> None:
     if not matches_layout:
         raise CheckError(Check.MODEL, f"{_describe_payload(key)} does not match the adapter spec")
 

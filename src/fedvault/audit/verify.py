@@ -48,7 +48,7 @@ def _verify_rounds(
     directory: Path, genesis: Genesis, proof: bundle.BundleProof, worker_count: int | None
 ) -> RoundsReport:
     rounds = derive_rounds(directory, genesis, proof)
-    fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(genesis, ended).values()}
+    fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(ended).values()}
     bundle.verify_file_list(directory, fingerprints)
     with Workers(genesis, worker_count) as workers:
         measurer = BundleMeasurer(genesis, directory, workers)

@@ -32,7 +32,8 @@ Verify it with a genesis file that you obtained separately:
 This README is the only file that the verification ignores.
 """
 _PAYLOAD_TABLE_HEADER = """
-The payloads are plaintext and confidential. The name of each is its BLAKE3 hash.
+The payloads are plaintext and confidential. The name of each is its certified fingerprint, which
+`fedvault fingerprint FILE` prints, or `b3sum FILE` if release 0.1 certified it.
 
 | Round | Content | File |
 | --- | --- | --- |

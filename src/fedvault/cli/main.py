@@ -25,6 +25,7 @@ COMMANDS = {
     "demo": "demo:demo",
     "doctor": "operations:doctor",
     "evidence": "ledger:evidence",
+    "fingerprint": "updates:fingerprint",
     "found": "founding:found",
     "governance": "governance:governance",
     "keys": "keys:keys",

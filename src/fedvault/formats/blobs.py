@@ -35,8 +35,8 @@ class PayloadShape(Struct, frozen=True):
     """
 
     header_bytes: Annotated[int, Meta(ge=0, le=2**32)]
-    element_count: Annotated[int, Meta(ge=1, le=2**34)]
-    element_bytes: Literal[2, 4]
+    element_count: Annotated[int, Meta(ge=0, le=2**34)]
+    element_bytes: Literal[2, 4, 8]
 
     @property
     def length(self) -> int:
@@ -50,7 +50,7 @@ class PayloadShape(Struct, frozen=True):
 
     @property
     def slice_count(self) -> int:
-        return divide_rounding_up(self.element_count, self.slice_elements)
+        return max(divide_rounding_up(self.element_count, self.slice_elements), 1)
 
     def locate_slice(self, index: int) -> tuple[range, range]:
         """Return the payload offsets of the slice's elements, and of its part of the header."""

@@ -19,13 +19,13 @@ def read_payload_shape(payload: Buffer) -> PayloadShape:
     """Return the shape that the payload's header states; raise InvalidInputError if it is no payload."""
     view = memoryview(payload)
     header_bytes = HEADER_LENGTH_BYTES + int.from_bytes(view[:HEADER_LENGTH_BYTES], "little")
-    if header_bytes >= len(view):
+    if header_bytes > len(view):
         raise InvalidInputError(f"not a payload: {len(view)} bytes are too few for its safetensors header")
     try:
         entries = msgspec.json.decode(view[HEADER_LENGTH_BYTES:header_bytes], type=dict[str, _TensorEntry])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"not a payload: {error}") from error
-    dtypes = {entry.dtype for entry in entries.values()}
+    dtypes = {entry.dtype for entry in entries.values()} or {"F32"}
     if len(dtypes) != 1 or not dtypes <= ELEMENT_BYTES.keys():
         raise InvalidInputError(f"not a payload: expected one dtype among {', '.join(ELEMENT_BYTES)}")
     element_bytes = ELEMENT_BYTES[dtypes.pop()]

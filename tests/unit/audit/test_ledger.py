@@ -7,7 +7,14 @@ from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.verify import verify_export
 from fedvault.audit.writer import extract_peaks
 from fedvault.formats import merkle
-from fedvault.formats.round_records import EvidenceRecord
+from fedvault.formats.encoding import Tag
+from fedvault.formats.round_records import (
+    AbsenceRecord,
+    DecisionRecord,
+    EvidenceRecord,
+    PartitionEvidenceRecord,
+)
+from fedvault.formats.statements import PartitionClaim
 from tests.support.blocks import build_unchecked_block
 from tests.support.bundles import AuditedConsortium
 from tests.support.consortium import create_digest
@@ -108,6 +115,46 @@ def test_evidence_that_a_quorum_forged_is_not_attributed_to_the_genesis_key(tmp_
     commit_unchecked(consortium, EvidenceRecord(first, replace(second, signature=bytes(64))))
     report = verify_export(consortium.export_record(tmp_path / "evidence", 1), consortium.genesis)
     assert not report.signed_by_genesis_key
+
+
+def test_absence_decision_and_partition_evidence_verify_alone_and_in_bundles(tmp_path):
+    consortium = AuditedConsortium()
+    for index in range(4):
+        consortium.submit(index)
+    consortium.close()
+    head, manifest = consortium.head, consortium.aggregate()
+    decision, member = replace(manifest, model=None), head.config.aggregators[-1]
+    claim = PartitionClaim(
+        manifest.model.blob.header, 0, create_digest("decision"), 0, 1, create_digest("rows")
+    )
+    (attestation,) = consortium.sign_as_aggregators(
+        head, Tag.PARTITION, replace(claim, rows_hash=bytes(32)), [member]
+    )
+    consortium.commit(
+        consortium.ledger,
+        AbsenceRecord(
+            1, member, consortium.sign_quorum(head.config.validator_keys, Tag.ABSENCE, (0, 1, member))
+        ),
+        DecisionRecord(decision, consortium.sign_as_aggregators(head, Tag.DECISION, decision)),
+        PartitionEvidenceRecord(
+            claim, consortium.sign_as_aggregators(head, Tag.PARTITION, claim), bytes(32), attestation
+        ),
+    )
+    paths = [
+        consortium.export_record(tmp_path / str(index), head.state.record_count + index) for index in range(3)
+    ]
+    reports = [verify_export(path, consortium.genesis) for path in paths]
+    assert [(item.record_kind, item.round, item.member, item.signed_by_genesis_key) for item in reports] == [
+        ("absence", 1, member, False),
+        ("decision", 1, None, False),
+        ("partition_evidence", 1, member, True),
+    ]
+    consortium.certify(manifest)
+    for path in (
+        consortium.export_ledger(tmp_path / "ledger"),
+        consortium.export_rounds(tmp_path / "round", 1),
+    ):
+        assert verify_export(path, consortium.genesis).matches
 
 
 def test_history_peaks_follow_from_a_path_in_any_later_tree():

@@ -9,7 +9,10 @@ from msgspec.structs import replace
 from fedvault.audit import bundle, payloads
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.verify import verify_export
+from fedvault.formats.blobs import SEGMENT_ELEMENTS, PayloadShape
 from tests.support.bundles import AuditedConsortium, create_spec
+
+both_versions = pytest.mark.parametrize("version", [1, 2])
 
 
 def verify_round(consortium, tmp_path, round_number=1, worker_count=None):
@@ -34,8 +37,11 @@ def create_bad_payload(consortium, reason):
 
 @pytest.mark.parametrize("rule", ["clipped_mean", "mean", "trimmed_mean"])
 @pytest.mark.parametrize("dtype", ["float32", "float16", "bfloat16"])
-def test_model_is_reproduced(tmp_path, rule, dtype):
-    consortium = AuditedConsortium(spec=create_spec(payloads.RANGE_ELEMENTS + 1000, dtype), rule=rule)
+@both_versions
+def test_model_is_reproduced(tmp_path, rule, dtype, version):
+    consortium = AuditedConsortium(
+        spec=create_spec(payloads.RANGE_ELEMENTS + 1000, dtype), rule=rule, version=version
+    )
     consortium.submit(2, consortium.create_payload(scale=50))
     manifest = consortium.finish_round()
     report = verify_round(consortium, tmp_path)
@@ -74,8 +80,9 @@ def test_round_without_a_model(tmp_path, update_count):
 
 
 @pytest.mark.parametrize("rule", ["clipped_mean", "trimmed_mean"])
-def test_exclusions_are_verified_or_attested(tmp_path, rule):
-    consortium = AuditedConsortium(10, min_updates=3, rule=rule)
+@both_versions
+def test_exclusions_are_verified_or_attested(tmp_path, rule, version):
+    consortium = AuditedConsortium(10, min_updates=3, rule=rule, version=version)
     for index, reason in enumerate(["spec_mismatch", "non_finite", "out_of_range"]):
         consortium.submit(index, create_bad_payload(consortium, reason))
     consortium.submit(3, b"too short")
@@ -120,8 +127,8 @@ def test_equal_updates_share_one_file(tmp_path):
     assert len(verify_round(consortium, tmp_path).rounds[0].inputs) == 4
 
 
-def create_closed_round(bad_reason=None):
-    consortium = AuditedConsortium()
+def create_closed_round(bad_reason=None, version=2):
+    consortium = AuditedConsortium(version=version)
     bad_payload = b"too short" if bad_reason == "length" else None
     if bad_reason and not bad_payload:
         bad_payload = create_bad_payload(consortium, bad_reason)
@@ -152,6 +159,30 @@ def test_false_exclusion_or_inclusion_fails(tmp_path, actual, claimed):
     assert get_failed_check(consortium, tmp_path) == Check.EXCLUSIONS
 
 
+@pytest.mark.parametrize("claimed", ["spec_mismatch", "corrupt_payload", None])
+def test_signed_shape_of_the_same_length_is_a_spec_mismatch(tmp_path, claimed):
+    consortium = AuditedConsortium()
+    shape = consortium.layout.shape
+    consortium.submit(0, size=PayloadShape(shape.header_bytes, 2 * shape.element_count, 2))
+    for index in range(1, 4):
+        consortium.submit(index)
+    consortium.close()
+    consortium.certify(consortium.aggregate({"member-00": claimed}))
+    if claimed == "spec_mismatch":
+        assert [item.status for item in verify_round(consortium, tmp_path).rounds[0].excluded] == ["verified"]
+    else:
+        assert get_failed_check(consortium, tmp_path) == Check.EXCLUSIONS
+
+
+def test_slice_of_several_ranges_is_reproduced(tmp_path):
+    consortium = AuditedConsortium(spec=create_spec(360 * SEGMENT_ELEMENTS + 5, "float16"), min_updates=1)
+    assert consortium.layout.shape.slice_elements > payloads.RANGE_ELEMENTS
+    consortium.submit(0)
+    consortium.close()
+    manifest = consortium.certify(consortium.aggregate())
+    assert verify_round(consortium, tmp_path).fingerprint == manifest.model.fingerprint.hex()
+
+
 def test_false_exclusions_that_prevent_a_model_fail(tmp_path):
     consortium = create_closed_round()
     manifest = consortium.certify(
@@ -168,8 +199,9 @@ def test_false_clip_factor_fails(tmp_path):
 
 
 @pytest.mark.parametrize("offset", [-4, 20], ids=["last_bit_of_an_element", "header"])
-def test_certified_model_with_one_wrong_bit_fails(tmp_path, offset):
-    consortium = create_closed_round()
+@both_versions
+def test_certified_model_with_one_wrong_bit_fails(tmp_path, offset, version):
+    consortium = create_closed_round(version=version)
     manifest = consortium.aggregate()
     payload = bytearray(consortium.payloads[manifest.model.fingerprint])
     payload[offset] ^= 1
@@ -185,9 +217,10 @@ def test_model_that_omits_a_listed_input_fails(tmp_path):
     assert get_failed_check(consortium, tmp_path) == Check.MODEL
 
 
-def test_payload_that_changes_between_hashing_and_arithmetic_fails(tmp_path, monkeypatch):
+@both_versions
+def test_payload_that_changes_between_hashing_and_arithmetic_fails(tmp_path, monkeypatch, version):
     """The certified model follows from other bytes than the certified input, and each reader gets its own."""
-    consortium = create_closed_round()
+    consortium = create_closed_round(version=version)
     manifest = consortium.aggregate()
     first = manifest.inputs[0]
     substitute = replace(first, fingerprint=consortium.add_payload(consortium.create_payload()))
@@ -195,18 +228,18 @@ def test_payload_that_changes_between_hashing_and_arithmetic_fails(tmp_path, mon
     consortium.certify(consortium.set_model(manifest, fingerprint))
     substitute_path = tmp_path / "substitute"
     substitute_path.write_bytes(consortium.payloads[substitute.fingerprint])
-    compute_range, substituted_starts = payloads.compute_range, []
+    compute_slice, substituted_slices = payloads.compute_slice, []
 
-    def compute_from_substitute(computation, start, buffers):
+    def compute_from_substitute(computation, slice_index, buffers):
         payload, *others = computation.inputs
         assert payload.path.match(bundle.get_payload_name(first.fingerprint))
-        substituted_starts.append(start)
+        substituted_slices.append(slice_index)
         inputs = [dataclasses.replace(payload, path=substitute_path), *others]
-        return compute_range(dataclasses.replace(computation, inputs=inputs), start, buffers)
+        return compute_slice(dataclasses.replace(computation, inputs=inputs), slice_index, buffers)
 
-    monkeypatch.setattr(payloads, "compute_range", compute_from_substitute)
+    monkeypatch.setattr(payloads, "compute_slice", compute_from_substitute)
     assert get_failed_check(consortium, tmp_path) == Check.FINGERPRINTS
-    assert substituted_starts
+    assert substituted_slices
 
 
 @pytest.mark.parametrize("first_round", [0, 1, 2])

@@ -3,71 +3,28 @@ import itertools
 import random
 import subprocess
 import sys
-from dataclasses import dataclass
 
 import pytest
-from blake3 import blake3
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedvault.formats.blobs import Blob, BlobHeader, Code
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, PayloadShape
 from fedvault.formats.encoding import encode
 from fedvault.shards import codec, multiply
-from fedvault.shards.codec import decode_stripes, decode_unverified_stripes, encode_stripes, rebuild_stripes
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
 from fedvault.shards.galois import compute_coding_matrix, get_generator_row
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import compute_shard_root, hash_chunk, verify_shard, verify_table
-
-CONSORTIUM_ID = bytes(range(32))
-CONTENT_KEY = bytes(range(32, 64))
+from fedvault.shards.hashes import compute_shard_root, verify_shard, verify_table
+from tests.support.memory_blobs import CONSORTIUM_ID, CONTENT_KEY, encode_blob
 
 requires_isal = pytest.mark.skipif(multiply.load_isal() is None, reason="the pyeclib wheel lacks ISA-L")
 
 
-@dataclass
-class EncodedBlob:
-    header: BlobHeader
-    geometry: Geometry
-    payload: bytes
-    shards: list
-    table: bytes
-
-    def verify_table(self, consortium_id=CONSORTIUM_ID):
-        blob = Blob(self.header, compute_shard_root(consortium_id, self.header, self.table))
-        return verify_table(consortium_id, blob, self.table)
-
-    def verify_shards(self, indexes, consortium_id=CONSORTIUM_ID):
-        table, stripes = self.verify_table(consortium_id), self.geometry.stripes
-        return [verify_shard(table, index, stripes, self.shards[index].toreadonly()) for index in indexes]
-
-    def decode(self, indexes, consortium_id=CONSORTIUM_ID):
-        output = bytearray(b"\xff" * self.header.length)
-        decode_stripes(CONTENT_KEY, self.verify_shards(indexes, consortium_id), output)
-        return output
-
-    def rebuild(self, indexes, targets):
-        outputs = {index: memoryview(bytearray(b"\xff" * self.geometry.shard_bytes)) for index in targets}
-        rebuild_stripes(self.verify_shards(indexes), outputs)
-        return outputs
-
-    def rehash(self):
-        self.table = b"".join(
-            hash_chunk(self.geometry.get_chunk(shard, stripe))
-            for stripe in self.geometry.stripes
-            for shard in self.shards
-        )
-
-
-def encode_blob(length, data_shards=4, parity_shards=2, payload=None):
-    header = BlobHeader(7, "member-03", length, Code(data_shards, parity_shards, 4096))
-    geometry = Geometry(header)
-    payload = payload or blake3(b"payload").digest(length)
-    shards = [memoryview(bytearray(b"\xff" * geometry.shard_bytes)) for _ in range(geometry.shard_count)]
-    table = encode_stripes(CONSORTIUM_ID, header, CONTENT_KEY, payload, geometry.stripes, shards)
-    return EncodedBlob(header, geometry, payload, shards, table)
+# Blobs of version 1 and 2, with one stripe and with three.
+small_sizes = pytest.mark.parametrize("size", [900, PayloadShape(64, 209, 4)], ids=["v1", "v2"])
+large_sizes = pytest.mark.parametrize("size", [40_000, PayloadShape(128, 70_000, 2)], ids=["v1", "v2"])
 
 
 @pytest.mark.parametrize("use_isal", [True, False])
@@ -122,8 +79,9 @@ def test_multiplication_refuses_short_and_read_only_outputs():
 
 
 @pytest.mark.parametrize(("data_shards", "parity_shards"), [(1, 1), (3, 6), (8, 4), (10, 4)])
-def test_every_subset_decodes_and_rebuilds(data_shards, parity_shards):
-    blob = encode_blob(900, data_shards, parity_shards)
+@small_sizes
+def test_every_subset_decodes_and_rebuilds(size, data_shards, parity_shards):
+    blob = encode_blob(size, data_shards, parity_shards)
     all_indexes = range(data_shards + parity_shards)
     for indexes in itertools.combinations(all_indexes, data_shards):
         assert blob.decode(indexes) == blob.payload
@@ -139,26 +97,29 @@ def test_seeded_subsets_of_wide_codes_decode(data_shards, parity_shards, count):
         assert blob.decode(generator.sample(range(data_shards + parity_shards), data_shards)) == blob.payload
 
 
-@settings(derandomize=True, deadline=None, database=None, max_examples=150)
-@given(st.integers(1, 120_000), st.integers(1, 12), st.integers(1, 5), st.booleans(), st.randoms())
-def test_split_ranges_equal_the_whole(length, data_shards, parity_shards, is_verified, generator):
-    blob = encode_blob(length, data_shards, parity_shards)
-    geometry = blob.geometry
+@settings(derandomize=True, deadline=None, database=None, max_examples=300)
+@given(
+    st.integers(1, 120_000)
+    | st.builds(PayloadShape, st.integers(1, 5000), st.integers(0, 140_000), st.sampled_from([2, 4])),
+    st.integers(1, 12),
+    st.integers(1, 5),
+    st.sampled_from(["member-03", MODEL_MEMBER]),
+    st.randoms(),
+)
+def test_split_ranges_equal_the_whole(size, data_shards, parity_shards, member, generator):
+    blob = encode_blob(size, data_shards, parity_shards, member=member)
+    geometry, output = blob.geometry, bytearray(blob.header.length)
     boundary = generator.randint(0, geometry.stripe_count)
-    table, output = b"", bytearray(length)
     for stripes in (range(boundary), range(boundary, geometry.stripe_count)):
-        shards = [memoryview(bytearray(len(stripes) * geometry.chunk_bytes)) for _ in blob.shards]
-        table += encode_stripes(CONSORTIUM_ID, blob.header, CONTENT_KEY, blob.payload, stripes, shards)
+        part = slice(stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes)
         verified = [
-            verify_shard(blob.verify_table(), index, stripes, data) for index, data in enumerate(shards)
+            verify_shard(blob.verify_table(), index, stripes, data[part])
+            for index, data in enumerate(blob.shards)
         ]
-        selected = generator.sample(verified, generator.randint(data_shards, geometry.shard_count))
-        if is_verified:
-            decode_stripes(CONTENT_KEY, selected, output)
-        else:
-            buffers = {shard.index: shard.data for shard in selected}
-            decode_unverified_stripes(CONSORTIUM_ID, blob.header, CONTENT_KEY, stripes, buffers, output)
-    assert (table, output) == (blob.table, blob.payload)
+        blob.decode_into(
+            generator.sample(verified, generator.randint(data_shards, geometry.shard_count)), output
+        )
+    assert output == blob.payload
 
 
 @settings(derandomize=True, database=None, max_examples=500)
@@ -172,8 +133,9 @@ def test_geometry_has_the_fewest_stripes_and_least_padding(length, data_shards, 
 
 
 @pytest.mark.parametrize("corrupt_index", range(6))
-def test_inconsistent_shards_give_one_error_for_every_subset(corrupt_index):
-    blob = encode_blob(40_000)
+@large_sizes
+def test_inconsistent_shards_give_one_error_for_every_subset(size, corrupt_index):
+    blob = encode_blob(size)
     blob.shards[corrupt_index][5000] ^= 1
     blob.rehash()
     messages = set()
@@ -186,35 +148,38 @@ def test_inconsistent_shards_give_one_error_for_every_subset(corrupt_index):
     assert len(messages) == 1
 
 
-def test_unused_inconsistent_parity_passes_only_without_the_check():
-    blob = encode_blob(40_000)
-    blob.shards[5][0] ^= 1
-    blob.rehash()
-    output, shards = bytearray(40_000), dict(enumerate(blob.shards[:4]))
-    decode_unverified_stripes(CONSORTIUM_ID, blob.header, CONTENT_KEY, blob.geometry.stripes, shards, output)
-    assert output == blob.payload
+@large_sizes
+def test_unused_inconsistent_parity_passes_only_in_a_model(size):
+    model, update = encode_blob(size, member=MODEL_MEMBER), encode_blob(size)
+    for blob in (model, update):
+        blob.shards[5][0] ^= 1
+        blob.rehash()
+    assert model.decode(range(4)) == model.payload
     with pytest.raises(InvalidBlobError):
-        blob.decode(range(6))
+        update.decode(range(6))
 
 
 @pytest.mark.parametrize("change", [{"member": "member-04"}, {"round_number": 8}])
-def test_ciphertext_is_bound_to_its_header(change):
-    blob = encode_blob(40_000)
+@large_sizes
+def test_ciphertext_is_bound_to_its_header(size, change):
+    blob = encode_blob(size)
     blob.header = replace(blob.header, **change)
     with pytest.raises(InvalidBlobError):
         blob.decode(range(4))
 
 
-def test_ciphertext_is_bound_to_its_consortium():
+@large_sizes
+def test_ciphertext_is_bound_to_its_consortium(size):
     with pytest.raises(InvalidBlobError):
-        encode_blob(40_000).decode(range(4), consortium_id=bytes(32))
+        encode_blob(size).decode(range(4), consortium_id=bytes(32))
 
 
-def test_reordered_stripes_fail_decryption():
-    blob = encode_blob(40_000)
-    size = blob.geometry.chunk_bytes
+@large_sizes
+def test_reordered_stripes_fail_decryption(size):
+    blob = encode_blob(size)
+    step = blob.geometry.chunk_bytes
     for shard in blob.shards:
-        shard[: 2 * size] = bytes(shard[size : 2 * size]) + bytes(shard[:size])
+        shard[: 2 * step] = bytes(shard[step : 2 * step]) + bytes(shard[:step])
     blob.rehash()
     with pytest.raises(InvalidBlobError):
         blob.decode(range(4))
@@ -245,7 +210,7 @@ def test_verified_shards_of_two_blobs_cannot_be_combined():
         [3]
     )
     with pytest.raises(AssertionError, match="not all shards"):
-        decode_stripes(CONTENT_KEY, shards, bytearray(900))
+        encode_blob(900).decode_into(shards, bytearray(900))
 
 
 def test_rebuild_detects_a_wrong_decoder(monkeypatch):
@@ -255,8 +220,9 @@ def test_rebuild_detects_a_wrong_decoder(monkeypatch):
         blob.rebuild(range(4), [5])
 
 
-def test_table_is_bound_to_root_consortium_header_and_length():
-    encoded = encode_blob(40_000)
+@large_sizes
+def test_table_is_bound_to_root_consortium_header_and_length(size):
+    encoded = encode_blob(size)
     header, table = encoded.header, encoded.table
     blob = Blob(header, compute_shard_root(CONSORTIUM_ID, header, table))
     assert verify_table(CONSORTIUM_ID, blob, table).hashes == table

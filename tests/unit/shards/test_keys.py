@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from nacl.public import Box, PrivateKey, PublicKey
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.blobs import BlobHeader, Code
+from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.config import GroupKey, KeyId
 from fedvault.formats.encoding import encode
 from fedvault.shards.errors import InvalidBlobError
@@ -24,7 +24,9 @@ HEADER = BlobHeader(7, "member-03", 1000, Code(10, 4))
 OTHER_HEADERS = [
     replace(HEADER, round_number=8),
     replace(HEADER, member="member-04"),
-    replace(HEADER, length=1001),
+    replace(HEADER, size=1001),
+    replace(HEADER, size=PayloadShape(200, 200, 4)),
+    replace(HEADER, size=PayloadShape(200, 400, 2)),
     replace(HEADER, code=Code(8, 4)),
     replace(HEADER, code=Code(10, 4, 4096)),
 ]

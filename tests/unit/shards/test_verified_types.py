@@ -10,15 +10,16 @@ import fedvault
 PACKAGE_DIRECTORY = Path(fedvault.__file__).parent
 PROGRAM = """\
 from fedvault.formats.blobs import Blob
+from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import decode_stripes, rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.hashes import verify_shard, verify_table
 
-def use_reply(key: bytes, blob: Blob, hashes: bytes, data: memoryview) -> None:
+def use_reply(key: bytes, cipher: BlobCipher, blob: Blob, hashes: bytes, data: memoryview) -> None:
     table = verify_table(key, blob, hashes)
     shard = verify_shard(table, 0, range(1), data)
     verify_shard(hashes, 0, range(1), data)  # unverified
-    decode_stripes(key, [shard], data)
-    decode_stripes(key, [data], data)  # unverified
+    decode_stripes(cipher, [shard], lambda _: [data])
+    decode_stripes(cipher, [data], lambda _: [data])  # unverified
     rebuild_stripes([shard], {})
     rebuild_stripes([data], {})  # unverified
     try_rebuild_stripes(table, range(1), {0: data}, {})

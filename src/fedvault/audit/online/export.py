@@ -13,8 +13,8 @@ from fedvault.audit import bundle, writer
 from fedvault.audit.anchors import create_canonical_anchor
 from fedvault.audit.chain import EndedRound, create_genesis_opening
 from fedvault.audit.online.live import LiveCluster
-from fedvault.audit.online.readers import PayloadKey, Readers
-from fedvault.audit.rounds import list_payloads
+from fedvault.audit.online.readers import Readers
+from fedvault.audit.rounds import PayloadKey, list_payloads
 from fedvault.audit.verify import derive_rounds
 from fedvault.client import ledger_reads
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
@@ -74,7 +74,7 @@ def export_rounds(
     written: set[bytes] = set()
     with writer.stage_bundle(output_directory) as directory:
         for ended in write_round_ledger(cluster, directory, first_round, last_round)[1]:
-            fingerprints = list_payloads(cluster.genesis, ended)
+            fingerprints = list_payloads(ended)
             keys = {value: key for key, value in fingerprints.items() if value not in written}
             readers.read_payloads(cluster, keys.values(), partial(_write_payload, directory, fingerprints))
             payloads |= fingerprints

@@ -13,10 +13,11 @@ from functools import cache, partial
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Self, TypeAlias, TypeVar
+from typing import Self, TypeVar
 
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.payloads import create_lost_worker_error, start_processes
+from fedvault.audit.rounds import PayloadKey
 from fedvault.client import blob_reads
 from fedvault.client.api import Client
 from fedvault.client.session import Session
@@ -28,8 +29,6 @@ from fedvault.remote import blob_lookup
 from fedvault.runtime.worker_processes import initialize_worker
 
 T = TypeVar("T")
-# (round, member)
-PayloadKey: TypeAlias = tuple[int, str]
 
 MAX_CONCURRENT_READS = 6
 MAX_CONCURRENT_READ_BYTES = 2**28

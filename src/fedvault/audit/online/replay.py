@@ -16,7 +16,6 @@ from functools import lru_cache, partial
 from pathlib import Path
 
 import numpy as np
-from blake3 import blake3
 
 from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.aggregation import kernels
@@ -25,16 +24,31 @@ from fedvault.aggregation.rules import compute_divisor
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.online.export import write_round_ledger
 from fedvault.audit.online.live import LiveCluster
-from fedvault.audit.online.readers import PayloadKey, Readers
-from fedvault.audit.payloads import RANGE_ELEMENTS, Computation, PayloadFile, Workers
+from fedvault.audit.online.readers import Readers
+from fedvault.audit.payloads import (
+    RANGE_ELEMENTS,
+    Computation,
+    PayloadFile,
+    Workers,
+    compute_streamed_fingerprint,
+)
 from fedvault.audit.reports import RoundsReport
 from fedvault.audit.retractions import create_rounds_report
-from fedvault.audit.rounds import list_payloads, verify_model_layout, verify_round
+from fedvault.audit.rounds import (
+    PayloadKey,
+    Recomputation,
+    list_payloads,
+    verify_initial_model,
+    verify_model_layout,
+    verify_round,
+)
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.genesis import Genesis
 from fedvault.formats.statements import Manifest
 from fedvault.runtime.buffers import create_memory_file
 from fedvault.runtime.host_resources import read_memory_limit
+from fedvault.shards.fingerprints import compute_fingerprint
 
 MAX_MEMORY_FRACTION = 0.5
 LOCKED_RANGE_ELEMENTS = 4 * RANGE_ELEMENTS
@@ -64,21 +78,32 @@ def _map_array(shared: _SharedArray, dtype: str) -> Array:
         return np.frombuffer(mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE), dtype)
 
 
-def _write_elements(shared: _SharedArray, elements: Array) -> None:
+def _map_parent(parent: _SharedArray, layout: PayloadLayout) -> Array:
+    """Return the elements of the float32 payload in `parent`."""
+    return _map_array(parent, "<f4")[-layout.element_count :]
+
+
+def _write_payload(shared: _SharedArray, payload: memoryview) -> None:
     with open(shared.path, "r+b") as file:
-        file.write(elements.view(np.uint8).data)
+        file.write(payload)
 
 
 def _load_model(
+    genesis: Genesis,
     layout: PayloadLayout,
     parent_round: int | None,
     parent: _SharedArray,
     key: PayloadKey,
     payload: memoryview,
-) -> None:
+) -> bytes:
+    """Copy the parent to `parent`. Return the version 2 fingerprint of any other model."""
     verify_model_layout(key, layout.matches(payload))
-    if key[0] == parent_round:
-        _write_elements(parent, layout.get_elements(payload))
+    if key[0] == 0 and genesis.version == 1:
+        verify_initial_model(genesis, compute_fingerprint(payload, genesis.initial_model_size))
+    if key[0] != parent_round:
+        return compute_fingerprint(payload, layout.shape)
+    _write_payload(parent, payload)
+    return b""
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,9 +119,13 @@ class _UpdateConsumer:
     def __call__(self, key: PayloadKey, payload: memoryview) -> Assessment:
         if not self.layout.matches(payload):
             return Assessment(reason="spec_mismatch")
-        member, update, parent = key[1], self.layout.get_elements(payload), _map_array(self.parent, "<f4")
+        member, update, parent = (
+            key[1],
+            self.layout.get_elements(payload),
+            _map_parent(self.parent, self.layout),
+        )
         if member in self.copies:
-            _write_elements(self.copies[member], update)
+            _write_payload(self.copies[member], payload)
         if member not in self.multipliers:
             return Assessment(*kernels.merge_measurements([kernels.measure_update(parent, update)]))
         sums, measurements = _map_array(self.sums, "<i8"), []
@@ -110,10 +139,13 @@ class _UpdateConsumer:
         return Assessment(*kernels.merge_measurements(measurements))
 
 
-def _finalize_mean(parent: _SharedArray, sums: _SharedArray, divisor: float) -> Iterator[bytes]:
-    parent_elements, sum_elements = _map_array(parent, "<f4"), _map_array(sums, "<i8")
-    for start in range(0, len(sum_elements), RANGE_ELEMENTS):
-        part = slice(start, start + RANGE_ELEMENTS)
+def _finalize_mean(
+    layout: PayloadLayout, parent: _SharedArray, sums: _SharedArray, divisor: float
+) -> Iterator[bytes]:
+    """Yield the elements of each slice of the model."""
+    parent_elements, sum_elements = _map_parent(parent, layout), _map_array(sums, "<i8")
+    for start in range(0, len(sum_elements), step := layout.shape.slice_elements):
+        part = slice(start, start + step)
         output = np.empty_like(parent_elements[part])
         # The exclusions are not verified yet, so any value may be non-finite.
         with np.errstate(all="ignore"):
@@ -130,7 +162,7 @@ class LiveMeasurer:
         self._model_layout = PayloadLayout(self._genesis.spec, "float32")
 
     def _create_copies(self, stack: ExitStack, manifest: Manifest) -> dict[str, _SharedArray]:
-        byte_count = self._update_layout.element_count * self._update_layout.dtype.itemsize
+        byte_count = self._update_layout.length
         max_bytes = int(MAX_MEMORY_FRACTION * read_memory_limit())
         if (total_bytes := len(manifest.inputs) * byte_count) > max_bytes:
             raise InvalidInputError(
@@ -141,52 +173,41 @@ class LiveMeasurer:
             item.member: stack.enter_context(_create_shared_array(byte_count)) for item in manifest.inputs
         }
 
-    def _compute_trimmed_mean(
-        self, parent: _SharedArray, copies: Mapping[str, _SharedArray]
-    ) -> Iterator[bytes]:
-        computation = Computation(
-            element_count=self._model_layout.element_count,
-            parent=PayloadFile(parent.path, "float32", 0),
-            inputs=[PayloadFile(copy.path, self._genesis.spec.dtype, 0) for copy in copies.values()],
-            multipliers=[],
-            divisor=None,
-            measured_only=[],
-            has_model=True,
-        )
+    def _compute_trimmed_mean(self, parent: _SharedArray, copies: Mapping[str, _SharedArray]) -> bytes:
+        inputs = [PayloadFile(copy.path, self._update_layout) for copy in copies.values()]
+        computation = Computation(PayloadFile(parent.path, self._model_layout), inputs, has_model=True)
         with Workers(self._genesis, self._readers.worker_count) as workers:
-            yield from (result.model_bytes for result in workers.compute_ranges(computation))
+            return workers.run_computation(computation)[1]
 
-    def measure_updates(self, ended: EndedRound, manifest: Manifest) -> tuple[dict[str, Assessment], bytes]:
-        state, payloads = ended.state, list_payloads(self._genesis, ended)
+    def measure_updates(self, ended: EndedRound, manifest: Manifest) -> Recomputation:
+        state, payloads, layout = ended.state, list_payloads(ended), self._model_layout
         read_payloads = partial(self._readers.read_payloads, self._cluster)
-        element_count, has_model = self._model_layout.element_count, bool(manifest.model and manifest.inputs)
+        inputs = manifest.inputs if manifest.model else ()
         with ExitStack() as stack:
-            parent, sums = (
-                stack.enter_context(_create_shared_array(size * element_count)) for size in (4, 8)
-            )
+            parent = stack.enter_context(_create_shared_array(layout.length))
+            sums = stack.enter_context(_create_shared_array(8 * layout.element_count))
             parent_round = state.parent.round_number if state.parent else None
             model_keys = [key for key in payloads if key[1] == MODEL_MEMBER]
-            read_payloads(model_keys, partial(_load_model, self._model_layout, parent_round, parent))
-            if state.parent is None:
-                return {}, payloads[state.number, MODEL_MEMBER]
-            multipliers, copies, model_parts = {}, {}, iter(list[bytes]())
-            if has_model and manifest.rule == "trimmed_mean":
-                copies = self._create_copies(stack, manifest)
-                model_parts = self._compute_trimmed_mean(parent, copies)
-            elif has_model:
-                unclipped = {
-                    item.member: get_multiplier(ended.config, item.member) for item in manifest.inputs
-                }
-                multipliers = {
-                    item.member: unclipped[item.member] * item.clip_factor for item in manifest.inputs
-                }
-                model_parts = _finalize_mean(parent, sums, compute_divisor(unclipped.values()))
-            consume = _UpdateConsumer(self._update_layout, parent, sums, multipliers, copies)
-            assessments = read_payloads([key for key in payloads if key not in model_keys], consume)
-            hasher = blake3(self._model_layout.header)
-            for part in model_parts:
-                hasher.update(part)
-        return {member: assessment for (_, member), assessment in assessments.items()}, hasher.digest()
+            models = read_payloads(
+                model_keys, partial(_load_model, self._genesis, layout, parent_round, parent)
+            )
+            copies = (
+                self._create_copies(stack, manifest) if inputs and manifest.rule == "trimmed_mean" else {}
+            )
+            unclipped = {item.member: get_multiplier(ended.config, item.member) for item in inputs}
+            multipliers = {item.member: unclipped[item.member] * item.clip_factor for item in inputs}
+            consume = _UpdateConsumer(
+                self._update_layout, parent, sums, {} if copies else multipliers, copies
+            )
+            results = read_payloads([key for key in payloads if key not in model_keys], consume)
+            recomputed = b""
+            if copies:
+                recomputed = self._compute_trimmed_mean(parent, copies)
+            elif inputs:
+                slices = _finalize_mean(layout, parent, sums, compute_divisor(unclipped.values()))
+                recomputed = compute_streamed_fingerprint(layout, slices)
+        assessments = {member: assessment for (_, member), assessment in results.items()}
+        return Recomputation(assessments, recomputed, models.get((state.number, MODEL_MEMBER), b""))
 
 
 def replay_rounds(cluster: LiveCluster, readers: Readers, first_round: int, last_round: int) -> RoundsReport:

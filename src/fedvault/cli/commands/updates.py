@@ -1,4 +1,4 @@
-"""`fedvault submit`, `revoke`, `update get` and `model get`."""
+"""`fedvault submit`, `revoke`, `update get`, `model get` and `fingerprint`."""
 
 import threading
 from pathlib import Path
@@ -14,6 +14,7 @@ from fedvault.cli.options import (
     client_options,
     format_examples,
     get_explicit_timeout,
+    offline_options,
 )
 from fedvault.cli.output import print_result
 
@@ -99,7 +100,7 @@ def update() -> None:
 @click.option("--output", type=OUTPUT_FILE, required=True, help="The safetensors file to write.")
 @client_options(TRANSFER_TIMEOUT_SECONDS)
 def get_update(round_number: int, member: str, output: Path, home: Path, timeout: float) -> None:
-    """Write an update's payload, whose BLAKE3 is its fingerprint."""
+    """Write an update's verified payload."""
     with open_client(home) as client:
         result = client.get_update(round_number, member, timeout=timeout)
         result.save(output)
@@ -144,3 +145,18 @@ def get_model(round_number: int | None, wait: bool, output: Path, home: Path, ti
             else f"Do not train from it: it was rolled back at ledger index {result.rolled_back_index}",
         ],
     )
+
+
+@click.command(epilog=format_examples("fingerprint north.safetensors", "fingerprint ./global"))
+@click.argument("file", type=PATH)
+@offline_options
+def fingerprint(file: Path) -> None:
+    """Print the fingerprint of a payload. Needs no home.
+
+    FILE is the output of `update get` or `model get`, or a payload of an audit bundle. What release 0.1
+    certified keeps its earlier fingerprint, which b3sum prints.
+    """
+    from fedvault.adapters.payload_files import compute_file_fingerprint
+
+    value = compute_file_fingerprint(file).hex()
+    print_result({"fingerprint": value}, value)
