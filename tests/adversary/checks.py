@@ -64,10 +64,10 @@ class Checker:
                     previous, snapshot = snapshot, ledger.execute_block(snapshot, block)
                     _check_sequence_numbers(previous.config, snapshot.config)
                     self.records += block.records
-                epochs = source.verifier.epoch_proofs[
-                    ledger.verifier.epoch : batch.anchor.commit.header.epoch
-                ]
-                ledger.verifier.advance_epochs(epochs)
+                # The anchor omits the proofs that `source` has, also that of an epoch which the anchor ends.
+                header = batch.anchor.commit.header
+                next_epoch = header.epoch + (header.next_validators is not None)
+                ledger.verifier.advance_epochs(source.verifier.epoch_proofs[:next_epoch])
                 ledger.apply_batch(batch)
 
         self._auditor.run(fetch_new_blocks(), TIMEOUT)
