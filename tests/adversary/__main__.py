@@ -6,17 +6,18 @@ from pathlib import Path
 import click
 
 from tests.adversary.planted_bugs import PLANTED_BUGS
-from tests.adversary.run import start_run
+from tests.adversary.run import STRATEGIES, start_run
 
 
 @click.command(help=__doc__)
+@click.option("--strategy", type=click.Choice(STRATEGIES), default="random", show_default=True)
 @click.option("--seed", type=click.IntRange(0), default=0, show_default=True)
 @click.option("--cycles", "cycle_count", type=click.IntRange(1), default=10, show_default=True)
 @click.option("--plant", "planted_bug", type=click.Choice(list(PLANTED_BUGS)), help="A fix to revert.")
-def main(seed, cycle_count, planted_bug):
+def main(strategy, seed, cycle_count, planted_bug):
     with (
         tempfile.TemporaryDirectory(prefix="fedvault-adversary-") as directory,
-        start_run(Path(directory) / "cluster", seed, cycle_count, planted_bug or "") as run,
+        start_run(Path(directory) / "cluster", strategy, seed, cycle_count, planted_bug or "") as run,
     ):
         try:
             for index in range(cycle_count):

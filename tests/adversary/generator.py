@@ -1,6 +1,5 @@
 """The seeded generator of one member's messages. It does no I/O."""
 
-import math
 import random
 
 from fedvault.formats.governance import EditRecord
@@ -24,16 +23,14 @@ class MessageGenerator:
 
     It spreads the capacity of each budget over `round_count` rounds. Otherwise the first seconds would use
     it up, and the ledger would refuse every later edit before its other checks.
-
-    The spreading stops at `max_progress` times `round_count`. Only `generate_competing_edit` spends the rest.
     """
 
-    def __init__(self, view, secrets, addresses, seed, round_count, max_progress=math.inf):
-        self.view, self.random, self._round_count = view, random.Random(seed), round_count
+    def __init__(self, view, secrets, addresses, seed, round_count, random_type=random.Random):
+        self.view, self.random, self._round_count = view, random_type(seed), round_count
         self.signer, self.mutator = Signer(view, secrets), Mutator(self.random, addresses)
         self.templates = Templates(view, self.signer, self.mutator)
         self._validator_keys = {SigningKey(secret).public_key for secret in secrets["validator"]}
-        self._observed_head, self._max_progress = None, max_progress
+        self._observed_head = None
         # The generated records that were valid after the head, and their types in a reproducible order.
         self.valid_records, self._valid_types = set(), {}
 
@@ -63,7 +60,7 @@ class MessageGenerator:
         """Return whether the member keeps its admin key, its validator and the later rounds' budgets."""
         name, round_number = self.view.name, snapshot.state.round.number
         member, charges = snapshot.config.members_by_name[name], Tables(snapshot.writes.get)
-        reserve = 1 - budget_fraction * min(round_number / self._round_count, self._max_progress)
+        reserve = 1 - budget_fraction * round_number / self._round_count
         return (
             member.admin_key in self.signer.keys
             and member.validator.public_key in self._validator_keys
@@ -130,18 +127,23 @@ class MessageGenerator:
         self.random.shuffle(records)
         return list(filter(None, records))
 
+    def list_disclosed_slots(self, value):
+        """Return one slot for each field name of `value` with bytes or a string that the config lacks."""
+        present = {slot.value for slot in iterate_slots(self.view.config)}
+        slots = {
+            slot.name: slot
+            for slot in iterate_slots(value)
+            if isinstance(slot.value, bytes | str) and slot.value not in present
+        }
+        return list(slots.values())
+
     def generate_competing_edit(self, proposal):
         """Return a valid edit with a value that the open `proposal` has and the config lacks, or None."""
         self._observe_head()
-        mutator, present = self.mutator, {slot.value for slot in iterate_slots(self.view.config)}
-        slots = {
-            slot.name: slot
-            for slot in iterate_slots(proposal)
-            if isinstance(slot.value, bytes | str) and slot.value not in present
-        }
+        mutator, slots = self.mutator, self.list_disclosed_slots(proposal)
         spliced = (
             mutator.splice_slot(mutator.create_struct(EditRecord), slot)
             for _ in range(REWRITE_ATTEMPT_COUNT)
-            for slot in slots.values()
+            for slot in slots
         )
         return self._find_valid_record(spliced, None, budget_fraction=1.25)

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import math
 import traceback
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,15 +17,18 @@ from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.generator import MessageGenerator
+from tests.adversary.holding import HOLD_DIRECTORY_NAME, POLL_SECONDS, iterate_held_requests
 from tests.adversary.mutation import find_values
 from tests.adversary.planted_bugs import plant_bug
 from tests.adversary.sender import Sender
+from tests.adversary.sweep import SweepGenerator
 from tests.adversary.view import LedgerView
 from tests.support.faulty_servers import wrap_method
 
 REPORT_FILE_NAME = "liar-report.json"
 SEND_INTERVAL_SECONDS = 0.02
 FORWARDED_FRACTION = 0.3
+FORWARD_INTERVAL_SECONDS = 1.0
 # An update needs several uploads within one round, and an edit has several kinds. The default weight is 1.
 WEIGHTS = {"storage.StoreShard": 12, "record.UpdateRecord": 4, "record.EditRecord": 3}
 # A repair or a rotation is due for only a moment, so these also follow each change of the config.
@@ -39,18 +41,18 @@ DEPENDENT_LABELS = {
 }
 
 
-class Liar:
-    """The member's traffic, its reactions to pending records, and its blocks as a leader."""
+def list_claimed_heights(view):
+    """Return heights for a PendingRecords: a past one, the next one, and one that is never reached."""
+    return 0, view.ledger.head.header.height + 1, 2**40
 
-    def __init__(self, generator, report_path):
-        self.generator, self._report_path = generator, report_path
-        self._sender, self._config = Sender(generator, self._send_dependent_record), generator.view.config
+
+class Liar:
+    """The tasks and the report that both strategies have."""
+
+    def __init__(self, generator, home_directory, handle_acceptance=lambda label: None):
+        self.generator, self._report_path = generator, home_directory / REPORT_FILE_NAME
+        self._sender = Sender(generator, handle_acceptance)
         self._tasks, self._errors = set(), []
-        # By another party's record.
-        self._front_runners = {}
-        # Other members' open proposals, by ledger index.
-        self._proposals = {}
-        self._start_task(self._send_continuously())
 
     @contextmanager
     def _record_errors(self):
@@ -68,11 +70,101 @@ class Liar:
         self._tasks.add(task := asyncio.create_task(run_coroutine()))
         task.add_done_callback(self._tasks.discard)
 
+    def _write_report(self, attacks=()):
+        report = {"counts": self._sender.counts, "errors": self._errors[:5], "attacks": attacks}
+        temporary_path = self._report_path.with_suffix(".tmp")
+        temporary_path.write_text(json.dumps(report))
+        temporary_path.replace(self._report_path)
+
+    def observe_events(self, events):
+        """Called with the replica's events before it handles them."""
+
+
+class SweepingLiar(Liar):
+    """A member that commits each kind of record that invalidates a held record, before it releases that.
+
+    It commits nothing else, so no attack depends on what random records have left of its nodes and budgets.
+    """
+
+    def __init__(self, generator, home_directory):
+        super().__init__(generator, home_directory)
+        self._committed_records, self._finished_sweeps = set(), set()
+        self._start_task(self._release_records(home_directory / HOLD_DIRECTORY_NAME))
+        self._start_task(self._forward_continuously())
+
+    async def _forward_invalid_records(self):
+        for height in list_claimed_heights(self.generator.view):
+            message = PendingRecords(height, self.generator.generate_invalid_records())
+            await asyncio.gather(*self._sender.create_calls("consensus", message))
+
+    async def _forward_continuously(self):
+        while True:
+            await asyncio.sleep(FORWARD_INTERVAL_SECONDS)
+            if self.generator.view.state.round.parent:
+                await self._forward_invalid_records()
+
+    async def _release_records(self, directory):
+        view = self.generator.view
+        async for request in iterate_held_requests(directory):
+            while view.ledger.head.header.height < request.min_height:
+                await asyncio.sleep(POLL_SECONDS)
+            sweep_key = self.generator.classify_record(request.record)
+            if view.state.round.parent and sweep_key not in self._finished_sweeps:
+                with self._record_errors():
+                    if await self._sweep_record(request.record):
+                        self._finished_sweeps.add(sweep_key)
+                    await self._forward_invalid_records()
+                self._write_report([attack.kind for attack in self.generator.committed_attacks])
+
+    async def _sweep_record(self, pending):
+        """Commit the first new attack on `pending`. Return whether `pending` is valid and none is left."""
+        generator = self.generator
+        while not generator.find_refusal(pending):
+            attacks = []
+            for origin, label, candidate in generator.iterate_candidates(pending):
+                attacks.append(generator.find_attack(origin, label, candidate, pending))
+                await asyncio.sleep(0)
+            if generator.find_refusal(pending):
+                break
+            if (attack := generator.select_attack(list(filter(None, attacks)))) is None:
+                return True
+            if await self._commit_record(attack.record) and generator.find_refusal(pending) == attack.refusal:
+                generator.committed_attacks.append(attack)
+        return False
+
+    async def _commit_record(self, record):
+        """Submit `record` until it commits or becomes invalid. Return whether it has committed."""
+        while record not in self._committed_records and not self.generator.find_refusal(record):
+            await asyncio.gather(*self._sender.create_calls("record", record))
+            await asyncio.sleep(POLL_SECONDS)
+        return record in self._committed_records
+
+    def observe_commits(self, snapshots):
+        self._committed_records.update(record for item in snapshots for record in item.block.records)
+
+    def rewrite_block(self, records):
+        """Return a block's candidates, without other parties' background records."""
+        own_records = self.generator.valid_records
+        return [item for item in records if isinstance(item, ROUND_RECORD_TYPES) or item in own_records]
+
+
+class RandomLiar(Liar):
+    """A member that sends random messages, races with pending records, and rewrites its blocks."""
+
+    def __init__(self, generator, home_directory):
+        super().__init__(generator, home_directory, self._send_dependent_record)
+        self._config = generator.view.config
+        # By another party's record.
+        self._front_runners = {}
+        # Other members' open proposals, by ledger index.
+        self._proposals = {}
+        self._start_task(self._send_continuously())
+
     def _send_message(self, channel, message):
         random = self.generator.random
         if channel == "record" and random.random() < FORWARDED_FRACTION:
-            height = self.generator.view.ledger.head.header.height
-            self._send_message("consensus", PendingRecords(random.choice((0, height + 1, 2**40)), (message,)))
+            height = random.choice(list_claimed_heights(self.generator.view))
+            self._send_message("consensus", PendingRecords(height, (message,)))
         for call in self._sender.create_calls(channel, message):
             self._start_task(call)
 
@@ -94,10 +186,7 @@ class Liar:
             for label in labels:
                 await asyncio.sleep(SEND_INTERVAL_SECONDS)
                 self._generate_and_send(label)
-            report = {"counts": self._sender.counts, "errors": self._errors[:5]}
-            temporary_path = self._report_path.with_suffix(".tmp")
-            temporary_path.write_text(json.dumps(report))
-            temporary_path.replace(self._report_path)
+            self._write_report()
 
     def _react_to_record(self, record):
         generator = self.generator
@@ -117,10 +206,7 @@ class Liar:
                         self._react_to_record(record)
                     self.generator.mutator.observe_value(event.message)
 
-    def observe_commits(self, effects):
-        snapshots = [
-            item for effect in effects if isinstance(effect, BlocksCommitted) for item in effect.snapshots
-        ]
+    def observe_commits(self, snapshots):
         for record in (record for snapshot in snapshots for record in snapshot.block.records):
             if record in self.generator.valid_records and record not in self._front_runners:
                 self._sender.counts[f"record.{type(record).__name__}"]["committed"] += 1
@@ -154,7 +240,7 @@ class Liar:
         return [*front_runners, *kept]
 
 
-def run_liar(home_directory, seed, round_count, planted_bug, *addresses):
+def run_liar(home_directory, strategy, seed, round_count, planted_bug, *addresses):
     """The behavior of the member's validator, for `faulty_servers.spawn_faulty`."""
     plant_bug(planted_bug)
     home, liar = Home(Path(home_directory)), None
@@ -168,17 +254,20 @@ def run_liar(home_directory, seed, round_count, planted_bug, *addresses):
         original(replica, ledger, *arguments)
         if liar is None:
             view = LedgerView(ledger, home.name)
-            # The search for a planted bug continues past `round_count`, so it must keep some budget.
-            max_progress = 0.8 if planted_bug else math.inf
-            generator = MessageGenerator(view, secrets, addresses, int(seed), int(round_count), max_progress)
-            liar = Liar(generator, home.directory / REPORT_FILE_NAME)
+            if strategy == "sweep":
+                liar = SweepingLiar(SweepGenerator(view, secrets, addresses, int(seed)), home.directory)
+            else:
+                generator = MessageGenerator(view, secrets, addresses, int(seed), int(round_count))
+                liar = RandomLiar(generator, home.directory)
         liar.generator.view.ledger = ledger
 
     @wrap_method(Replica, "handle_events")
     def handle_events(original, replica, events, now_ms):
         liar.observe_events(events)
         effects = original(replica, events, now_ms)
-        liar.observe_commits(effects)
+        liar.observe_commits(
+            [item for effect in effects if isinstance(effect, BlocksCommitted) for item in effect.snapshots]
+        )
         return effects
 
     @wrap_method(RecordPool, "select_candidates")

@@ -182,7 +182,7 @@ class Mutator:
                 return [None]
         raise AssertionError(f"the mutator does not support schema={schema}")
 
-    def _create_replacement(self, slot):
+    def create_replacement(self, slot):
         generator, value = self.generator, slot.value
         if isinstance(value, tuple) and value and generator.random() < 0.8:
             repeated = (value * 64)[: slot.schema.max_length] if hasattr(slot.schema, "max_length") else value
@@ -201,7 +201,7 @@ class Mutator:
         slots = [slot for slot in iterate_slots(value) if slot.path]
         for _ in range(10 if slots else 0):
             slot = self._select_slot(slots)
-            mutant = replace_path(value, slot.path, self._create_replacement(slot))
+            mutant = replace_path(value, slot.path, self.create_replacement(slot))
             if mutant != value and is_well_formed(mutant):
                 return mutant
         return value

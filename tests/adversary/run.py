@@ -3,6 +3,7 @@
 import json
 import secrets
 from contextlib import contextmanager
+from pathlib import Path
 
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
@@ -10,6 +11,7 @@ from fedvault.local_cluster.ports import HOST
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.checks import KEY_GRACE_ROUNDS, Checker
 from tests.adversary.growth import GrowthChecker
+from tests.adversary.holding import HOLD_DIRECTORY_NAME, hold_records
 from tests.adversary.liar import REPORT_FILE_NAME, run_liar
 from tests.adversary.planted_bugs import plant_bug
 from tests.adversary.workload import Workload
@@ -26,18 +28,28 @@ SETTINGS = {
 SPARE_SECRET_COUNT = 2
 ROUNDS_PER_CYCLE = 12
 OUTCOMES = ("accepted", "refused", "unavailable", "committed")
+STRATEGIES = ("random", "sweep")
+
+
+def patch_process(planted_bug, hold_directory):
+    """Plant a bug and hold records, unless that argument is empty. Return an ExitStack that reverts both."""
+    stack = plant_bug(planted_bug)
+    if hold_directory:
+        stack.enter_context(hold_records(Path(hold_directory)))
+    return stack
 
 
 class Run:
     """A started cluster in which one member runs the generator."""
 
-    def __init__(self, cluster, checker, workload, planted_bug):
+    def __init__(self, cluster, checker, workload, planted_bug, hold_directory):
         self.cluster, self.checker, self._workload = cluster, checker, workload
-        self._planted_bug, self._cycle_count = planted_bug, 0
+        self._planted_bug, self._hold_directory, self._cycle_count = planted_bug, hold_directory, 0
         self._growth = GrowthChecker(cluster, checker)
 
-    def _reinstate_node(self, name):
-        spawn_faulty(self.cluster, plant_bug, [name], [self._planted_bug])
+    def _repair_and_reinstate_node(self, name):
+        self._workload.lose_and_repair_node(name)
+        spawn_faulty(self.cluster, patch_process, [name], [self._planted_bug, self._hold_directory])
         self.cluster.start(name)
         set_node_states(self.cluster, [name], "active")
 
@@ -50,10 +62,15 @@ class Run:
         try:
             if checker.view.name not in checker.view.config.aggregators:
                 workload.restore_aggregator()
-            workload.wait_for_models(3)
-            workload.lose_and_repair_node(lost_node)
-            self._reinstate_node(lost_node)
-            workload.add_auditor(auditor)
+            if self._hold_directory:
+                # A stalled proposal is reported after some rounds, and a stalled repair only after TIMEOUT.
+                workload.wait_for_models(2)
+                workload.add_auditor(auditor)
+                self._repair_and_reinstate_node(lost_node)
+            else:
+                workload.wait_for_models(3)
+                self._repair_and_reinstate_node(lost_node)
+                workload.add_auditor(auditor)
             workload.remove_aggregator()
             removal_round = checker.view.state.round.number
             workload.wait_for_models(KEY_GRACE_ROUNDS + 1)
@@ -80,9 +97,10 @@ class Run:
     def format_report(self):
         report, view = self.read_report(), self.checker.view
         lines = [f"{'type':36}" + "".join(f"{outcome:>12}" for outcome in OUTCOMES)]
-        for label in MESSAGE_TYPES:
-            counts = report["counts"].get(label, {})
+        for label in filter(report["counts"].get, MESSAGE_TYPES):
+            counts = report["counts"][label]
             lines.append(f"{label:36}" + "".join(f"{counts.get(outcome, 0):12}" for outcome in OUTCOMES))
+        lines += [f"{label} before {held_type}: {refusal}" for held_type, label, refusal in report["attacks"]]
         summary = (
             f"{len(self.checker.models)} models in {view.state.round.number} rounds, "
             f"{view.ledger.head.header.height} blocks"
@@ -91,9 +109,9 @@ class Run:
 
 
 @contextmanager
-def start_run(directory, seed, cycle_count, planted_bug=""):
-    """Yield a Run in `directory`, whose liar spreads its budgets over `cycle_count` cycles."""
-    with plant_bug(planted_bug), run_cluster(directory, MEMBER_COUNT, start=False, **SETTINGS) as cluster:
+def start_run(directory, strategy, seed, cycle_count=1, planted_bug=""):
+    """Yield a Run in `directory`, whose random liar spreads its budgets over `cycle_count` cycles."""
+    with run_cluster(directory, MEMBER_COUNT, start=False, **SETTINGS) as cluster:
         config = cluster.genesis.config
         home = Home(cluster.get_home(config.aggregators[seed % len(config.aggregators)]))
         # The liar's real servers follow a rotation to any secret in its home.
@@ -103,12 +121,19 @@ def start_run(directory, seed, cycle_count, planted_bug=""):
         addresses = [process.address for process in cluster.read_processes()]
         addresses += [f"{HOST}:{port}" for port in cluster.spare_ports]
         validator = f"{home.name}-validator"
-        arguments = home.directory, seed, cycle_count * ROUNDS_PER_CYCLE, planted_bug, *addresses
+        arguments = home.directory, strategy, seed, cycle_count * ROUNDS_PER_CYCLE, planted_bug, *addresses
         spawn_faulty(cluster, run_liar, [validator], arguments)
-        for role in ("validator", "storage", "aggregator") if planted_bug else ():
-            names = [name for name in cluster.list_names(role) if name != validator]
-            spawn_faulty(cluster, plant_bug, names, [planted_bug])
+        hold_directory = home.directory / HOLD_DIRECTORY_NAME if strategy == "sweep" else ""
+        if hold_directory:
+            hold_directory.mkdir()
+        for role in ("validator", "storage", "aggregator"):
+            own_names = cluster.list_names(role, home.name)
+            if planted_bug and role != "validator":
+                spawn_faulty(cluster, plant_bug, own_names, [planted_bug])
+            if planted_bug or hold_directory:
+                names = [name for name in cluster.list_names(role) if name not in own_names]
+                spawn_faulty(cluster, patch_process, names, [planted_bug, hold_directory])
         cluster.start()
         checker = Checker(cluster, home.name)
-        with Workload(cluster, checker) as workload:
-            yield Run(cluster, checker, workload, planted_bug)
+        with patch_process(planted_bug, hold_directory), Workload(cluster, checker) as workload:
+            yield Run(cluster, checker, workload, planted_bug, hold_directory)

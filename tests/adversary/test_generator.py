@@ -10,6 +10,7 @@ from fedvault.ledger.governance_changes import get_public_keys
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.generator import MessageGenerator
 from tests.adversary.mutation import UNSIGNED, find_values, get_schema, iterate_slots
+from tests.adversary.sweep import ChoiceEnumerator
 from tests.adversary.view import LedgerView
 from tests.support import governance, repair
 from tests.support.consortium import Consortium, get_key
@@ -99,3 +100,16 @@ def test_seed_determines_the_records():
         return [generator.generate_message(ProposalRecord) for _ in range(20)]
 
     assert generate_proposals(1) == generate_proposals(1) != generate_proposals(2)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_enumerator_lists_each_result_with_up_to_two_deviations(seed):
+    enumerator = ChoiceEnumerator(seed)
+
+    def create_value():
+        return "".join(enumerator.choice("01") for _ in range(3)), enumerator.randbytes(8)
+
+    choices, nonces = zip(*enumerator.list_results(create_value), strict=True)
+    assert sorted(choices) == ["000", "001", "010", "011", "100", "101", "110"]
+    assert len(set(nonces)) == 1
+    assert create_value()[1] not in nonces

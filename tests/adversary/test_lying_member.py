@@ -8,11 +8,9 @@ from tests.adversary.planted_bugs import PLANTED_BUGS
 from tests.adversary.run import start_run
 from tests.support.faulty_servers import count_faults
 
-MAX_CYCLE_COUNT = 8
-
 
 def test_promises_hold_with_a_lying_member(tmp_path):
-    with start_run(tmp_path / "cluster", seed=0, cycle_count=1) as run:
+    with start_run(tmp_path / "cluster", "random", seed=0) as run:
         run.run_cycle()
         print(run.format_report())
         counts = run.read_report()["counts"]
@@ -21,12 +19,20 @@ def test_promises_hold_with_a_lying_member(tmp_path):
         assert counts[label].get("committed") and counts[label].get("refused"), label
 
 
+def test_promises_hold_in_a_sweep(tmp_path):
+    with start_run(tmp_path / "cluster", "sweep", seed=0) as run:
+        run.run_cycle()
+        print(run.format_report())
+        attacks = run.read_report()["attacks"]
+    assert "UpdateRecord" in {held_type for held_type, _, _ in attacks}
+
+
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_generator_finds_planted_bug(tmp_path, name):
-    with start_run(tmp_path / "cluster", seed=0, cycle_count=3, planted_bug=name) as run:
-        with pytest.raises(ViolationError, match=f"^({PLANTED_BUGS[name][0]})"):
-            for _ in range(MAX_CYCLE_COUNT):
-                run.run_cycle()
+    with start_run(tmp_path / "cluster", "sweep", seed=0, planted_bug=name) as run:
+        with pytest.raises(ViolationError, match=f"^({PLANTED_BUGS[name][0]})") as violation:
+            run.run_cycle()
+        print(violation.value, run.format_report(), sep="\n")
         if name == "pending_generation_blocked":
             # With this bug a slow rotation is a violation too, so the liar must have taken a pending key.
-            assert count_faults(run.cluster, *run.cluster.list_names("validator"))
+            assert count_faults(run.cluster, *(process.name for process in run.checker.honest_processes))

@@ -105,7 +105,8 @@ class Workload:
         try:
             return client.run(run_step(), TIMEOUT)
         except FedvaultError as error:
-            raise ViolationError(f"governance: {description} failed: {error}") from error
+            outcome = f"is unfinished after {TIMEOUT} s" if error.code == "timeout" else "failed"
+            raise ViolationError(f"governance: {description} {outcome}: {error}") from error
 
     def _execute_proposal(self, *changes):
         """The proposal stays open for a round, as it does while operators review it."""
