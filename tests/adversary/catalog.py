@@ -2,9 +2,8 @@
 
 from typing import get_args
 
-from fedvault.services.aggregator.messages import AggregatorRequest
-
 from fedvault.consensus.messages import Message
+from fedvault.formats.aggregator_requests import AggregatorRequest
 from fedvault.formats.records import Record
 from fedvault.formats.requests import GetStatus
 from fedvault.formats.storage_requests import StorageRequest

@@ -3,14 +3,13 @@
 import re
 from pathlib import Path
 
-from fedvault.services.aggregator.relay import MAX_RELAYS_PER_PEER
-
 from fedvault.consensus import settings
 from fedvault.formats.blocks import MAX_BLOCK_BYTES
 from fedvault.formats.sizes import divide_rounding_up
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 from fedvault.network.limits import DECODED_SIZE_FACTOR, DEFAULT_LIMITS, MAX_MESSAGE_BYTES
-from fedvault.remote.shard_reader import WINDOW_BYTES
+from fedvault.remote.shard_reader import MAX_WINDOW_BYTES
+from fedvault.services.aggregator.forwarding import MAX_FORWARDED_READS_PER_PEER
 from fedvault.services.storage import reads, uploads
 from fedvault.services.storage.shard_files import compute_file_size
 
@@ -65,7 +64,8 @@ def compute_memory_costs(role, largest_header, member_count):
     if role == "validator":
         return costs | _compute_validator_memory(member_count)
     if role == "aggregator":
-        return costs | {"Memory for relayed reads": MAX_RELAYS_PER_PEER * 2 * WINDOW_BYTES}
+        # Authentication tags add up to a third to a window.
+        return costs | {"Memory for relayed reads": MAX_FORWARDED_READS_PER_PEER * MAX_WINDOW_BYTES * 4 // 3}
     buffer_count = (
         UPLOAD_PURPOSE_COUNT * uploads.MAX_UPLOADS_PER_MEMBER
         + READER_ROLE_COUNT * reads.MAX_DISK_READS_PER_ORGANIZATION

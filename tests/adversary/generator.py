@@ -72,7 +72,7 @@ class MessageGenerator:
 
     def _admit_message(self, message, budget_fraction):
         """Return whether `message` may be sent, and add its valid records to `valid_records`."""
-        addresses = {slot.value for slot in iterate_slots(message) if slot.name == "address"}
+        addresses = {slot.value for slot in iterate_slots(message) if slot.domain == (str, "address")}
         assert addresses <= set(self.mutator.addresses), f"addresses={addresses} are not all the cluster's"
         if not is_well_formed(message):
             return False

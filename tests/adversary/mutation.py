@@ -1,5 +1,6 @@
 """Generation and mutation of any encoded type, from its annotations and a corpus of observed values."""
 
+import math
 import re
 from collections import defaultdict
 from contextlib import suppress
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import decode, encode
+from fedvault.formats.governance import SetAggregatorMachines
 
 UNSIGNED = bytes(64)
 MAX_VALUES_PER_DOMAIN = 256
@@ -42,6 +44,20 @@ def get_schema(struct_type):
     return inspect.type_info(struct_type)
 
 
+@cache
+def get_slot_name(struct_type, field_name):
+    """Return "address" for each field that has addresses, and otherwise `field_name`."""
+    has_addresses = "address" in field_name or (struct_type, field_name) == (SetAggregatorMachines, "added")
+    return "address" if has_addresses else field_name
+
+
+class HashableDict(dict):
+    """A generated dict, which the corpus can store. It is one slot."""
+
+    def __hash__(self):
+        return hash(frozenset(self.items()))
+
+
 class Slot(NamedTuple):
     """A position in a value. `path` has field names and tuple indexes; `name` is the last field name."""
 
@@ -62,7 +78,8 @@ def _iterate_from_slot(slot):
     path, name, schema, value = slot
     if isinstance(value, Struct):
         for field in get_schema(type(value)).fields:
-            child = Slot((*path, field.name), field.name, field.type, getattr(value, field.name))
+            child_name = get_slot_name(type(value), field.name)
+            child = Slot((*path, field.name), child_name, field.type, getattr(value, field.name))
             yield from _iterate_from_slot(child)
     elif isinstance(value, tuple):
         for index, item in enumerate(value):
@@ -135,7 +152,7 @@ class Mutator:
         """Return a value with `fields`, and plausible values in the others."""
         for field in get_schema(struct_type).fields:
             if field.name not in fields and (field.required or self.generator.random() < 0.2):
-                fields[field.name] = self._create_value(field.type, field.name)
+                fields[field.name] = self._create_value(field.type, get_slot_name(struct_type, field.name))
         return struct_type(**fields)
 
     def _create_value(self, schema, name, is_mutation=False):
@@ -150,6 +167,9 @@ class Mutator:
                 return tuple(self._create_value(schema.item_type, name) for _ in range(length))
             case inspect.TupleType():
                 return tuple(self._create_value(item, name) for item in schema.item_types)
+            case inspect.DictType():
+                keys = [self._create_value(schema.key_type, "member", True) for _ in range(choice((0, 1, 5)))]
+                return HashableDict((key, self._create_value(schema.value_type, name)) for key in keys)
         if name == "address":
             return choice(self.addresses)
         boundary = choice(self._list_boundary_values(schema))
@@ -163,6 +183,8 @@ class Mutator:
 
     def _list_boundary_values(self, schema):
         match schema:
+            case inspect.FloatType(ge=None):
+                return [0.0, -1.0, 5e-324, 1e308, math.inf, -math.inf]
             case inspect.IntType() | inspect.FloatType():
                 convert = int if isinstance(schema, inspect.IntType) else float
                 values = schema.ge, schema.ge + (schema.multiple_of or 1), min(2**40, schema.le), schema.le

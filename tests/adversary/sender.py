@@ -9,7 +9,7 @@ from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.blobs import Blob
-from fedvault.formats.statements import AttestedManifest
+from fedvault.formats.model_requests import PullModelShard, ReadModelShard, ReadModelSlice
 from fedvault.ledger.repair import select_new_holder
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.geometry import Geometry
@@ -24,6 +24,7 @@ NODE_REQUEST_TYPES = (
     storage.ChallengeShard,
     storage.ChallengeParity,
     storage.ReportNode,
+    ReadModelShard,
 )
 CONNECTION_KEY_NAMES = ("client", "admin", "submit", "validator", "aggregator", "storage-0", "storage-1")
 
@@ -59,8 +60,8 @@ class Sender:
             holders = [self._view.find_holder(blob, is_own=True) for blob in find_values(message, Blob)]
             node = self._view.config.nodes.get(holders[0]) if holders else None
             return (node and signer.keys.get(node.endpoint.public_key)) or signer.get_key("storage-0")
-        is_model_upload = isinstance(getattr(message, "authorization", None), AttestedManifest)
-        if is_model_upload or (channel == "aggregator" and not isinstance(message, requests.AnnounceUpdate)):
+        is_client_request = isinstance(message, requests.AnnounceUpdate | ReadModelSlice)
+        if isinstance(message, PullModelShard) or (channel == "aggregator" and not is_client_request):
             return signer.get_key("aggregator")
         return signer.get_key("validator" if channel == "consensus" else "client")
 

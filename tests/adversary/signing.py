@@ -1,11 +1,11 @@
 """The signatures that one member can put on any message."""
 
-from fedvault.services.aggregator.messages import ReportUnreadable, ShareAttestation
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from fedvault.consensus import messages
 from fedvault.formats import governance, key_records, repair, round_records, statements, storage_requests, v1
+from fedvault.formats.aggregator_requests import SignedManifest
 from fedvault.formats.blobs import ReceiptClaim, list_holders
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey
@@ -34,8 +34,7 @@ SIGNED_VALUES = {
     v1.Version1RelocationRecord: lambda item: ("storage-0", Tag.RELOCATION, item.relocations),
     messages.Vote: lambda item: ("validator", messages.VOTE_TAGS[item.kind], astuple(item)[1:-1]),
     messages.CloseVote: lambda item: ("validator", Tag.CLOSE, astuple(item)[:-1]),
-    ShareAttestation: lambda item: ("aggregator", Tag.ATTESTATION, item.manifest),
-    ReportUnreadable: lambda item: ("aggregator", Tag.EXCLUSION, astuple(item)[:-1]),
+    SignedManifest: lambda item: ("aggregator", Tag.ATTESTATION, item.manifest),
 }
 
 
@@ -114,6 +113,16 @@ class Signer:
             case round_records.ExclusionRecord(round_number, member, items):
                 claim = round_number, member
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.EXCLUSION, claim))
+            case round_records.DecisionRecord(decision, items):
+                return replace(value, signatures=self._sign_as_aggregator(items, Tag.DECISION, decision))
+            case round_records.AbsenceRecord(round_number, member):
+                return self._sign_votes(value, Tag.ABSENCE, (view.state.epoch, round_number, member))
+            case round_records.PartitionEvidenceRecord(claim, witnesses, wrong_hash, item):
+                (attestation,) = self._sign_as_aggregator(
+                    [item], Tag.PARTITION, replace(claim, rows_hash=wrong_hash)
+                )
+                witnesses = self._sign_as_aggregator(witnesses, Tag.PARTITION, claim)
+                return replace(value, witnesses=witnesses, attestation=attestation)
             case key_records.KeyGenerationRecord(key, items):
                 claim = build_confirmation(view.config, key)
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.KEY_GENERATION, claim))
@@ -138,6 +147,8 @@ class Signer:
                 return self._add_proof(value, f"storage-{node_index}", endpoint.public_key)
             case governance.RegisterAggregator(aggregator):
                 return self._add_proof(value, "aggregator", aggregator.endpoint.public_key)
+            case governance.RegisterValidator(endpoint):
+                return self._add_proof(value, "validator", endpoint.public_key)
             case governance.RegisterValidator(endpoint):
                 return self._add_proof(value, "validator", endpoint.public_key)
         return value

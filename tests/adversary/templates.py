@@ -3,14 +3,13 @@
 from collections import defaultdict, deque
 
 import numpy as np
-from blake3 import blake3
-from fedvault.services.aggregator.messages import ConfirmGroupKey, RelayShard
 from msgspec.structs import replace
 
 from fedvault.adapters.reader import build_payload
 from fedvault.consensus.messages import BlockProposal
 from fedvault.formats import governance, key_records, repair, requests, round_records, statements
 from fedvault.formats import storage_requests as storage
+from fedvault.formats.aggregator_requests import ConfirmGroupKey, ForwardShard
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint
 from fedvault.formats.encoding import decode, decode_typed
@@ -20,7 +19,9 @@ from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
 from fedvault.ledger.restarts import create_restart_record
 from fedvault.shards import keys
-from fedvault.shards.codec import encode_stripes
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.codec import encode_payload
+from fedvault.shards.fingerprints import combine_slice_hashes, hash_slices, read_payload_shape
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from tests.adversary.mutation import UNSIGNED
@@ -55,15 +56,19 @@ class Templates:
         spec, generator = view.genesis.spec, np.random.default_rng(self._generator.getrandbits(64))
         tensors = {item.name: generator.normal(0, 0.02, item.shape).astype("f4") for item in spec.tensors}
         payload, content_key = build_payload(tensors, spec), self._generator.randbytes(32)
-        header = BlobHeader(view.state.round.number, view.name, len(payload), config.storage.code)
+        shape = read_payload_shape(payload)
+        header = BlobHeader(view.state.round.number, view.name, shape, config.storage.code)
         geometry, group_key = Geometry(header), config.get_group_key("updates")
         shards = [memoryview(bytearray(geometry.shard_bytes)) for _ in range(geometry.shard_count)]
-        table = encode_stripes(view.consortium_id, header, content_key, payload, geometry.stripes, shards)
+        slice_hashes = hash_slices(shape, payload)
+        table = encode_payload(
+            BlobCipher(view.consortium_id, header, content_key), payload, slice_hashes, shards
+        )
         blob = Blob(header, compute_shard_root(view.consortium_id, header, table))
         self.encodings[blob] = table, shards
         return statements.Statement(
             blob,
-            blake3(payload).digest(),
+            combine_slice_hashes(shape, slice_hashes),
             view.state.round.parent.fingerprint,
             view.genesis.spec_digest,
             group_key.generation,
@@ -260,10 +265,10 @@ class Templates:
         entry = self._select_entry(lambda item: item.blob.header.member == member)
         return requests.ReadShard(entry.blob, self._generator.randrange(len(entry.holders)), 0, 1, True)
 
-    def create_relay(self) -> RelayShard:
+    def create_forwarded_read(self) -> ForwardShard:
         read = self.create_read()
         holder = self._view.config.nodes[self._view.list_holders(read.blob)[read.shard_index]]
-        return RelayShard(holder.endpoint.public_key, read)
+        return ForwardShard(holder.endpoint.public_key, read)
 
     def create_challenge(self) -> storage.ChallengeShard:
         read = self.create_read()

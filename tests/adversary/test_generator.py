@@ -22,6 +22,7 @@ RECORDS_THAT_NEED_OTHERS = {
     # Other parties' signatures or receipts, which only a real cluster supplies.
     *("UpdateRecord", "CloseRecord", "ExclusionRecord", "ModelRecord"),
     *("NodeLossRecord", "RelocationRecord", "KeyGenerationRecord"),
+    *("AbsenceRecord", "DecisionRecord", "PartitionEvidenceRecord"),
     # A version 1 ledger.
     *("GroupKeyRecord", "ShareRecord", "ShareRejectionRecord", "Version1RelocationRecord", "UpgradeRecord"),
 }
