@@ -82,6 +82,10 @@ def _iterate_from_slot(slot):
             child = Slot((*path, field.name), child_name, field.type, getattr(value, field.name))
             yield from _iterate_from_slot(child)
     elif isinstance(value, tuple):
+        if isinstance(schema, inspect.UnionType):
+            (schema,) = (
+                item for item in schema.types if isinstance(item, inspect.VarTupleType | inspect.TupleType)
+            )
         for index, item in enumerate(value):
             is_fixed = isinstance(schema, inspect.TupleType)
             item_schema = schema.item_types[index] if is_fixed else schema.item_type
