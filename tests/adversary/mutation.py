@@ -191,7 +191,8 @@ class Mutator:
                 return [0.0, -1.0, 5e-324, 1e308, math.inf, -math.inf]
             case inspect.IntType() | inspect.FloatType():
                 convert = int if isinstance(schema, inspect.IntType) else float
-                values = schema.ge, schema.ge + (schema.multiple_of or 1), min(2**40, schema.le), schema.le
+                maximum = schema.le if schema.lt is None else schema.lt - 1
+                values = schema.ge, schema.ge + (schema.multiple_of or 1), min(2**40, maximum), maximum
                 return list(map(convert, values))
             case inspect.BytesType():
                 length = self.generator.choice((schema.min_length or 0, schema.max_length or 4096))

@@ -1,12 +1,13 @@
 """The signatures that one member can put on any message."""
 
+from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from fedvault.consensus import messages
 from fedvault.formats import governance, key_records, repair, round_records, statements, storage_requests, v1
-from fedvault.formats.aggregator_requests import SignedManifest
-from fedvault.formats.blobs import ReceiptClaim, list_holders
+from fedvault.formats.aggregator_requests import PartitionReport, SignedManifest
+from fedvault.formats.blobs import MODEL_MEMBER, ReceiptClaim, list_holders
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.governance_changes import get_public_keys
@@ -14,6 +15,7 @@ from fedvault.ledger.governance_checks import prove_possession
 from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.repair import create_move_claim
 from tests.adversary.mutation import UNSIGNED
+from tests.support.repair import get_entry
 
 # For each type with one `signature`: the key name, the tag and the signed value.
 SIGNED_VALUES = {
@@ -123,6 +125,9 @@ class Signer:
                 )
                 witnesses = self._sign_as_aggregator(witnesses, Tag.PARTITION, claim)
                 return replace(value, witnesses=witnesses, attestation=attestation)
+            case PartitionReport(attestation=attestation) if attestation:
+                signature = self._sign_value("aggregator", Tag.PARTITION, self._create_partition_claim(value))
+                return replace(value, attestation=replace(attestation, signature=signature))
             case key_records.KeyGenerationRecord(key, items):
                 claim = build_confirmation(view.config, key)
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.KEY_GENERATION, claim))
@@ -152,6 +157,18 @@ class Signer:
             case governance.RegisterValidator(endpoint):
                 return self._add_proof(value, "validator", endpoint.public_key)
         return value
+
+    def _create_partition_claim(self, report):
+        ledger, state = self._view.ledger, self._view.state
+        parent = get_entry(ledger, state.round.parent.round_number, MODEL_MEMBER)
+        return statements.PartitionClaim(
+            replace(parent.blob.header, round_number=state.round.number),
+            ledger.head.round_config.get_group_key("models").generation,
+            state.decision.digest if state.decision else bytes(32),
+            report.first_slice,
+            report.end_slice,
+            blake3(report.attestation.rows).digest(),
+        )
 
     def _add_proof(self, edit, key_name, public_key):
         key = self.keys.get(public_key) or self.get_key("admin")
