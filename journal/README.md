@@ -199,7 +199,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | --- | --- | --- |
 | [55 Simulator](55-simulator-design.md) | A seed generates a scenario for the real replica, and planted bugs show that the checks can fail. | Revised by [146](146-lying-members-in-the-simulator.md) |
 | [146 Lying members in the simulator](146-lying-members-in-the-simulator.md) | Seeds add honest maintenance tasks and members that misuse records. | Holds |
-| [153 Message generator](153-message-generator.md) | One member mutates live values of every message type, and finds four planted bugs. | Holds |
+| [153 Message generator](153-message-generator.md) | One member mutates live values of every message type, and finds four planted bugs. | Revised by [167](167-sweep-of-held-records.md) (planted bugs) |
+| [167 Sweep of held records](167-sweep-of-held-records.md) | Honest parties hold each record while the liar enumerates its competitors, so no race or draw hides a planted bug. | Holds |
 | [154 Daily cost of one member](154-daily-cost-of-one-member.md) | The ledger cost is measured on the most expensive known strategy. It is mostly stored configs. | Holds |
 | [70 History checker](70-history-checker.md) | Each answer is an interval of ledger prefixes, so the check needs no search. | Revised by [94](94-review-of-the-checker.md) (stricter checks) |
 | [157 Lying members in the history checker](157-lying-members-in-the-history-checker.md) | Members lie with all their servers and keys while the others govern. Seven runs broke no promise. | Holds |
