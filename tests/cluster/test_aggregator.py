@@ -1,36 +1,48 @@
 """Correct aggregators under crashes, unreadable inputs, each rule and each way for a round to end."""
 
-import os
-import signal
-from pathlib import Path
-
 import pytest
-from fedvault.services.aggregator.worker_pool import MIN_BYTES_PER_WORKER
 
 from fedvault import RefusedError
-from tests.cluster.harness import TIMEOUT, wait_until, write_small_layout
-from tests.support.faulty_aggregators import lose_storage_links
+from fedvault.aggregation.partitions import plan_partitions
+from fedvault.coordination import jobs
+from fedvault.formats.blobs import SEGMENT_ELEMENTS
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
+from tests.support.faulty_aggregators import (
+    count_finished_jobs,
+    exclude_at_once,
+    hold_jobs,
+    limit_slice_memory,
+    lose_storage_links,
+)
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
-from tests.support.faulty_servers import run_faulty
+from tests.support.faulty_servers import count_faults, run_faulty, start_faulty
 from tests.support.faulty_storage import discard_shards
+from tests.support.open_files import read_open_files
 
-# Enough for two workers and several stripes.
-COLUMN_COUNT = 2 * MIN_BYTES_PER_WORKER // 32 + 1001
+SLICE_COUNT = 7
+SLICE_BYTES = 4 * SEGMENT_ELEMENTS
 
 
 @pytest.fixture(scope="module")
 def shared_cluster(create_module_cluster, tmp_path_factory):
-    layout = write_small_layout(tmp_path_factory.mktemp("layout"), COLUMN_COUNT)
+    layout = write_sliced_layout(tmp_path_factory.mktemp("layout"), SLICE_COUNT)
     return create_module_cluster(layout=layout, rounds=MANUAL_CLOSE)
 
 
-def list_workers(cluster, name):
-    pid = cluster.get_pid(name)
-    return [int(item) for item in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
-
-
-def kill_worker(cluster, name):
-    os.kill(list_workers(cluster, name)[-1], signal.SIGKILL)
+def close_and_hold_round(current, directory, job_type):
+    """Return once the closed round waits for a job of `job_type`, with the file that holds such jobs."""
+    cluster, path = current.cluster, directory / job_type.__name__
+    names = cluster.list_names("aggregator")
+    path.touch()
+    start_faulty(cluster, hold_jobs, names, directory)
+    fault_count = count_faults(cluster, *names)
+    current.scale_update("member-01", 100)
+    current.submit_updates()
+    current.close()
+    wait_until(lambda: count_faults(cluster, *names) > fault_count)
+    wait_until(lambda: bool(current.read_state().decision) == (job_type is not jobs.SubmitRecord))
+    return path
 
 
 def restart_aggregator(cluster, name):
@@ -42,7 +54,7 @@ def wipe_aggregator(cluster, name):
     cluster.start(name)
 
 
-@pytest.mark.parametrize("interrupt", [kill_worker, restart_aggregator, wipe_aggregator])
+@pytest.mark.parametrize("interrupt", [restart_aggregator, wipe_aggregator])
 def test_interrupted_aggregators_compute_the_same_model(shared_cluster, interrupt):
     cluster, current = shared_cluster, ControlledRound(shared_cluster)
     current.scale_update("member-00", 100)
@@ -56,24 +68,54 @@ def test_interrupted_aggregators_compute_the_same_model(shared_cluster, interrup
     cluster.start()
 
 
-@pytest.mark.parametrize("target", ["aggregator", "worker"])
-def test_paused_aggregator_delays_no_model_and_rejoins(shared_cluster, target):
+@pytest.mark.parametrize("job_type", [jobs.SubmitRecord, jobs.ComputePartition, jobs.CertifyModel])
+@pytest.mark.parametrize("fault", ["kill_one", "pause_one", "restart_all"])
+def test_round_survives_a_fault_before_or_after_its_decision(shared_cluster, tmp_path, fault, job_type):
+    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+    names, hold_path = cluster.list_names("aggregator"), close_and_hold_round(current, tmp_path, job_type)
+    try:
+        if fault == "restart_all":
+            cluster.restart(*names)
+        else:
+            (cluster.kill if fault == "kill_one" else cluster.pause)(names[0])
+        hold_path.unlink()
+        current.check_model()
+        assert current.list_evidence() == []
+    finally:
+        cluster.restart(names[0])
+
+
+@pytest.mark.parametrize("job_type", [jobs.SubmitRecord, jobs.CertifyModel])
+def test_aggregator_that_is_appointed_before_or_after_the_decision_ends_the_round(
+    create_cluster, tmp_path, job_type
+):
+    # A new aggregator gets the round's key after a twentieth of the deadline.
+    rounds = MANUAL_CLOSE | {"deadline_seconds": 100}
+    cluster = create_cluster(layout=write_sliced_layout(tmp_path, SLICE_COUNT), rounds=rounds)
+    current = ControlledRound(cluster)
+    hold_path = close_and_hold_round(current, tmp_path, job_type)
+    execute_proposal(cluster, "--aggregators", "member-02,member-03")
+    cluster.start("member-03-aggregator")
+    hold_path.unlink()
+    current.check_model()
+    assert current.list_evidence() == []
+    ControlledRound(cluster).finish()
+
+
+def test_paused_aggregator_delays_no_model_and_rejoins(shared_cluster):
     cluster, current = shared_cluster, ControlledRound(shared_cluster)
     paused, other, _ = cluster.list_names("aggregator")
-    pid = cluster.get_pid(paused) if target == "aggregator" else list_workers(cluster, paused)[0]
     current.submit_updates(cluster.members[:1])
-    os.kill(pid, signal.SIGSTOP)
+    cluster.pause(paused)
     try:
         current.submit_updates(cluster.members[1:])
         current.close()
         current.check_model()
     finally:
-        os.kill(pid, signal.SIGCONT)
+        cluster.resume(paused)
     cluster.kill(other)
     later = ControlledRound(cluster)
-    later.submit_updates()
-    later.close()
-    later.check_model()
+    later.finish()
     assert current.list_evidence() == later.list_evidence() == []
     cluster.start()
 
@@ -90,6 +132,66 @@ def test_aggregator_without_storage_links_reads_through_another(shared_cluster):
     cluster.start()
 
 
+def test_slices_beyond_the_memory_limit_wait_for_disk_space_and_are_encrypted(shared_cluster, tmp_path):
+    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+    names, trigger = cluster.list_names("aggregator"), tmp_path / "full"
+    directory = cluster.get_data_directory(names[0])
+    trigger.touch()
+    with run_faulty(cluster, limit_slice_memory, names, 2 * SLICE_BYTES, trigger):
+        current.scale_update("member-00", 100)
+        current.submit_updates()
+        wait_until(lambda: f"{directory} failed: No space left on device" in cluster.read_log(names[0]))
+        trigger.unlink()
+        pid = cluster.get_pid(names[0])
+        wait_until(lambda: len(read_open_files(directory, pid)) > SLICE_COUNT * SLICE_BYTES)
+        contents = read_open_files(directory, pid)
+        for tensor in (tensor for update in current.updates.values() for tensor in update.values()):
+            data = tensor.tobytes()
+            assert not any(
+                data[start : start + 32] in contents for start in range(0, len(data), SLICE_BYTES // 2)
+            )
+        current.close()
+        current.check_model()
+
+
+def move_shards(cluster, sources, targets):
+    nodes = cluster.list_names("storage")
+    cluster.kill(*nodes)
+    for source, target in zip(sources, targets, strict=True):
+        source.rename(target)
+    cluster.start(*nodes)
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_decided_round_waits_for_its_inputs_until_a_rollback(create_cluster, tmp_path, is_rolled_back):
+    cluster = create_cluster(layout=write_sliced_layout(tmp_path, SLICE_COUNT), rounds=MANUAL_CLOSE)
+    current, names = ControlledRound(cluster), cluster.list_names("aggregator")
+    current.submit_updates(cluster.members[:1])
+    paths = list((cluster.directory / "data").rglob("1-*.shard"))
+    moved_paths = [tmp_path / f"{index}.shard" for index in range(len(paths))]
+    hold_path = close_and_hold_round(current, tmp_path, jobs.ComputePartition)
+    move_shards(cluster, paths, moved_paths)
+    read_counts = {name: count_finished_jobs(cluster, name, jobs.ReadInput) for name in names}
+    start_faulty(cluster, exclude_at_once, names, tmp_path)
+    hold_path.unlink()
+    # More reads than there are slices of inputs: the failed ones have been retried.
+    wait_until(
+        lambda: all(
+            count_finished_jobs(cluster, name, jobs.ReadInput) > count + len(cluster.members) * SLICE_COUNT
+            for name, count in read_counts.items()
+        )
+    )
+    state = current.read_state().round
+    assert (state.number, state.phase, state.unreadable_members) == (current.number, "closed", ())
+    if is_rolled_back:
+        execute_proposal(cluster, "--rollback", 0)
+        assert current.auditor.get_round(current.number).model is None
+        assert ControlledRound(cluster).finish().round_number == current.number + 1
+    else:
+        move_shards(cluster, moved_paths, paths)
+        current.check_model()
+
+
 def test_unreadable_input_is_excluded_by_a_ledger_record(cluster):
     with run_faulty(cluster, discard_shards, cluster.list_names("storage"), "member-00"):
         current = ControlledRound(cluster)
@@ -101,14 +203,15 @@ def test_unreadable_input_is_excluded_by_a_ledger_record(cluster):
 
 
 @pytest.mark.parametrize("rule", ["clipped_mean", "trimmed_mean"])
-def test_aggregator_drops_an_input_that_was_lost_after_it_read_it(create_cluster, rule):
-    cluster = create_cluster(start=False, aggregation={"rule": rule})
-    cluster.start(environment={"FEDVAULT_LOG_LEVEL": "debug"})
+def test_aggregator_drops_an_input_that_was_lost_after_it_read_it(create_cluster, tmp_path, rule):
+    cluster = create_cluster(layout=write_sliced_layout(tmp_path, SLICE_COUNT), aggregation={"rule": rule})
     current, nodes = ControlledRound(cluster), cluster.list_names("storage")
     early, late, stopped = cluster.list_names("aggregator")
     cluster.kill(late, stopped)
+    start_faulty(cluster, hold_jobs, [early], tmp_path)
     current.submit_updates(cluster.members[:1])
-    wait_until(lambda: "added an update" in cluster.read_log(early))
+    partition_count = len(plan_partitions(cluster.genesis, cluster.genesis.config))
+    wait_until(lambda: count_finished_jobs(cluster, early, jobs.ReadInput) >= partition_count)
     cluster.kill(*nodes)
     for path in list((cluster.directory / "data").rglob("1-*.shard")):
         path.unlink()
@@ -120,7 +223,7 @@ def test_aggregator_drops_an_input_that_was_lost_after_it_read_it(create_cluster
 
 @pytest.mark.parametrize("rule", ["mean", "trimmed_mean"])
 def test_rule_matches_its_definition(create_cluster, tmp_path, rule):
-    layout = write_small_layout(tmp_path, column_count=40_001)  # Three stripes.
+    layout = write_sliced_layout(tmp_path, 10)
     cluster = create_cluster(layout=layout, aggregation={"rule": rule}, rounds=MANUAL_CLOSE)
     for revoked in ([], ["member-03"]):
         current = ControlledRound(cluster)
@@ -146,9 +249,7 @@ def test_round_with_too_few_usable_inputs_has_no_model_and_keeps_the_parent(shar
     later = ControlledRound(cluster)
     assert (later.number, later.parent.fingerprint) == (current.number + 1, current.parent.fingerprint)
     later.updates["member-01"] = current.updates["member-01"]
-    later.submit_updates()
-    later.close()
-    later.check_model()
+    later.finish()
 
 
 def test_round_closes_at_the_deadline_without_the_late_member(create_cluster):

@@ -6,22 +6,28 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedvault.aggregation.partitions import plan_partitions
+from fedvault.coordination import jobs
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError
-from tests.cluster.harness import TIMEOUT, wait_until
+from fedvault.formats.blobs import get_parts
+from fedvault.shards.geometry import Geometry
+from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
+from tests.support.faulty_aggregators import count_finished_jobs, hold_jobs
 from tests.support.faulty_members import CraftedUpdate
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
-from tests.support.faulty_servers import run_faulty
+from tests.support.faulty_servers import count_faults, run_faulty, start_faulty
 from tests.support.faulty_storage import stall_reads
 
 SENDER, COMPETITOR = "member-00", "member-01"
 OTHERS = ["member-01", "member-02", "member-03"]
-ADDED_MESSAGE = "added an update"
+SLICE_COUNT = 7
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster):
-    cluster = create_module_cluster(start=False, rounds=MANUAL_CLOSE)
-    cluster.start(environment={"FEDVAULT_LOG_LEVEL": "debug"})
+def shared_cluster(create_module_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("layout")
+    cluster = create_module_cluster(layout=write_sliced_layout(directory, SLICE_COUNT), rounds=MANUAL_CLOSE)
+    start_faulty(cluster, hold_jobs, cluster.list_names("aggregator"), directory)
     return cluster
 
 
@@ -47,14 +53,23 @@ def get_error_code(function, *arguments):
     return caught.value.code
 
 
-def announce_until_added(update, holders):
-    """Return once the first aggregator, which is active, has added the announced update to its sums."""
-    cluster = update.cluster
-    name = f"{cluster.genesis.config.aggregators[0]}-aggregator"
-    wait_until(lambda: cluster.get_status(name).round_number == update.header.round_number)
-    added_count = cluster.read_log(name).count(ADDED_MESSAGE)
+def count_jobs(cluster, job_type):
+    return np.array(
+        [count_finished_jobs(cluster, name, job_type) for name in cluster.list_names("aggregator")]
+    )
+
+
+def wait_for_aggregators(cluster, round_number):
+    names = cluster.list_names("aggregator")
+    wait_until(lambda: all(cluster.get_status(name).round_number == round_number for name in names))
+
+
+def announce_until_read(update, holders):
+    """Return once every aggregator has read a partition of the announced update."""
+    wait_for_aggregators(update.cluster, update.header.round_number)
+    read_counts = count_jobs(update.cluster, jobs.ReadInput)
     update.announce(holders)
-    wait_until(lambda: cluster.read_log(name).count(ADDED_MESSAGE) > added_count)
+    wait_until(lambda: all(count_jobs(update.cluster, jobs.ReadInput) > read_counts))
 
 
 @pytest.mark.parametrize("forgery", [{"signer": COMPETITOR}, {"consortium_id": bytes(32)}], ids=str)
@@ -91,6 +106,7 @@ def swap_payload(update, competitor):
 
 
 def copy_ciphertext(update, competitor):
+    update.table = competitor.table
     update.set_shards(competitor.shards)
     statement = competitor.statement
     update.change_statement(fingerprint=statement.fingerprint, wrapped_key=statement.wrapped_key)
@@ -143,6 +159,53 @@ def test_invalid_tensor_is_excluded(current, change_tensor, expected_reason):
     finish_round(current, excluded={SENDER: expected_reason})
 
 
+def create_invalid_update(current, verdicts):
+    """Return the sender's update with one defect in each slice of `verdicts`, which is by slice index."""
+
+    def change_payload(payload):
+        for index, verdict in verdicts.items():
+            elements, header = get_parts(payload, current.cluster.genesis.update_shape.locate_slice(index))
+            if verdict == "spec_mismatch":
+                header[-1] ^= 1
+            elif verdict != "corrupt_payload":
+                np.frombuffer(elements, "<f4")[-1] = np.nan if verdict == "non_finite" else 3e38
+
+    update = CraftedUpdate(current.cluster, SENDER, current.updates[SENDER], change_payload)
+    for index, verdict in verdicts.items():
+        if verdict == "corrupt_payload":
+            Geometry(update.header).get_chunk(update.shards[-1], index)[0] ^= 1
+    update.set_shards(update.shards)
+    return update
+
+
+@pytest.mark.parametrize(
+    ("verdicts", "expected_reason"),
+    [
+        ({3: "corrupt_payload"}, "corrupt_payload"),
+        ({6: "spec_mismatch"}, "spec_mismatch"),
+        ({0: "non_finite"}, "non_finite"),
+        ({6: "out_of_range"}, "out_of_range"),
+        ({0: "out_of_range", 6: "non_finite"}, "non_finite"),
+        ({0: "non_finite", 3: "spec_mismatch", 6: "out_of_range"}, "spec_mismatch"),
+        ({0: "spec_mismatch", 3: "non_finite", 6: "corrupt_payload"}, "corrupt_payload"),
+    ],
+)
+def test_invalid_slice_excludes_the_update_from_every_partition(current, verdicts, expected_reason):
+    genesis = current.cluster.genesis
+    for partition in plan_partitions(genesis, genesis.config):
+        assert len(verdicts.keys() & partition.slices) <= 1
+    create_invalid_update(current, verdicts).submit_record()
+    finish_round(current, excluded={SENDER: expected_reason})
+
+
+def test_wrong_length_precedes_a_corrupt_payload(current):
+    tensors = {name: tensor[1:] for name, tensor in current.updates[SENDER].items()}
+    update = CraftedUpdate(current.cluster, SENDER, tensors)
+    corrupt_wrapped_key(update, None)
+    update.submit_record()
+    finish_round(current, excluded={SENDER: "spec_mismatch"})
+
+
 def test_scaled_update_is_clipped(current):
     current.scale_update(SENDER, 1000)
     current.submit_updates([SENDER])
@@ -180,14 +243,10 @@ def test_revocation_counts_only_before_the_close(current, is_before_close):
 def test_revocation_seen_together_with_the_close_is_no_evidence_against_an_aggregator(current):
     """A complete round's model is computed before the close, and must not be attested once it is outdated."""
     cluster, aggregators = current.cluster, current.cluster.list_names("aggregator")
-
-    def count_messages(message):
-        return np.array([cluster.read_log(name).count(message) for name in aggregators])
-
-    wait_until(lambda: all(cluster.get_status(name).round_number == current.number for name in aggregators))
-    encoded_counts = count_messages("encoded the model")
+    wait_for_aggregators(cluster, current.number)
+    computed_counts = count_jobs(cluster, jobs.ComputePartition)
     current.submit_updates()
-    wait_until(lambda: all(count_messages("encoded the model") > encoded_counts))
+    wait_until(lambda: all(count_jobs(cluster, jobs.ComputePartition) > computed_counts))
     cluster.pause(*aggregators)
     try:
         # This evidence is the block that answers the aggregators' pending requests for the next head.
@@ -204,13 +263,13 @@ def test_revocation_seen_together_with_the_close_is_no_evidence_against_an_aggre
     assert current.list_evidence() == [("conflicting_updates", COMPETITOR)]
 
 
-def test_announced_update_that_is_never_certified_leaves_the_sums(current, update):
-    announce_until_added(update, [receipt.node_id for receipt in update.upload_shards()])
+def test_announced_update_that_is_never_certified_is_no_input(current, update):
+    announce_until_read(update, [receipt.node_id for receipt in update.upload_shards()])
     finish_round(current)
 
 
 def test_announced_update_is_replaced_by_the_certified_one(current, update):
-    announce_until_added(update, [receipt.node_id for receipt in update.upload_shards()])
+    announce_until_read(update, [receipt.node_id for receipt in update.upload_shards()])
     current.scale_update(SENDER, -1)
     current.submit_updates([SENDER])
     finish_round(current, current.cluster.members)
@@ -222,19 +281,23 @@ def test_announced_holders_may_be_false(current, update):
     finish_round(current, current.cluster.members)
 
 
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_sender_that_announces_and_stalls_does_not_hold_up_the_round(current, update, is_resumed):
+    wait_for_aggregators(current.cluster, current.number)
+    update.announce([0, *[None] * (update.header.code.shard_count - 1)])
+    current.submit_updates(OTHERS)
+    if is_resumed:
+        update.submit_record()
+    current.close()
+    current.check_model(None if is_resumed else OTHERS)
+
+
 def test_announced_update_whose_holders_stop_answering_does_not_hold_up_the_round(current, tmp_path):
-    """Its removal from the sums reads it again, and must not wait for the transfer timeouts."""
-    cluster = current.cluster
-    trigger = tmp_path / "trigger"
-    with run_faulty(cluster, stall_reads, cluster.list_names("storage"), SENDER, trigger):
+    cluster, nodes = current.cluster, current.cluster.list_names("storage")
+    with run_faulty(cluster, stall_reads, nodes, SENDER, tmp_path):
         update = CraftedUpdate(cluster, SENDER, current.updates[SENDER])
-        announce_until_added(update, [receipt.node_id for receipt in update.upload_shards()])
-        trigger.touch()
-        # Without the last of the three aggregators, the round needs the one that added the update.
-        last_aggregator = f"{cluster.genesis.config.aggregators[-1]}-aggregator"
-        cluster.pause(last_aggregator)
-        try:
-            finish_round(current)
-        finally:
-            cluster.resume(last_aggregator)
-    assert "building the sums again: TimeoutError" in cluster.read_log(f"{SENDER}-aggregator")
+        wait_for_aggregators(cluster, current.number)
+        fault_count = count_faults(cluster, *nodes)
+        update.announce([receipt.node_id for receipt in update.upload_shards()])
+        wait_until(lambda: count_faults(cluster, *nodes) > fault_count)
+        finish_round(current)

@@ -1,13 +1,15 @@
 """Behaviors of faulty aggregators, for `faulty_servers`."""
 
 import asyncio
+import errno
 import logging
+import os
 from itertools import product
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedvault.coordination import jobs
+from fedvault.coordination import inputs, jobs
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.formats.aggregator_requests import InputMeasurement, SignedManifest
 from fedvault.formats.blobs import Receipt
@@ -16,7 +18,7 @@ from fedvault.formats.model_requests import PullModelShard
 from fedvault.formats.state import RoundState
 from fedvault.formats.statements import MemberSignature
 from fedvault.remote.shard_reader import ShardReader
-from fedvault.services.aggregator import round_runner
+from fedvault.services.aggregator import round_runner, slice_store
 from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.workspace import ModelSlice, Workspace
@@ -70,7 +72,7 @@ def attest_wrong_manifest():
         manifest = replace(manifest, model=replace(manifest.model, fingerprint=bytes(32)))
         return replace(report, signed_manifest=SignedManifest(manifest, sign(Tag.ATTESTATION, manifest)))
 
-    round_runner.certify_model = lambda *arguments: asyncio.Event().wait()
+    _skip_jobs(jobs.CertifyModel)
 
 
 def _attest_own_decision(coordinator, report, sign):
@@ -106,7 +108,7 @@ def include_revoked_input():
             signed_manifest=SignedManifest(decision, sign(Tag.ATTESTATION, decision)),
         )
 
-    round_runner.certify_model = lambda *arguments: asyncio.Event().wait()
+    _skip_jobs(jobs.CertifyModel)
 
 
 def report_wrong_measurements():
@@ -149,6 +151,7 @@ def stop_after_measuring():
 
 def corrupt_chunks():
     """Attest the right model, and serve other bytes."""
+    _skip_jobs(jobs.CertifyModel)
 
     @wrap_method(RoundRunner, "list_published_slices")
     def list_published_slices(original, runner):
@@ -168,6 +171,7 @@ async def _stall(*arguments):
 
 def stall_chunks():
     """Attest the right model, and answer no request for it."""
+    _skip_jobs(jobs.CertifyModel)
     ModelServer.read_table = ModelServer.read_slice = ModelServer.read_shard = _stall
 
 
@@ -207,6 +211,18 @@ def lose_storage_links(closed_address):
         return [source._replace(peer=replace(source.peer, address=closed_address)) for source in sources]
 
 
+def limit_slice_memory(byte_count, trigger_path):
+    """Keep `byte_count` bytes of slices in memory. The disk is full while `trigger_path` exists."""
+    slice_store.MAX_MEMORY_BYTES = int(byte_count)
+
+    @wrap_method(os, "pwrite")
+    def pwrite(original, *arguments):
+        record_fault()
+        if Path(trigger_path).exists():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return original(*arguments)
+
+
 def hold_jobs(directory):
     """Log each finished job. A job starts only while `directory` has no file with the name of its class."""
 
@@ -219,6 +235,12 @@ def hold_jobs(directory):
             await asyncio.sleep(0.05)
         await original(runner, job)
         logging.getLogger("fedvault.faults").info("finished job %s", path.name)
+
+
+def exclude_at_once(directory):
+    """Like `hold_jobs`, and an input counts as unreadable after its first failed read."""
+    hold_jobs(directory)
+    inputs.UNREADABLE_SECONDS = inputs.OUTAGE_SECONDS = 0.0
 
 
 def count_finished_jobs(cluster, name, job_type):

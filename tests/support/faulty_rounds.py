@@ -71,6 +71,15 @@ class ControlledRound:
             if close_index is None or self.auditor.run(ledger.get_record(close_index)).record != record:
                 raise
 
+    def read_state(self):
+        return self.auditor.run(self.auditor.session.ledger.read_barrier(), TIMEOUT).state
+
+    def finish(self, members=None):
+        """Submit the updates of `members`, close the round, and return its checked model."""
+        self.submit_updates(members)
+        self.close()
+        return self.check_model(members)
+
     def check_model(self, members=None, excluded=None, reader=None, timeout=TIMEOUT):
         """Wait for the model, and check that it is exactly that of the updates of `members`."""
         members = members or self.cluster.members

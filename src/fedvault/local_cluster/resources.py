@@ -1,19 +1,40 @@
 """The check of free disk and memory before a demo or benchmark."""
 
 import shutil
+from collections import Counter
 from pathlib import Path
 
 from rich.filesize import decimal
 
+from fedvault.aggregation.partitions import plan_partitions
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
 from fedvault.runtime.host_resources import read_available_memory
+from fedvault.services.aggregator.slice_store import compute_slice_memory_limit
 
 SERVER_MEMORY_BYTES = 35 * 10**6
 SERVER_DISK_BYTES = 2 * 10**6
 # In payloads: a submitting member holds a model, an update, its copy and its shards.
 WORKER_MEMORY_PAYLOADS = 6
-AGGREGATOR_MEMORY_PAYLOADS = 3
+# In models, for each slice of an aggregator: the parent, the 64-bit sums and the new model.
+AGGREGATOR_MEMORY_MODELS = 4
+
+
+def estimate_aggregator_bytes(genesis: Genesis) -> tuple[float, float]:
+    """Return the memory and the disk that all aggregator machines together need for a round."""
+    config, code, shape = genesis.config, genesis.config.storage.code, genesis.update_shape
+    slice_counts = Counter(
+        machine
+        for item in plan_partitions(genesis, config)
+        for machine in item.committee
+        for _ in item.slices
+    )
+    shares = [count / shape.slice_count for count in slice_counts.values()]
+    round_bytes, limit = len(config.trainers) * shape.length, compute_slice_memory_limit()
+    disk_bytes = sum(max(share * round_bytes - limit, 0) for share in shares)
+    # A machine keeps the chunks of two rounds' models.
+    model_count = AGGREGATOR_MEMORY_MODELS + 2 * code.shard_count / code.data_shards
+    return sum(shares) * (round_bytes + model_count * genesis.model_shape.length) - disk_bytes, disk_bytes
 
 
 def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_count: int) -> None:
@@ -21,17 +42,14 @@ def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_
     config, code, length = genesis.config, genesis.config.storage.code, genesis.update_length
     machine_count = sum(len(item.endpoints) for item in config.active_aggregators.values())
     server_count = len(config.validators) + len(config.nodes) + machine_count
-    # Every aggregator of a slice's committee keeps that slice of each update.
-    committee_size = min(len(config.aggregators), 2 * config.aggregator_threshold - 1)
-    aggregator_payloads = committee_size * len(config.trainers) + machine_count * AGGREGATOR_MEMORY_PAYLOADS
+    aggregator_memory, aggregator_disk = estimate_aggregator_bytes(genesis)
     # A model is float32, so it counts as two updates of a 16-bit spec.
     round_payloads = len(config.trainers) + (1 if genesis.spec.dtype == "float32" else 2)
     stored_bytes = (round_count * round_payloads + 2) * length * code.shard_count / code.data_shards
     bundle_bytes = (round_payloads + 2) * length
-    disk_bytes = 1.05 * (stored_bytes + bundle_bytes) + server_count * SERVER_DISK_BYTES
-    memory_bytes = server_count * SERVER_MEMORY_BYTES + length * (
-        (worker_count + 2) * WORKER_MEMORY_PAYLOADS + aggregator_payloads
-    )
+    disk_bytes = 1.05 * (stored_bytes + bundle_bytes + aggregator_disk) + server_count * SERVER_DISK_BYTES
+    worker_memory = (worker_count + 2) * WORKER_MEMORY_PAYLOADS * length
+    memory_bytes = server_count * SERVER_MEMORY_BYTES + worker_memory + aggregator_memory
     for resource, required, available in (
         (f"disk in {directory}", disk_bytes, shutil.disk_usage(directory).free),
         ("memory", memory_bytes, read_available_memory()),

@@ -2,8 +2,16 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
+import pytest
+
+from fedvault.aggregation.partitions import Machine
+from fedvault.formats.aggregator_requests import RoundReport
+from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator import service
+from fedvault.services.aggregator.round_runner import RoundRunner
+from tests.support.consortium import Consortium
 from tests.unit.network.support import run_async
 
 
@@ -31,4 +39,22 @@ async def test_cancellation_at_the_end_of_a_round_is_not_lost(monkeypatch):
     await aggregator.wait_for_change()
     assert task.cancel()
     await asyncio.wait([task])
+    assert task.cancelled()
+
+
+@pytest.mark.parametrize("step_count", range(4))
+@run_async
+async def test_cancellation_is_not_lost_when_a_report_arrives_with_it(step_count):
+    """The aggregator would otherwise wait for ever for the task of an ended round."""
+    consortium = Consortium()
+    context = MagicMock(home=SimpleNamespace(genesis=consortium.genesis), machine=Machine("member-00", 0))
+    runner = RoundRunner(context, consortium.create_ledger().head, {}, ConditionWaiters())
+    task = asyncio.create_task(runner.run())
+    await asyncio.sleep(0)
+    runner.add_report("member-01", RoundReport(1, 0, ()))
+    for _ in range(step_count):
+        await asyncio.sleep(0)
+    assert task.cancel()
+    for _ in range(20):
+        await asyncio.sleep(0)
     assert task.cancelled()

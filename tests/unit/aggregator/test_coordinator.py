@@ -168,6 +168,19 @@ def test_lost_input_is_excluded_unless_the_threshold_has_read_it(current, reader
     assert current.run().unreadable_members == (("member-00",) if reader_count < 3 else ())
 
 
+def test_round_ends_although_the_read_of_an_announced_update_never_does(current):
+    statement = current.updates["member-00"].signed.statement
+    blob = replace(statement.blob, header=replace(statement.blob.header, member="member-05"))
+    for coordinator in current.coordinators.values():
+        coordinator.inputs.add_announced(replace(statement, blob=blob))
+    current.is_stalled = lambda machine, job: isinstance(job, jobs.ReadInput) and job.statement.blob == blob
+    current.run(2)
+    current.close()
+    assert current.run()
+    for machine, coordinator in current.coordinators.items():
+        assert not any(current.is_stalled(machine, job) for job in coordinator.poll(current.now).jobs)
+
+
 def test_round_waits_for_a_store_that_returns_no_input(current):
     current.is_unreadable = lambda machine, member: current.now < inputs.OUTAGE_SECONDS / 2
     current.close()

@@ -1,13 +1,14 @@
 """The slice store beyond its memory limit."""
 
-import os
 import resource
-from contextlib import closing, contextmanager, suppress
-from pathlib import Path
+from contextlib import closing, contextmanager
 
 import pytest
 
+from fedvault.local_cluster.resources import estimate_aggregator_bytes
 from fedvault.services.aggregator import slice_store
+from tests.support.consortium import create_genesis
+from tests.support.open_files import read_open_files
 
 SLICE_BYTES = 2**17
 SLICES = [bytes([index + 1]) * SLICE_BYTES for index in range(5)]
@@ -18,16 +19,6 @@ def store(tmp_path, monkeypatch):
     monkeypatch.setattr(slice_store, "MAX_MEMORY_BYTES", 2 * SLICE_BYTES)
     with closing(slice_store.SliceStore(tmp_path)) as store:
         yield store
-
-
-def read_open_files(directory):
-    """Return the contents of this process's files in `directory`, also of those without a name."""
-    contents = b""
-    for path in list(Path("/proc/self/fd").iterdir()):
-        with suppress(FileNotFoundError):
-            if os.readlink(path).startswith(str(directory)):
-                contents += path.read_bytes()
-    return contents
 
 
 @contextmanager
@@ -69,3 +60,13 @@ def test_close_frees_the_disk_after_a_failed_first_write(store, tmp_path):
         put_slices(store)
     store.close()
     assert not read_open_files(tmp_path)
+
+
+@pytest.mark.parametrize("aggregator_count", [5, 10])
+def test_local_cluster_counts_the_slices_beyond_the_limit_as_disk(monkeypatch, aggregator_count):
+    genesis = create_genesis(10, aggregator_count=aggregator_count, slice_count=20)
+    memory_bytes, disk_bytes = estimate_aggregator_bytes(genesis)
+    assert disk_bytes == 0
+    monkeypatch.setattr(slice_store, "MAX_MEMORY_BYTES", genesis.update_length)
+    expected = (5 * 10 - aggregator_count) * genesis.update_length
+    assert estimate_aggregator_bytes(genesis) == pytest.approx((memory_bytes - expected, expected))

@@ -1,0 +1,53 @@
+"""Rounds with more aggregators than one committee, and with aggregators of several machines."""
+
+from fedvault.aggregation.partitions import plan_partitions
+from tests.cluster.governance_support import execute_proposal, read_head
+from tests.cluster.harness import write_sliced_layout
+from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
+
+
+def test_rounds_finish_with_f_members_down_that_are_a_whole_committee(create_cluster, tmp_path):
+    cluster = create_cluster(
+        16,
+        storage_nodes=1,
+        layout=write_sliced_layout(tmp_path, 8),
+        aggregation={"aggregators": "members"},
+        storage={"data_shards": 2, "parity_shards": 5},
+        rounds=MANUAL_CLOSE,
+    )
+    committee = plan_partitions(cluster.genesis, cluster.genesis.config)[0].organizations
+    assert len(committee) == 5
+    current = ControlledRound(cluster)
+    current.scale_update("member-07", 100)
+    current.submit_updates(cluster.members[1:])
+    cluster.kill(*(name for member in committee for name in cluster.list_names(member=member)))
+    current.close()
+    current.check_model(cluster.members[1:])
+    ControlledRound(cluster).finish([member for member in cluster.members if member not in committee])
+    absent = {item.member for item in current.auditor.list_records() if item.kind == "absence"}
+    assert len(absent & committee) >= 3
+    assert current.auditor.list_evidence() == []
+
+
+def test_model_is_independent_of_machines_and_link_rates(create_cluster, tmp_path):
+    members = [
+        {"name": f"member-{index:02}", "aggregator_machines": machine_count, "link_mbit": link_mbit}
+        for index, (machine_count, link_mbit) in enumerate([(3, 1000), (1, 200), (2, 10000), (1, 1000)])
+    ]
+    aggregation = {"aggregators": [member["name"] for member in members[:3]]}
+    layout = write_sliced_layout(tmp_path, 19)
+    cluster = create_cluster(members, layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE)
+    first = ControlledRound(cluster)
+    first.scale_update("member-03", 100)
+    expected = first.finish()
+    execute_proposal(
+        cluster, "--keep-machines", "member-00", 1, "--link-mbit", "member-01", 40000, "--rollback", 0
+    )
+    genesis = cluster.genesis
+    assert len(plan_partitions(genesis, read_head(cluster).config)) < len(
+        plan_partitions(genesis, genesis.config)
+    )
+    second = ControlledRound(cluster)
+    second.updates = first.updates
+    model = second.finish()
+    assert (model.fingerprint, model.manifest.inputs) == (expected.fingerprint, expected.manifest.inputs)
