@@ -35,15 +35,21 @@ class ModelServer:
         self._reply_slots: defaultdict[bytes, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_REPLIES_PER_HOLDER)
         )
-        self._period = (0, 0.0)
-        # By signer: its permits that have been used in this period.
-        self._permits: defaultdict[str, set[tuple[int, bytes]]] = defaultdict(set)
+        self._period = 0.0
+        # By signer and round: the permits that have been used in this period.
+        self._permits: defaultdict[tuple[str, int], set[tuple[int, bytes]]] = defaultdict(set)
 
-    def _authorize_reader(self, peer: Identity) -> None:
-        is_relay = (
-            peer.role == "storage" and peer.organization in self._context.ledger.head.config.active_members
+    def _authorize_reader(self, peer: Identity, round_number: int) -> None:
+        """An organization that has stopped being a reader within the round has its key, and may not relay."""
+        config, runner = self._context.ledger.head.config, self._runners.get(round_number)
+        round_config = runner.coordinator.view.round_config if runner else config
+        was_reader, is_reader = (
+            peer.organization in item.trainers or peer.organization in item.active_aggregators
+            for item in (round_config, config)
         )
-        if peer.role not in ("member", "auditor") and not is_relay:
+        is_active = peer.organization in config.active_members
+        is_relay = peer.role == "storage" and is_active and (is_reader or not was_reader)
+        if not (is_relay or peer.role == "auditor" or (peer.role == "member" and is_reader)):
             raise RefusedError(f"{peer.name} may not read a model")
 
     async def _wait_for_result(
@@ -82,42 +88,48 @@ class ModelServer:
         )
 
     async def read_table(self, peer: Identity, request: GetModelTable) -> ModelTable:
-        self._authorize_reader(peer)
+        self._authorize_reader(peer, request.round_number)
         return await self._wait_for_result(
             request.round_number, lambda runner: runner.coordinator.model_table, bool
         )
 
     async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
-        self._authorize_reader(peer)
+        self._authorize_reader(peer, request.round_number)
         slices = range(request.slice_index, request.slice_index + 1)
         geometry, (chunks,) = await self._wait_for_chunks(request.round_number, slices)
+        # Governance may have suspended the reader, or taken its role, during the wait.
+        self._authorize_reader(peer, request.round_number)
         return Reply(None, chunks[: geometry.data_shards * geometry.chunk_bytes])
 
-    def _check_permit(self, peer_key: bytes, request: ReadModelShard) -> None:
+    def _charge_permit(self, peer_key: bytes, request: ReadModelShard, shard_count: int) -> None:
+        """A holder keeps its permits of earlier rounds, so they must not count against a later round."""
+        if (period := time.monotonic() // PERMIT_PERIOD_SECONDS) != self._period:
+            self._period = period
+            self._permits.clear()
+        signer, read = request.permit.member, (request.shard_index, peer_key)
+        used, limit = self._permits[signer, request.round_number], MODELS_PER_PERMIT_PERIOD * shard_count
+        if read not in used and len(used) >= limit:
+            raise RefusedError(f"{signer} has already permitted {limit} reads of a shard")
+        used.add(read)
+
+    async def read_shard(self, peer_key: bytes, request: ReadModelShard) -> Reply:
         permit, value = request.permit, (request.round_number, request.shard_index, peer_key)
         if not self._context.is_signed_by(permit.member, Tag.SHARD_PERMIT, value, permit.signature):
             raise RefusedError(f"no aggregator has permitted this node to read shard {request.shard_index}")
-        head = self._context.ledger.head
-        if (period := (head.state.round.number, time.monotonic() // PERMIT_PERIOD_SECONDS)) != self._period:
-            self._period = period
-            self._permits.clear()
-        used, limit = (
-            self._permits[permit.member],
-            MODELS_PER_PERMIT_PERIOD * head.round_config.storage.code.shard_count,
-        )
-        if value[1:] not in used and len(used) >= limit:
-            raise RefusedError(f"{permit.member} has already permitted {limit} reads of a shard")
-        used.add(value[1:])
-
-    async def read_shard(self, peer_key: bytes, request: ReadModelShard) -> Reply:
-        self._check_permit(peer_key, request)
         slices = range(request.first_slice, request.end_slice)
-        geometry, stripes = await self._wait_for_chunks(request.round_number, slices)
+        geometry = (await self._wait_for_chunks(request.round_number, slices))[0]
         if request.shard_index >= geometry.shard_count:
             raise InvalidInputError(f"shard_index={request.shard_index} is not below {geometry.shard_count}")
-        # The reply is a copy, so a reader that does not take it must not get any number of them.
+        self._charge_permit(peer_key, request, geometry.shard_count)
+        # The reply is a copy, so a reader that does not take it must not get any number of them. A request
+        # that waits for a slot references no chunk, because it can outlast any number of rounds.
         slots = self._reply_slots[peer_key]
         await slots.acquire()
+        try:
+            _, stripes = await self._wait_for_chunks(request.round_number, slices)
+        except BaseException:
+            slots.release()
+            raise
         return Reply(
             None,
             b"".join(geometry.get_chunk(chunks, request.shard_index) for chunks in stripes),

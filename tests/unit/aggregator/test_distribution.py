@@ -1,0 +1,145 @@
+"""What an aggregator serves of a decided model, with rounds whose only slice is already computed."""
+
+import asyncio
+import weakref
+from itertools import product
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fedvault.aggregation.partitions import Machine
+from fedvault.coordination.view import RoundView
+from fedvault.errors import RefusedError
+from fedvault.formats import governance
+from fedvault.formats.encoding import Tag
+from fedvault.formats.model_requests import ReadModelShard, ReadModelSlice
+from fedvault.ledger.authorization import is_signed_by_aggregator
+from fedvault.runtime.tasks import ConditionWaiters, start_tasks
+from fedvault.services.aggregator import distribution
+from fedvault.shards.geometry import Geometry
+from tests.support.consortium import get_key
+from tests.support.ledger_scenario import Scenario
+
+SIGNER = "member-01"
+
+
+class Aggregator(Scenario):
+    """A ModelServer that has the current and the previous round, as in the service."""
+
+    def __init__(self):
+        super().__init__(7)
+        self.runners, self.buffers, self.progress = {}, [], ConditionWaiters()
+        self.node_keys = [node.endpoint.public_key for node in self.config.nodes.values()]
+        context = SimpleNamespace(
+            ledger=self.ledger,
+            is_signed_by=lambda *args: is_signed_by_aggregator(self.consortium.genesis, self.config, *args),
+        )
+        self.server = distribution.ModelServer(context, self.runners, self.progress)
+        self.publish_model()
+
+    def publish_model(self):
+        view = RoundView(self.consortium.genesis, Machine("member-00", 0), self.ledger.head)
+        geometry = Geometry(view.model_header)
+        buffer = np.zeros(geometry.shard_count * geometry.chunk_bytes, np.uint8)
+        self.buffers.append(weakref.ref(buffer))
+        self.runners.pop(view.round.number - 2, None)
+        self.runners[view.round.number] = SimpleNamespace(
+            coordinator=SimpleNamespace(view=view),
+            may_compute=lambda index: False,
+            list_published_slices=lambda: {0: SimpleNamespace(chunks=buffer.data)},
+        )
+
+    def advance_round(self):
+        self.run_round()
+        self.publish_model()
+
+    def create_shard_read(self, node_key, shard_index=0):
+        value = (self.state.round.number, shard_index, node_key)
+        (permit,) = self.consortium.sign_as_aggregators(self.ledger.head, Tag.SHARD_PERMIT, value, [SIGNER])
+        return node_key, ReadModelShard(*value[:2], 0, 1, permit)
+
+    def create_all_shard_reads(self, node_keys):
+        indexes = range(self.config.storage.code.shard_count)
+        return [self.create_shard_read(*item) for item in product(node_keys, indexes)]
+
+    def is_shard_served(self, node_key, request):
+        try:
+            asyncio.run(self.server.read_shard(node_key, request)).on_sent()
+        except RefusedError:
+            return False
+        return True
+
+    def read_slice(self, member):
+        identity = self.config.identities[get_key(member, "storage-0").public_key]
+        return asyncio.run(self.server.read_slice(identity, ReadModelSlice(self.state.round.number, 0)))
+
+
+@pytest.fixture
+def aggregator(monkeypatch):
+    monkeypatch.setattr(distribution, "PERMIT_PERIOD_SECONDS", float("inf"))
+    return Aggregator()
+
+
+def test_permits_of_one_signer_are_limited(aggregator):
+    reads = aggregator.create_all_shard_reads(aggregator.node_keys)
+    expected = distribution.MODELS_PER_PERMIT_PERIOD * aggregator.config.storage.code.shard_count
+    assert sum(aggregator.is_shard_served(*read) for read in reads) == expected < len(reads)
+
+
+@pytest.mark.parametrize("round_count", [1, 2])
+def test_replayed_permits_of_earlier_rounds_block_no_holder(aggregator, round_count):
+    holder_key, *other_keys = aggregator.node_keys
+    earlier_reads = aggregator.create_all_shard_reads(other_keys)
+    for _ in range(round_count):
+        aggregator.advance_round()
+    for read in earlier_reads:
+        aggregator.is_shard_served(*read)
+    assert aggregator.is_shard_served(*aggregator.create_shard_read(holder_key))
+
+
+def test_former_trainer_relays_only_models_whose_key_it_lacks(aggregator):
+    member = "member-06"
+    assert aggregator.read_slice(member)
+    aggregator.commit_changes(governance.SetRoles(member, removed=("trainer",)))
+    with pytest.raises(RefusedError, match="may not read"):
+        aggregator.read_slice(member)
+    aggregator.advance_round()
+    assert aggregator.read_slice(member)
+
+
+@pytest.mark.parametrize(
+    ("key_name", "change"),
+    [
+        ("client", governance.SetRoles("member-06", removed=("trainer",))),
+        ("storage-0", governance.SetState("member-06", "suspended")),
+    ],
+)
+def test_waiting_request_of_a_former_reader_gets_no_slice(aggregator, key_name, change):
+    identity = aggregator.config.identities[get_key("member-06", key_name).public_key]
+
+    async def read_next_model():
+        read = asyncio.create_task(aggregator.server.read_slice(identity, ReadModelSlice(2, 0)))
+        await asyncio.sleep(0)
+        aggregator.run_round()
+        aggregator.commit_changes(change)
+        aggregator.publish_model()
+        aggregator.progress.notify()
+        await read
+
+    with pytest.raises(RefusedError, match="may not read"):
+        asyncio.run(read_next_model())
+
+
+def test_holder_that_takes_no_reply_keeps_no_earlier_model_in_memory(aggregator):
+    async def list_retained_rounds():
+        async with start_tasks() as reads:
+            for _ in range(distribution.MAX_REPLIES_PER_HOLDER + 3):
+                read = aggregator.create_shard_read(aggregator.node_keys[0])
+                reads.append(asyncio.create_task(aggregator.server.read_shard(*read)))
+                await asyncio.sleep(0)
+                aggregator.advance_round()
+            assert sum(read.done() for read in reads) == distribution.MAX_REPLIES_PER_HOLDER
+            return [number for number, buffer in enumerate(aggregator.buffers, 1) if buffer() is not None]
+
+    assert asyncio.run(list_retained_rounds()) == list(aggregator.runners)
