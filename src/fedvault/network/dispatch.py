@@ -72,6 +72,7 @@ class ServerConnection(Connection):
         self._uploads: dict[int, Call] = {}
         self._spooled_bytes = 0
         self._is_body_timer_set = False
+        self._reply_timer: asyncio.TimerHandle | None = None
 
     def handle_handshake(self, peer_key: bytes) -> None:
         self.peer_key = peer_key
@@ -138,6 +139,8 @@ class ServerConnection(Connection):
             raise UnavailableError(message, "no_capacity")
 
     def handle_close(self, error: FedvaultError) -> None:
+        if self._reply_timer:
+            self._reply_timer.cancel()
         self._cancel_calls()
         self._server.remove_connection(self)
         self._count_usage()
@@ -246,6 +249,16 @@ class ServerConnection(Connection):
             self.outgoing_bodies[call_id] = OutgoingBody(body, is_accepted=True, on_sent=reply.on_sent)
             if not body:
                 self.drop_body(call_id)
+            elif self._reply_timer is None:
+                self._check_reply_age(set())
+
+    def _check_reply_age(self, previous_call_ids: set[int]) -> None:
+        """Close the connection if a reply body of the previous check is still unsent."""
+        timeout, call_ids, self._reply_timer = self.limits.reply_timeout, set(self.outgoing_bodies), None
+        if call_ids & previous_call_ids:
+            self.close(UnavailableError(f"a reply body was not read within {timeout} s", "timeout"))
+        elif call_ids and not self.is_closed:
+            self._reply_timer = self.loop.call_later(timeout, self._check_reply_age, call_ids)
 
     def _fail_call(self, call_id: int, error: BaseException) -> None:
         reported_error = report_exception(error)

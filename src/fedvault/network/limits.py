@@ -49,6 +49,9 @@ class Limits:
     # The oldest request body of a connection must advance by min_body_bytes in every body_timeout.
     body_timeout: float = 15.0
     min_body_bytes: int = 256 << 10
+    # An unsent reply body keeps a shard or a model slice in memory after its round. A connection is closed
+    # if one has waited for one to two times this long.
+    reply_timeout: float = 900.0
 
     # RFC 8446 section 5.5 allows 2**24.5 full records (388 GB) per AES-GCM key. The binding cannot start a
     # key update, so a connection is closed once it has received this much; the next call opens another.
