@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
-from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.blobs import MODEL_MEMBER, list_holders
 from fedvault.formats.blocks import Anchor, Block, BlockBatch, Header, RecordProof
 from fedvault.formats.config import Config, Endpoint, compute_quorum
 from fedvault.formats.encoding import encode
@@ -297,7 +297,10 @@ class LedgerClient:
             return await submit((await self.read_barrier()).header.height, refusal_count=None)
 
     async def find_record(self, round_number: int, member: str) -> requests.LocatedRecord:
-        """Wait for the member's UpdateRecord, or with MODEL_MEMBER for the round's ModelRecord."""
+        """Wait for the member's UpdateRecord, or with MODEL_MEMBER for the round's ModelRecord.
+
+        A validator's `holders` have no proof, so they replace only the certified holders that are not active.
+        """
         expected = (ModelRecord, None) if member == MODEL_MEMBER else (UpdateRecord, member)
 
         def verify(located: requests.LocatedRecord) -> None:
@@ -310,7 +313,13 @@ class LedgerClient:
             requests.LocatedRecord,
             verify,
         )
-        return located
+        record, nodes, hints = located.proof.record, self.head.config.nodes, dict(enumerate(located.holders))
+        assert isinstance(record, UpdateRecord | ModelRecord)
+        holders = tuple(
+            hints.get(index, node_id) if node_id in nodes and nodes[node_id].state != "active" else node_id
+            for index, node_id in enumerate(list_holders(record.receipts))
+        )
+        return requests.LocatedRecord(located.proof, holders)
 
     async def get_record(self, ledger_index: int) -> RecordProof:
         def verify(proof: RecordProof) -> None:

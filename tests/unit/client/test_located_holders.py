@@ -1,0 +1,37 @@
+"""The holders of a located record, with validators that all name the same nodes."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from fedvault.formats import governance
+from fedvault.formats.blobs import list_holders
+from fedvault.formats.requests import LocatedRecord
+from fedvault.ledger import prover
+from fedvault.remote.ledger_client import LedgerClient
+from tests.support.ledger_scenario import Scenario
+from tests.unit.ledger.support import MEMBER
+
+
+@pytest.mark.parametrize("drained_count", [0, 1])
+def test_validator_replaces_only_holders_that_are_not_active(drained_count):
+    """A read would otherwise wait for the timeouts of a lying validator's own node."""
+    scenario = Scenario()
+    ledger_index = scenario.state.record_count
+    record = scenario.consortium.create_update(scenario.ledger.head, MEMBER)
+    scenario.commit(record)
+    holders = list_holders(record.receipts)
+    for node_id in holders[:drained_count]:
+        owner = scenario.config.node_owners[node_id]
+        scenario.commit_changes(governance.SetRoles(owner.name, removed=("storage",)))
+    hint = (min(scenario.config.nodes.keys() - holders),) * len(holders)
+
+    async def call(endpoint, request, response_type, timeout):
+        return LocatedRecord(prover.create_record_proof(scenario.ledger, ledger_index, request.epoch), hint)
+
+    pool = SimpleNamespace(call=call, get_round_trip=lambda _: 0.0)
+    client = LedgerClient(scenario.consortium.genesis, pool, MEMBER)
+    client.head = scenario.ledger.head
+    located = asyncio.run(client.find_record(1, MEMBER))
+    assert located.holders == hint[:drained_count] + holders[drained_count:]
