@@ -15,6 +15,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.transfers.estimates import SAMPLE_COUNT, LinkEstimates
 
 # A connection's rate adapts slowly, so fewer transfers leave the link idle, whatever their size.
+# Transfers with a lower priority do not count towards this minimum, because a lying sender can stall them.
 MIN_TRANSFER_COUNT = 6
 QUEUE_SECONDS = 0.05
 INITIAL_WINDOW_BYTES = 12 * 10**6
@@ -94,6 +95,8 @@ class Scheduler:
         # The round trip of each transfer that counts as in flight.
         self._in_flight: dict[tuple[Job, Source], float] = {}
         self._in_flight_bytes = 0
+        # During `poll`: the transfers in flight whose priority is at least that of the current job.
+        self._preceding_count = 0
         self._last_time = self._last_completion_time = -math.inf
 
     def add_job(self, job: Job) -> None:
@@ -160,7 +163,7 @@ class Scheduler:
                     yield self._compute_deadline(job, transfer), job, source
 
     def _has_window(self) -> bool:
-        if len(self._in_flight) < MIN_TRANSFER_COUNT:
+        if self._preceding_count < MIN_TRANSFER_COUNT:
             return True
         if (byte_rate := self.estimates.byte_rate) is None:
             return self._in_flight_bytes < INITIAL_WINDOW_BYTES
@@ -194,6 +197,7 @@ class Scheduler:
             if job.byte_count:
                 self._in_flight[job, source] = self._get_round_trip(source.peer)
                 self._in_flight_bytes += job.byte_count
+                self._preceding_count += 1
             decisions.started.append((job, source))
 
     def poll(self, now: float) -> Decisions:
@@ -205,7 +209,10 @@ class Scheduler:
         decisions = Decisions(
             [], [job for job in self._jobs if len(job.completed) >= job.required_count], 0.0
         )
-        for job in sorted(self._jobs, key=lambda job: job.get_priority()):
+        priorities, self._preceding_count = {job: job.get_priority() for job in self._jobs}, 0
+        in_flight_counts = Counter(priorities[job] for job, _ in self._in_flight)
+        for job in sorted(priorities, key=priorities.__getitem__):
+            self._preceding_count += in_flight_counts.pop(priorities[job], 0)
             self._start_transfers(job, now, decisions)
         for job in decisions.ended:
             self.remove_job(job, now)

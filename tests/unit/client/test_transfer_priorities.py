@@ -1,0 +1,39 @@
+"""The scheduler's window with jobs of two priorities, and a manual clock."""
+
+import pytest
+
+from fedvault.formats.config import Endpoint
+from fedvault.transfers.estimates import SAMPLE_COUNT
+from fedvault.transfers.scheduler import MIN_TRANSFER_COUNT, Job, Scheduler, Source
+
+PART_COUNT = 100
+
+
+def add_job(scheduler, priority):
+    sources = [Source(part, Endpoint(f"holder-{priority}:1", bytes(32))) for part in range(PART_COUNT)]
+    job = Job(PART_COUNT, 10**6, lambda _: sources, get_priority=lambda: priority)
+    scheduler.add_job(job)
+    return job
+
+
+@pytest.mark.parametrize("sample_count", [0, SAMPLE_COUNT])
+def test_stalled_transfers_hold_up_no_job_with_a_higher_priority(sample_count):
+    """The sender of an announced update picks its holders. With slow samples, no stalled transfer is late."""
+    scheduler, now = Scheduler(lambda _: 0.05, 0.2), 0.0
+    announced = add_job(scheduler, 1)
+    scheduler.poll(now)
+    while len(announced.completed) < sample_count:
+        now += 8
+        for source in list(announced.running):
+            scheduler.record_completion(announced, source, now)
+        scheduler.poll(now)
+    certified = add_job(scheduler, 0)
+    assert [job for job, _ in scheduler.poll(now + 5).started] == [certified] * MIN_TRANSFER_COUNT
+
+
+def test_lower_priority_waits_for_a_full_window():
+    scheduler = Scheduler(lambda _: 0.05, 0.2)
+    add_job(scheduler, 1)
+    certified = add_job(scheduler, 0)
+    assert {job for job, _ in scheduler.poll(0.0).started} == {certified}
+    assert scheduler.poll(1.0).started == []
