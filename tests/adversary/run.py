@@ -53,8 +53,11 @@ class Run:
         self.cluster.start(name)
         set_node_states(self.cluster, [name], "active")
 
-    def run_cycle(self):
-        """Repair a node, add an auditor and remove the liar as aggregator. Raise ViolationError."""
+    def run_cycle(self, has_coverage=lambda counts: True):
+        """Repair a node, add an auditor and remove the liar as aggregator. Raise ViolationError.
+
+        Before the checks, rounds continue until `has_coverage` accepts the counts of the liar's outcomes.
+        """
         checker, workload = self.checker, self._workload
         nodes = [process.name for process in checker.honest_processes if process.role == "storage"]
         lost_node, auditor = nodes[self._cycle_count % len(nodes)], f"auditor-{self._cycle_count + 1}"
@@ -74,6 +77,9 @@ class Run:
             workload.remove_aggregator()
             removal_round = checker.view.state.round.number
             workload.wait_for_models(KEY_GRACE_ROUNDS + 1)
+            workload.wait_until(
+                "coverage", "the liar's traffic", lambda: has_coverage(self.read_report()["counts"])
+            )
             checker.check_confidentiality(removal_round)
             checker.check_rotations()
             checker.check_reader(auditor)

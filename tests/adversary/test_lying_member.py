@@ -8,15 +8,20 @@ from tests.adversary.planted_bugs import PLANTED_BUGS
 from tests.adversary.run import start_run
 from tests.support.faulty_servers import count_faults
 
+COVERED_LABELS = ("record.EditRecord", "record.ProposalRecord", "record.SecretSharesRecord")
+
+
+def has_coverage(counts):
+    return counts.keys() == MESSAGE_TYPES.keys() and all(
+        counts[label].get("committed") and counts[label].get("refused") for label in COVERED_LABELS
+    )
+
 
 def test_promises_hold_with_a_lying_member(tmp_path):
     with start_run(tmp_path / "cluster", "random", seed=0) as run:
-        run.run_cycle()
+        run.run_cycle(has_coverage)
         print(run.format_report())
-        counts = run.read_report()["counts"]
-    assert counts.keys() == MESSAGE_TYPES.keys()
-    for label in ("record.EditRecord", "record.ProposalRecord", "record.SecretSharesRecord"):
-        assert counts[label].get("committed") and counts[label].get("refused"), label
+        assert has_coverage(run.read_report()["counts"])
 
 
 def test_promises_hold_in_a_sweep(tmp_path):

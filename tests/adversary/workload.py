@@ -56,7 +56,7 @@ class Workload:
             if reader.get_round(current.number, timeout=TIMEOUT).model:
                 self._checker.models.append((current, reader.get_model(current.number, timeout=TIMEOUT)))
 
-    def _wait_until(self, check_name, description, predicate):
+    def wait_until(self, check_name, description, predicate):
         deadline = time.monotonic() + TIMEOUT
         while True:
             if self._trainer.done():
@@ -73,14 +73,14 @@ class Workload:
     def wait_for_models(self, model_count):
         models = self._checker.models
         for count in range(len(models), len(models) + model_count):
-            self._wait_until("rounds", "the next model", lambda count=count: len(models) > count)
+            self.wait_until("rounds", "the next model", lambda count=count: len(models) > count)
 
     def lose_and_repair_node(self, name):
         """Lose the node with its disk, and wait until no honest blob names it."""
         node_id = next(node.node_id for node in self._view.config.nodes.values() if node.name == name)
         set_node_states(self._cluster, [name], "lost")
         self._cluster.wipe(name)
-        self._wait_until(
+        self.wait_until(
             "repair",
             f"the repair of {name}",
             lambda: not any(node_id in entry.holders for entry in self._checker.list_honest_entries()),
