@@ -47,6 +47,10 @@ These precede the partitioned round. A busy pair of cores had two runs and four 
 The random strategy without a planted bug failed 2 of 20 such runs with "the anchor ends epoch 0 but lacks its epoch proof". The checker
 omitted a proof when the last block ended an epoch. `test_checks.py` failed with that message before the fix; 21 of 21 runs passed after it.
 
+With the partitioned round, at load averages above 100 on 32 cores, each of the five sweeps passed 2 of 2 runs, in 63 to 139 s.
+The random run failed 2 of 3, because its liar sent only 2 or 3 proposals and the test requires a committed one. Rounds now continue
+until the liar has that coverage, and 6 of 6 runs passed.
+
 ## What remains
 
 The deferred records expire after 10 s, so a liar that stalls for longer would miss that bug. No test now shows that the random
