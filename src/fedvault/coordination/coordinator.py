@@ -9,7 +9,7 @@
 
 Safety rests on one rule: rows, chunks and manifests leave the machine only for the decision on the ledger.
 A tally only postpones work, because its reports may have reached no other machine, or name chunks that nobody
-serves. In a stalled round, every machine measures and computes all its partitions.
+serves. The whole committee measures and computes a stalled partition.
 """
 
 from collections.abc import Iterator
@@ -42,7 +42,7 @@ from fedvault.ledger.executor import ChainHead
 RESEND_SECONDS = 1.0
 # An attestation is overdue this long after twice the time that this machine needed for its own.
 ATTESTATION_SLACK_SECONDS = 0.5
-# A closed round is stalled once this machine has had no work for this long, plus the model's transfer time.
+# A closed round's partition is stalled this long, plus the model's transfer time, after its first agreement.
 STALL_SECONDS, STALL_BYTES_PER_SECOND = 2.0, 12_500_000
 
 
@@ -68,8 +68,8 @@ class Coordinator:
         self._summed: dict[range, tuple[Statement, ...]] = {}
         self._rows: dict[tuple[bytes, range], bytes] = {}
         self._overdue: set[range] = set()
-        self._last_work_time: float | None = None
-        self._is_stalled = False
+        self._agreement_times: dict[range, float] = {}
+        self._stalled: set[range] = set()
         self._model: tuple[StoredModel, bytes] | None = None
         self._signatures: dict[tuple[Tag, bytes], bytes] = {}
         self._sent: dict[Machine, tuple[float, RoundReport]] = {}
@@ -183,7 +183,7 @@ class Coordinator:
 
     def _needs_measurements(self, partition: Partition) -> bool:
         tally = self.board.get_tally(partition)
-        if self._is_stalled or not self.view.is_final:
+        if partition.slices in self._stalled or not self.view.is_final:
             return True
         return tally.rows is None and (tally.measurements is None or partition.slices in self._overdue)
 
@@ -236,7 +236,7 @@ class Coordinator:
         )
         if (
             tally.measurements
-            and not self._is_stalled
+            and slices not in self._stalled
             and ready_count >= view.threshold
             and (tally.rows or slices not in self._overdue)
         ):
@@ -255,11 +255,14 @@ class Coordinator:
             if is_timed_out or self.board.get_tally(partition).has_conflict:
                 self._overdue.add(partition.slices)
 
-    def _detect_stall(self, has_work: bool, now: float) -> None:
-        if has_work or not self.view.is_closed or self._last_work_time is None:
-            self._last_work_time = now
+    def _detect_stalled_partitions(self, now: float) -> None:
+        """Nothing restarts the timeout, because false reports can start and cancel work at any time."""
         timeout = STALL_SECONDS + self.view.model_header.length / STALL_BYTES_PER_SECOND
-        self._is_stalled |= now > self._last_work_time + timeout
+        for partition in self.view.own_partitions:
+            tally = self.board.get_tally(partition)
+            if tally.measurements or tally.rows:
+                self._agreement_times.setdefault(partition.slices, now)
+        self._stalled = {slices for slices, start in self._agreement_times.items() if now > start + timeout}
 
     def _list_arithmetic_jobs(self) -> Iterator[jobs.Job | None]:
         view = self.view
@@ -292,6 +295,8 @@ class Coordinator:
             return Effects([], [])
         reports = list(self._exchange_reports(now)) if view.is_final else []
         required: list[jobs.Job] = []
+        if view.is_closed:
+            self._detect_stalled_partitions(now)
         if self.is_decided:
             self._detect_overdue_partitions(now)
             if view.machine in view.first_committee:
@@ -303,7 +308,6 @@ class Coordinator:
         elif view.is_closed:
             required += self._list_decision_jobs()
         work = [job for job in (*self._list_arithmetic_jobs(), *self._list_read_jobs(now)) if job]
-        self._detect_stall(bool(work), now)
         return Effects(required + work, reports)
 
     def iterate_evidence(self) -> Iterator[Record]:

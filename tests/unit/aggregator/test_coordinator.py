@@ -19,10 +19,10 @@ MEASUREMENT = InputMeasurement(None, (1.0,))
 
 
 class Round:
-    """Round 1 of 5 members that all aggregate and have submitted. `committee` has the active ones first."""
+    """Round 1, in which all members have submitted. `committee` has the 5 aggregators, active ones first."""
 
-    def __init__(self):
-        self.consortium = consortium = Consortium(5, aggregator_count=5)
+    def __init__(self, member_count=5, **options):
+        self.consortium = consortium = Consortium(member_count, aggregator_count=5, **options)
         self.ledger = ledger = consortium.create_ledger()
         self.updates = {
             member: consortium.create_update(ledger.head, member) for member in ledger.head.config.trainers
@@ -134,6 +134,41 @@ def test_round_ends_although_two_machines_report_only_to_the_standbys(current, h
     current.change_report, current.is_stalled = change_report, is_stalled
     current.close()
     assert current.run()
+
+
+@pytest.mark.parametrize("cause", ["disputes", "retractions"])
+def test_round_ends_although_false_reports_keep_starting_reads(cause):
+    """Two machines report measurements only to the standbys, which have not read their slices by then."""
+    current = Round(16, slice_count=460)
+    faulty = current.committee[0], current.committee[2]
+    partitions = current.coordinators[faulty[0]].view.partitions
+    standbys, listed = {item.slices.start: item.committee[3:] for item in partitions}, set()
+
+    def change_report(sender, receiver, report):
+        if sender not in faulty:
+            return report
+        disputed = list(current.updates)[: int(current.now / 4) + 1] if cause == "disputes" else []
+        is_retracted = cause == "retractions" and int(current.now) % 4 == 0
+        items = tuple(
+            replace(item, measurements={}, unreadable=dict.fromkeys(disputed))
+            if is_retracted or receiver not in standbys[item.first_slice]
+            else item
+            for item in report.partitions
+        )
+        return replace(report, partitions=items, decision_signature=None, signed_manifest=None)
+
+    def is_stalled(machine, job):
+        if machine in faulty:
+            return isinstance(job, jobs.SubmitRecord | jobs.CertifyModel)
+        if not isinstance(job, jobs.ReadInput) or machine not in standbys[job.slices.start]:
+            return False
+        # A standby's read must run for 2 s without a cancellation.
+        listed.add((machine, job, current.now))
+        return any((machine, job, current.now - step * STEP_SECONDS) not in listed for step in range(9))
+
+    current.change_report, current.is_stalled = change_report, is_stalled
+    current.close()
+    assert current.run(3 * TIMEOUT_SECONDS)
 
 
 def test_standbys_compute_the_slices_whose_attesters_serve_no_chunks(current):
