@@ -1,5 +1,4 @@
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 from blake3 import blake3
@@ -7,20 +6,19 @@ from blake3 import blake3
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.state import BlobEntry
-from fedvault.remote.transfers import Transfers
-from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.rebuilder import Rebuilder
-from fedvault.services.storage.shard_files import ShardFiles
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
+from fedvault.transfers.scheduler import Job, Source
 from tests.support.consortium import create_genesis
 from tests.support.encoded_blobs import encode_blob
+from tests.support.storage_node import create_node
 
 GENESIS = create_genesis(4)
 STRIPES = range(4)
-pytestmark = pytest.mark.parametrize(
+parametrize_sizes = pytest.mark.parametrize(
     "size", [30_000, PayloadShape(96, 100_000, 2)], ids=["version 1", "slices"]
 )
 
@@ -38,30 +36,50 @@ def rebuild_own_shard(directory, size, wrong_indexes, wrong_stripe):
         into[:] = shard[request.first_stripe * geometry.chunk_bytes :][: len(into)]
         return table if request.include_table else b""
 
-    pool = SimpleNamespace(call=call, get_round_trip=lambda endpoint: 0.0)
-    node = SimpleNamespace(
-        pool=pool,
-        downloads=Transfers(pool),
-        consortium_id=GENESIS.consortium_id,
-        files=ShardFiles(directory, GENESIS.consortium_id, BufferPool(0)),
-        database=SimpleNamespace(find_assignment=lambda position: None),
-        replica=SimpleNamespace(config=GENESIS.config),
-        key=SimpleNamespace(public_key=b""),
-        pacer=Pacer(),
-        window_buffers=BufferPool(0),
-    )
+    node = create_node(directory)
+    node.pool.call = call
     assignment = Assignment(BlobEntry(0, bytes(32), blob, (0, 2, 4, 6), (0,) * 4), 3, True, 1)
     return asyncio.run(Rebuilder(node).obtain_shards(assignment, [3]))[3].data, shards[3]
 
 
+@parametrize_sizes
 @pytest.mark.parametrize("wrong_stripe", STRIPES)
 def test_wrong_source_is_replaced(tmp_path, size, wrong_stripe):
     rebuilt, expected = rebuild_own_shard(tmp_path, size, {0}, wrong_stripe)
     assert rebuilt == expected
 
 
+@parametrize_sizes
 @pytest.mark.parametrize("wrong_stripe", STRIPES)
 def test_too_many_wrong_sources_do_not_mark_the_blob_invalid(tmp_path, size, wrong_stripe):
     with pytest.raises(FedvaultError) as caught:
         rebuild_own_shard(tmp_path, size, {0, 1}, wrong_stripe)
     assert not isinstance(caught.value, InvalidBlobError)
+
+
+def test_repair_reads_that_their_sources_delay_do_not_block_the_round(tmp_path):
+    header = BlobHeader(1, "member-00", PayloadShape(0, 4 * 10**6, 4), Code(7, 1))
+    blob, table, _ = encode_blob(GENESIS.consortium_id, header, bytes(header.length))
+    assignment = Assignment(BlobEntry(0, bytes(32), blob, tuple(range(8)), (0,) * 8), 0, True, 0)
+    node, reads = create_node(tmp_path), []
+
+    async def call(endpoint, request, response_type, into, timeout):
+        if request.stripe_count:
+            reads.append(request)
+            await asyncio.Event().wait()
+        return table
+
+    async def run_loop_iterations():
+        for _ in range(50):
+            await asyncio.sleep(0)
+
+    async def is_round_transfer_complete():
+        job = Job(1, 10**6, lambda _: [Source(0, GENESIS.config.nodes[0].endpoint)])
+        async with start_tasks(*(Rebuilder(node).obtain_shards(assignment, [0]) for _ in range(4))):
+            await run_loop_iterations()
+            async with start_tasks(node.downloads.fetch_one(job, lambda _: asyncio.sleep(0))) as (transfer,):
+                await run_loop_iterations()
+                return transfer.done()
+
+    node.pool.call = call
+    assert asyncio.run(is_round_transfer_complete()) and reads

@@ -63,7 +63,7 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
         ledger=SimpleNamespace(submit_record=submit_after_the_race, head=ledger.head),
         follower=SimpleNamespace(wait_for_height=wait_for_height),
         pacer=Pacer(),
-        downloads=create_transfers(),
+        repair_downloads=create_transfers(),
         repair_needed=asyncio.Event(),
     )
     replica.apply_blocks(list_committed_blocks(ledger, 1))
@@ -87,7 +87,10 @@ def test_member_whose_node_did_not_take_a_shard_is_tried_after_the_others():
         consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, member, [0, 2, 4]))
     consortium.commit(ledger, create_state_record(consortium, ledger.head, 4, "lost"))
     node = SimpleNamespace(
-        node_id=0, consortium_id=consortium.consortium_id, replica=ledger.head, downloads=create_transfers()
+        node_id=0,
+        consortium_id=consortium.consortium_id,
+        replica=ledger.head,
+        repair_downloads=create_transfers(),
     )
     relocator = Relocator(node)
     for member in members:

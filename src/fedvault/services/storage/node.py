@@ -17,6 +17,7 @@ from fedvault.formats.state import BlobEntry
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.transfers import Transfers
+from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.loop import stop_process
 from fedvault.runtime.tasks import run_with_timeout, wait_uninterrupted
 from fedvault.services.storage.assignments import Position, get_position
@@ -24,7 +25,6 @@ from fedvault.services.storage.cache import ShardCache
 from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import DiskQuota
-from fedvault.services.storage.read_window import WindowBuffers
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
 from fedvault.shards.hashes import VerifiedShard
@@ -32,6 +32,8 @@ from fedvault.shards.hashes import VerifiedShard
 T = TypeVar("T")
 
 QUERY_TIMEOUT_SECONDS = 30.0
+# Three repairs' windows of ten sources, and the replies to other repairers.
+MAX_IDLE_WINDOW_BYTES = 80 * 2**20
 
 logger = logging.getLogger(__name__)
 
@@ -53,11 +55,13 @@ class NodeContext:
         self.genesis, self.database = replica.genesis, replica.database
         self.consortium_id = self.genesis.consortium_id
         self.pool = ConnectionPool(key, load_keys=load_keys)
-        self.downloads = Transfers(self.pool)
+        # Busy sources delay repair reads, which would fill the round's window and distort its estimates.
+        self.downloads, self.repair_downloads = Transfers(self.pool), Transfers(self.pool)
         self.ledger = self._create_ledger_client(self.pool)
         self.follower = LedgerFollower(self.ledger, replica)
         self.cache, self.pacer, self.quota = ShardCache(), Pacer(), DiskQuota(replica, files)
-        self.window_buffers = WindowBuffers(replica.config.storage.code.data_shards)
+        # In the pool of `files`, the buffers of reads would evict those of the next round.
+        self.window_buffers = BufferPool(MAX_IDLE_WINDOW_BYTES)
         self.repair_needed = asyncio.Event()
         # Shards that are being received or written, which the collector must not touch.
         self.incoming: Counter[ShardKey] = Counter()

@@ -1,7 +1,6 @@
 """Obtains a blob's missing shards, checked against its shard root. It needs no key."""
 
 import asyncio
-import time
 from collections.abc import Collection
 from contextlib import suppress
 
@@ -14,26 +13,25 @@ from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
 from fedvault.remote.shard_reader import BlobSource, ShardReader
 from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.runtime.buffers import HUGE_PAGE_BYTES
 from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.read_window import ReadWindow
-from fedvault.services.storage.shard_files import ShardImage
+from fedvault.services.storage.shard_files import BLOCK_BYTES, ShardImage
 from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_table
 from fedvault.transfers.scheduler import Source
 
-# The round's transfers have priority 0.
-REPAIR_PRIORITY = 1
+# From each source. With its alignment to blocks, a read fits one huge page there.
+MAX_READ_BYTES = HUGE_PAGE_BYTES - 2 * BLOCK_BYTES
 
 
 class _SourceReader(ShardReader):
     """The reads of one repair. `report` authorizes them if no shard has to move."""
 
-    def __init__(self, node: NodeContext, window: ReadWindow, report: DamageReport | None) -> None:
-        super().__init__(node.downloads, node.consortium_id)
-        self._node, self._window, self._report = node, window, report
-        self.priority = REPAIR_PRIORITY
+    def __init__(self, node: NodeContext, report: DamageReport | None) -> None:
+        super().__init__(node.repair_downloads, node.consortium_id)
+        self._node, self._report = node, report
         # A holder verifies its own shard, and so finds its damage, only for a read that includes the table.
         self.is_source_wrong = False
 
@@ -44,24 +42,23 @@ class _SourceReader(ShardReader):
         return ReadForRebuild(request, self._report) if self._report else request
 
     async def request_shard(self, source: Source, request: ReadShard, size: int) -> tuple[bytes, memoryview]:
-        node, blob, start_time = self._node, request.blob, time.monotonic()
+        node, blob = self._node, request.blob
+        request = replace(request, include_table=request.include_table or self.is_source_wrong)
         is_local = source.peer.public_key == node.key.public_key
         if is_local and (assignment := node.database.find_assignment(get_position(blob.header))):
             stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
+            if not request.include_table:
+                return b"", await node.read_unverified_shard(blob, assignment.key, stripes)
             shard = await node.read_shard(blob, assignment.key, stripes)
             return shard.table.hashes, shard.data
-        request = replace(request, include_table=request.include_table or self.is_source_wrong)
-        reply = await super().request_shard(source, request, size)
-        if size:
-            self._window.record_read(time.monotonic() - start_time)
-        return reply
+        return await super().request_shard(source, request, size)
 
 
 class Rebuilder:
-    """A node's reads for repairs, which share one read window."""
+    """A node's reads for repairs. The transfer scheduler limits the bytes that they have in flight."""
 
     def __init__(self, node: NodeContext) -> None:
-        self._node, self._window = node, ReadWindow()
+        self._node = node
 
     async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
@@ -85,12 +82,12 @@ class Rebuilder:
             holder = node.replica.config.nodes[node_id]
             if holder.state == "lost":
                 # A node that was declared lost may have returned with its data, so it is the last resort.
-                self._node.downloads.record_failure(holder.endpoint)
+                self._node.repair_downloads.record_failure(holder.endpoint)
             holders.append(
                 None if assignment.is_damaged and index == assignment.shard_index else holder.endpoint
             )
         source = BlobSource(blob, holders, first_shard=assignment.shard_index)
-        reader = _SourceReader(node, self._window, report)
+        reader = _SourceReader(node, report)
 
         def get_outputs(stripes: range) -> dict[int, memoryview]:
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
@@ -103,10 +100,12 @@ class Rebuilder:
         # Every rebuilt chunk is compared with the table, so sources are hashed only to find the one at fault.
         table, stripes = await reader.read_table(source), range(0)
         images = {index: node.files.create_image(table, index) for index in indexes}
+        window_stripes = max(
+            map(len, geometry.split_stripes(geometry.stripes, MAX_READ_BYTES * geometry.data_shards))
+        )
         while remaining := geometry.stripes[stripes.stop :]:
             await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
-            stripe_count = 1 if node.pacer.is_busy else self._window.get_chunk_count(geometry.chunk_bytes)
-            stripes = remaining[:stripe_count]
+            stripes = remaining[: 1 if node.pacer.is_busy else window_stripes]
             reader.is_source_wrong = reader.is_source_wrong or not await try_rebuild_window(stripes)
             if reader.is_source_wrong:
                 await asyncio.to_thread(
@@ -124,15 +123,14 @@ class Rebuilder:
         entry, nodes = assignment.entry, self._node.replica.config.nodes
         holders = {index: nodes[entry.holders[index]] for index in indexes}
         if all(holder.state == "draining" for holder in holders.values()) and not any(
-            self._node.downloads.is_suspect(holder.endpoint) for holder in holders.values()
+            self._node.repair_downloads.is_suspect(holder.endpoint) for holder in holders.values()
         ):
             images = {}
             for index, holder in holders.items():
                 with suppress(FedvaultError):
                     images[index] = await self._download_shard(entry.blob, index, holder.endpoint)
                 if index not in images:
-                    self._node.downloads.record_failure(holder.endpoint)
+                    self._node.repair_downloads.record_failure(holder.endpoint)
             if len(images) == len(indexes):
                 return images
-        async with self._window.hold_reader_slot():
-            return await self._rebuild_shards(assignment, indexes, report)
+        return await self._rebuild_shards(assignment, indexes, report)

@@ -51,7 +51,9 @@ class Relocator:
             for node_id in ranking
             if node_id not in failed_nodes and config.node_owners[node_id].name not in excluded
         ]
-        ranking.sort(key=lambda node_id: self._node.downloads.is_suspect(config.nodes[node_id].endpoint))
+        ranking.sort(
+            key=lambda node_id: self._node.repair_downloads.is_suspect(config.nodes[node_id].endpoint)
+        )
         # One member can have more nodes that time out than `relocate` has attempts.
         failed_members = [config.node_owners[node_id].name for node_id in failed_nodes]
         ranking.sort(key=lambda node_id: failed_members.count(config.node_owners[node_id].name))
@@ -74,7 +76,7 @@ class Relocator:
             check_receipt(node.consortium_id, node.replica.config, claim, receipt)
         except FedvaultError as error:
             logger.info("node %d did not take a repaired shard: %s", node_id, error)
-            self._node.downloads.record_failure(endpoint)
+            self._node.repair_downloads.record_failure(endpoint)
             return None
         return receipt
 

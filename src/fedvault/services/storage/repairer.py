@@ -14,7 +14,6 @@ from fedvault.formats.state import BlobEntry
 from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, Assignment, Position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.read_window import MAX_CONCURRENT_READERS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
 from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS, RepairerElection
@@ -22,8 +21,8 @@ from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.errors import InvalidBlobError
 
-# One more than may read, so that the upload of one blob overlaps with the reads of the next.
-CONCURRENT_REPAIRS = MAX_CONCURRENT_READERS + 1
+# So the scheduler has reads to start while one blob is decoded and another one is uploaded.
+CONCURRENT_REPAIRS = 3
 # A pass starts again after this long, because this node may have been elected for a more urgent blob.
 MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5

@@ -1,0 +1,19 @@
+"""A storage node's context in the test's process. It has no connection until a test makes a call."""
+
+from fedvault.formats.signatures import SigningKey
+from fedvault.runtime.buffers import BufferPool
+from fedvault.services.storage.assignments import AssignmentDatabase
+from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.shard_files import ShardFiles
+from tests.support.consortium import create_genesis
+
+
+def create_node(directory):
+    """Return node 0 of 4 members, which starts no background task."""
+    genesis = create_genesis(4)
+    files = ShardFiles(directory, genesis.consortium_id, BufferPool(0))
+    replica = LedgerReplica(
+        genesis, genesis.config.nodes[0].name, AssignmentDatabase(":memory:"), files.get_size
+    )
+    return NodeContext("member-00", SigningKey(bytes(32)), replica, files, lambda step: step.close())
