@@ -57,7 +57,7 @@ def test_too_many_wrong_sources_do_not_mark_the_blob_invalid(tmp_path, size, wro
     assert not isinstance(caught.value, InvalidBlobError)
 
 
-def test_repair_reads_that_their_sources_delay_do_not_block_the_round(tmp_path):
+def test_slow_repair_reads_do_not_block_the_round(tmp_path):
     header = BlobHeader(1, "member-00", PayloadShape(0, 4 * 10**6, 4), Code(7, 1))
     blob, table, _ = encode_blob(GENESIS.consortium_id, header, bytes(header.length))
     assignment = Assignment(BlobEntry(0, bytes(32), blob, tuple(range(8)), (0,) * 8), 0, True, 0)

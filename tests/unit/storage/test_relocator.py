@@ -62,7 +62,7 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
         database=database,
         ledger=SimpleNamespace(submit_record=submit_after_the_race, head=ledger.head),
         follower=SimpleNamespace(wait_for_height=wait_for_height),
-        pacer=Pacer(),
+        pacer=Pacer(replica, "member-00"),
         repair_downloads=create_transfers(),
         repair_needed=asyncio.Event(),
     )

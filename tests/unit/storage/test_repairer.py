@@ -192,7 +192,7 @@ def test_scan_reaches_the_last_blob_while_the_config_keeps_changing(setup):
         database.put_assignment(Assignment(entry, 0, False, None))
     set_node_state(setup, 2, "lost")
 
-    async def change_config(byte_count):
+    async def change_config(work_class, byte_count):
         set_node_state(setup, 2, "lost")
 
     setup.node.pacer.wait_for_budget = change_config

@@ -76,7 +76,7 @@ class Challenger:
     async def _wait_intervals(self, interval_count: int) -> None:
         interval = compute_probe_interval(self._node.replica.config)
         await asyncio.sleep(interval_count * interval * secrets.SystemRandom().uniform(0.5, 1.5))
-        await self._node.pacer.wait_for_budget(2**20, interval)
+        await self._node.pacer.wait_for_budget("maintenance", 2**20, interval)
 
     async def _probe(self, pool: ConnectionPool, node_id: int, entry: BlobEntry | None) -> None:
         node = self._node

@@ -72,7 +72,7 @@ class Collector:
         A file that was assigned to this node, or that it found on its disk, has no sender.
         """
         node = self._node
-        await node.pacer.wait_for_budget(compute_file_size(entry.blob.header))
+        await node.pacer.wait_for_budget("maintenance", compute_file_size(entry.blob.header))
         if await verify_copy(node, entry, key):
             return True
         is_uncommitted = key.generation > entry.generations[key.shard_index]
@@ -147,7 +147,7 @@ class Collector:
         shards = [shard for shard in queue if shard.key not in node.incoming]
         unknown = []
         for key, entry in shards:
-            await node.pacer.wait_for_budget(0)
+            await node.pacer.wait_for_budget("maintenance", 0)
             if node.files.get_size(key) is None:
                 if key not in node.incoming:
                     self._database.delete_unassigned(key)
@@ -158,7 +158,7 @@ class Collector:
             else:
                 unknown.append(key)
         if unknown:
-            await node.pacer.wait_for_budget(2**20)
+            await node.pacer.wait_for_budget("maintenance", 2**20)
             async with node.connect_to_all_validators() as ledger:
                 for key in unknown:
                     await self._check_with_ledger(ledger, key)

@@ -55,11 +55,15 @@ class NodeContext:
         self.genesis, self.database = replica.genesis, replica.database
         self.consortium_id = self.genesis.consortium_id
         self.pool = ConnectionPool(key, load_keys=load_keys)
-        # Busy sources delay repair reads, which would fill the round's window and distort its estimates.
+        # Repair reads wait for disks, so they would fill the round's window and distort its estimates.
         self.downloads, self.repair_downloads = Transfers(self.pool), Transfers(self.pool)
         self.ledger = self._create_ledger_client(self.pool)
         self.follower = LedgerFollower(self.ledger, replica)
-        self.cache, self.pacer, self.quota = ShardCache(), Pacer(), DiskQuota(replica, files)
+        self.cache, self.pacer, self.quota = (
+            ShardCache(),
+            Pacer(replica, organization),
+            DiskQuota(replica, files),
+        )
         # In the pool of `files`, the buffers of reads would evict those of the next round.
         self.window_buffers = BufferPool(MAX_IDLE_WINDOW_BYTES)
         self.repair_needed = asyncio.Event()

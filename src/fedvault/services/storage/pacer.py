@@ -1,52 +1,60 @@
-"""When background work may use the disk, the CPU and the link."""
+"""Delays background work as the pacing policy says."""
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Callable
 
-IDLE_TIMEOUT_SECONDS = 0.5
+from fedvault.runtime.tasks import wait_at_most
+from fedvault.services.storage.replica import LedgerReplica
+from fedvault.transfers.pacing import PacingPolicy, WorkClass, compute_node_rate
+
 POLL_SECONDS = 0.1
-# Round traffic that never pauses must not starve repair, so it then gets the last part of each cycle.
-MAX_PAUSE_SECONDS = 30.0
-CYCLE_SECONDS = 40.0
-# Work this slow does not disturb a round, so small blobs are repaired without waiting for a pause.
-BUSY_BYTES_PER_SECOND = 250_000
-MIN_COST_BYTES = 25_000
 
 
 class Pacer:
-    """A node is busy until IDLE_TIMEOUT_SECONDS after the last sign of round traffic."""
+    """One queue for each class of the background work of a node of `organization`."""
 
-    def __init__(self, read_clock: Callable[[], float] = time.monotonic) -> None:
-        self._read_clock = read_clock
-        self._busy_since = self._traffic_until = self._phase_until = 0.0
+    def __init__(
+        self, replica: LedgerReplica, organization: str, read_clock: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._replica, self._organization, self._read_clock = replica, organization, read_clock
+        self._policy = PacingPolicy()
+        self._queues: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
 
-    @property
-    def _busy_until(self) -> float:
-        return max(self._traffic_until, self._phase_until)
+    def record_round_traffic(self) -> None:
+        self._policy.record_round_traffic(self._read_clock())
 
-    def _compute_end_time(self, duration: float) -> float:
+    def is_pacing(self, work_class: WorkClass) -> bool:
+        """A closed round uses the member's link, also if none of its traffic reaches this node."""
         now = self._read_clock()
-        if now > self._busy_until:
-            self._busy_since = now
-        return now + duration + IDLE_TIMEOUT_SECONDS
+        is_active = self._replica.state.round.phase == "closed" or self._policy.is_round_active(now)
+        return is_active and not self._policy.is_exempt(work_class, now)
 
-    def record_round_traffic(self, duration: float = 0.0) -> None:
-        """Record traffic on this node that is expected to last `duration` seconds."""
-        self._traffic_until = max(self._traffic_until, self._compute_end_time(duration))
+    def _get_node_rate(self) -> float:
+        config, name = self._replica.config, self._organization
+        node_count = sum(node.state != "lost" for node in config.members_by_name[name].storage_nodes)
+        return compute_node_rate(
+            config.link_rates[name], max(1, node_count), self._replica.genesis.update_length
+        )
 
-    def record_round_phase(self, duration: float) -> None:
-        """Record the traffic that the round's state implies. It replaces the previous state's `duration`."""
-        self._phase_until = self._compute_end_time(duration)
+    async def _wait_in_queue(self, work_class: WorkClass, byte_count: int) -> None:
+        async with self._queues[work_class]:
+            if not self.is_pacing(work_class):
+                return
+            start_time = self._read_clock()
+            delay = self._policy.compute_delay(work_class, byte_count, self._get_node_rate(), start_time)
+            try:
+                while (
+                    self.is_pacing(work_class) and (remaining := start_time + delay - self._read_clock()) > 0
+                ):
+                    await asyncio.sleep(min(remaining, POLL_SECONDS))
+            finally:
+                self._policy.record_wait(work_class, start_time, self._read_clock())
 
-    @property
-    def is_busy(self) -> bool:
-        now = self._read_clock()
-        return now < self._busy_until and (now - self._busy_since) % CYCLE_SECONDS < MAX_PAUSE_SECONDS
-
-    async def wait_for_budget(self, byte_count: int, max_seconds: float = MAX_PAUSE_SECONDS) -> None:
-        """Return when background work on `byte_count` bytes may start."""
-        delay = min(max_seconds, max(byte_count, MIN_COST_BYTES) / BUSY_BYTES_PER_SECOND)
-        deadline = self._read_clock() + delay
-        while self.is_busy and (remaining := deadline - self._read_clock()) > 0:
-            await asyncio.sleep(min(remaining, POLL_SECONDS))
+    async def wait_for_budget(
+        self, work_class: WorkClass, byte_count: int, max_seconds: float | None = None
+    ) -> None:
+        """Return when work on `byte_count` bytes may start, or after `max_seconds`."""
+        if self.is_pacing(work_class):
+            await wait_at_most(self._wait_in_queue(work_class, byte_count), max_seconds)

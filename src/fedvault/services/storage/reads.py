@@ -29,8 +29,8 @@ from fedvault.shards.parity_terms import compute_terms, derive_seed
 # For each role, so that a member's repairs do not delay its other reads.
 MAX_DISK_READS_PER_ORGANIZATION = 8
 CERTIFICATION_WAIT_SECONDS = 15.0
-# Below a repairer's hedge for a first reply, so that a busy source slows the repair and does not fail it.
-MAX_REPAIR_READ_DELAY_SECONDS = 4.0
+# Below the reader's timeout, so that a busy node slows a read and does not fail it.
+MAX_READ_DELAY_SECONDS = 15.0
 
 
 def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
@@ -114,13 +114,12 @@ class Reads:
             node.counters["read_bytes"] += end - start
             return Reply(image.table.hashes if request.include_table else b"", image.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
-        is_round_traffic = peer.role != "storage" and is_in_use(blob, node.replica.state.round)
+        is_needed = peer.role == "aggregator" or (blob.header.is_model and peer.role != "storage")
+        is_round_traffic = is_needed and is_in_use(blob, node.replica.state.round)
         if is_round_traffic:
             node.pacer.record_round_traffic()
-        elif peer.role == "storage" and stripes:
-            # The reply releases a window of this size from every source.
-            window_bytes = (end - start) * geometry.data_shards
-            await node.pacer.wait_for_budget(window_bytes, MAX_REPAIR_READ_DELAY_SECONDS)
+        elif stripes and peer.role != "storage":
+            await node.pacer.wait_for_budget("audit", end - start, MAX_READ_DELAY_SECONDS)
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
         is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES

@@ -24,6 +24,8 @@ from fedvault.transfers.scheduler import Source
 
 # From each source. With its alignment to blocks, a read fits one huge page there.
 MAX_READ_BYTES = HUGE_PAGE_BYTES - 2 * BLOCK_BYTES
+# A window arrives at the link's full rate, so a larger one would delay the round's messages.
+PACED_WINDOW_STRIPES = 3
 
 
 class _SourceReader(ShardReader):
@@ -59,12 +61,14 @@ class Rebuilder:
 
     def __init__(self, node: NodeContext) -> None:
         self._node = node
+        # At the paced rate, concurrent blobs would all finish as late as the last one.
+        self._pacing_lock = asyncio.Lock()
 
     async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
         node, geometry = self._node, Geometry(blob.header)
         timeout = compute_transfer_timeout(geometry.shard_bytes)
-        await node.pacer.wait_for_budget(geometry.shard_bytes)
+        await node.pacer.wait_for_budget("repair", geometry.shard_bytes)
         table = await node.pool.call(holder, ReadShard(blob, shard_index, 0, 0, True), bytes, timeout=timeout)
         image = node.files.create_image(verify_table(node.consortium_id, blob, table), shard_index)
         request = ReadShard(blob, shard_index, 0, geometry.stripe_count, True)
@@ -97,20 +101,29 @@ class Rebuilder:
             sources = await reader.read_unverified_stripes(source, stripes)
             return await asyncio.to_thread(try_rebuild_stripes, table, stripes, sources, get_outputs(stripes))
 
-        # Every rebuilt chunk is compared with the table, so sources are hashed only to find the one at fault.
-        table, stripes = await reader.read_table(source), range(0)
-        images = {index: node.files.create_image(table, index) for index in indexes}
-        window_stripes = max(
-            map(len, geometry.split_stripes(geometry.stripes, MAX_READ_BYTES * geometry.data_shards))
-        )
-        while remaining := geometry.stripes[stripes.stop :]:
-            await node.pacer.wait_for_budget(geometry.chunk_bytes * geometry.data_shards)
-            stripes = remaining[: 1 if node.pacer.is_busy else window_stripes]
+        async def rebuild_window(remaining: range, stripe_count: int) -> range:
+            """Rebuild the first `stripe_count` stripes of `remaining`, and return the others."""
+            stripes = remaining[:stripe_count]
             reader.is_source_wrong = reader.is_source_wrong or not await try_rebuild_window(stripes)
             if reader.is_source_wrong:
                 await asyncio.to_thread(
                     rebuild_stripes, await reader.read_stripes(source, stripes), get_outputs(stripes)
                 )
+            return remaining[stripe_count:]
+
+        # Every rebuilt chunk is compared with the table, so sources are hashed only to find the one at fault.
+        table, remaining = await reader.read_table(source), geometry.stripes
+        images = {index: node.files.create_image(table, index) for index in indexes}
+        windows = geometry.split_stripes(remaining, MAX_READ_BYTES * geometry.data_shards)
+        while remaining:
+            if not node.pacer.is_pacing("repair"):
+                remaining = await rebuild_window(remaining, max(map(len, windows)))
+                continue
+            async with self._pacing_lock:
+                while remaining and node.pacer.is_pacing("repair"):
+                    byte_count = len(remaining[:PACED_WINDOW_STRIPES]) * geometry.plaintext_stripe_bytes
+                    await node.pacer.wait_for_budget("repair", byte_count)
+                    remaining = await rebuild_window(remaining, PACED_WINDOW_STRIPES)
         return images
 
     async def obtain_shards(

@@ -94,7 +94,7 @@ class Relocator:
         """Store `images` on new holders, queue the relocation, and return the number of shards placed."""
         moves: list[Move] = []
         failed_nodes: list[int] = []
-        await self._node.pacer.wait_for_budget(sum(len(image.data) for image in images.values()))
+        await self._node.pacer.wait_for_budget("repair", sum(len(image.data) for image in images.values()))
         for _ in range(MAX_PLACEMENT_ATTEMPTS):
             plan = self.plan_moves(entry, failed_nodes, moves)
             targets = [(index, node_id) for index, node_id in plan.items() if index in images]
@@ -167,7 +167,7 @@ class Relocator:
             await asyncio.sleep(-time.time() % FINAL_COMMIT_INTERVAL_SECONDS)
             if not self.has_more_work or time.monotonic() + FINAL_COMMIT_INTERVAL_SECONDS / 2 > deadline:
                 break
-        await node.pacer.wait_for_budget(COMMIT_COST_BYTES)
+        await node.pacer.wait_for_budget("repair", COMMIT_COST_BYTES)
         if batch := self._select_batch():
             remaining = await self._submit_relocations(*batch)
             # One void relocation voids its record, and a faulty repairer can outdate one in every attempt.

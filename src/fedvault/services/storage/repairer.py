@@ -126,7 +126,7 @@ class Repairer:
                 position = page[-1].position
                 node.repair_needed.set()
                 await asyncio.sleep(0)
-                await node.pacer.wait_for_budget(0)
+                await node.pacer.wait_for_budget("repair", 0)
             self._pass_outdated.set()
         node.repair_needed.set()
         await self._config_changed.wait()
@@ -255,7 +255,7 @@ class Repairer:
                     return
             last = page[-1]
             await asyncio.sleep(0)
-            await node.pacer.wait_for_budget(0)
+            await node.pacer.wait_for_budget("repair", 0)
         if last is None:
             self._failing_since = None
         await wait_at_most(self._pass_outdated.wait(), scan_seconds / MAX_SCAN_CPU_FRACTION)

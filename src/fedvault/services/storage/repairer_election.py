@@ -16,10 +16,10 @@ from fedvault.ledger import repair
 from fedvault.ledger.repairers import select_repairers
 from fedvault.remote.node_probes import probe_node
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.pacer import CYCLE_SECONDS
+from fedvault.transfers.pacing import MAX_CREDIT_SECONDS
 
-# A correct repairer commits at least once in each of the pacer's cycles.
-TAKEOVER_SECONDS = CYCLE_SECONDS + 5
+# Round traffic slows a correct repairer only while its credit lasts.
+TAKEOVER_SECONDS = MAX_CREDIT_SECONDS + 5
 # A holder that commits just often enough cannot stay elected for longer than this.
 MAX_TERM_SECONDS = 7200.0
 FIRST_PROBE_SECONDS = 1.0
@@ -67,7 +67,7 @@ class RepairerElection:
 
     async def _probe_node(self, node_id: int) -> None:
         node, is_ready = self._node, True
-        await node.pacer.wait_for_budget(PROBE_COST_BYTES)
+        await node.pacer.wait_for_budget("maintenance", PROBE_COST_BYTES)
         try:
             await probe_node(node.pool, node.consortium_id, node.replica.config.nodes[node_id])
         except FedvaultError:

@@ -13,16 +13,16 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.storage_requests import DamageReport, RebuildShard
 from fedvault.ledger.repairers import is_former_reader, select_repairers
 from fedvault.network.server import Reply
-from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND, compute_transfer_timeout
 from fedvault.services.storage.access import authorize_rebuild
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.pacer import BUSY_BYTES_PER_SECOND, MAX_PAUSE_SECONDS
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.shard_files import ShardImage
 from fedvault.shards.errors import InvalidBlobError, ShardHashError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_shard, verify_table
+from fedvault.transfers.pacing import MAX_CREDIT_SECONDS
 
 
 class Restorer:
@@ -40,7 +40,7 @@ class Restorer:
         config, geometry = node.replica.config, Geometry(blob.header)
         signature = node.key.sign(Tag.DAMAGE, node.consortium_id, (blob, shard_index, repairer_id))
         request = RebuildShard(blob, DamageReport(shard_index, signature))
-        pause_seconds = min(MAX_PAUSE_SECONDS, blob.header.length / BUSY_BYTES_PER_SECOND)
+        pause_seconds = min(MAX_CREDIT_SECONDS, blob.header.length / MIN_TRANSFER_BYTES_PER_SECOND)
         timeout = compute_transfer_timeout(geometry.shard_bytes) + pause_seconds
         endpoint, member = config.nodes[repairer_id].endpoint, config.node_owners[repairer_id].name
         data, start_time = node.files.buffers.allocate(geometry.shard_bytes), time.monotonic()

@@ -54,7 +54,7 @@ class Scrubber:
     async def _check_inventory(self) -> None:
         for bucket in reversed(range(self._node.replica.state.round.number // ROUNDS_PER_BUCKET + 1)):
             await self._check_bucket(bucket)
-            await self._node.pacer.wait_for_budget(0)
+            await self._node.pacer.wait_for_budget("maintenance", 0)
         self.is_inventory_complete.set()
 
     async def run_inventory(self) -> None:
@@ -73,7 +73,7 @@ class Scrubber:
         try:
             for first_stripe in geometry.stripes[::step]:
                 stripes = geometry.stripes[first_stripe : first_stripe + step]
-                await node.pacer.wait_for_budget(len(stripes) * geometry.chunk_bytes)
+                await node.pacer.wait_for_budget("maintenance", len(stripes) * geometry.chunk_bytes)
                 await node.read_shard(blob, assignment.key, stripes)
         except DamagedShardError:
             return False

@@ -17,7 +17,6 @@ from fedvault.network.server import Call, Server
 from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
-from fedvault.services.storage.follower import LAZY_INTERVAL_SECONDS
 from fedvault.services.storage.model_pulls import ModelPulls
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
@@ -31,10 +30,6 @@ REPORT_WAIT_SECONDS = 5.0
 FAILURE_PAUSE_SECONDS = 2.0
 MAX_LISTED_INVALID = 100
 TRIM_INTERVAL_SECONDS = 3.0
-# The rate at which a member is expected to encode and upload an update, or to download a model.
-MEMBER_BYTES_PER_SECOND = 40_000_000
-# A closed round is expected to end within this many of those transfers.
-CLOSED_PHASE_TRANSFERS = 10
 
 logger = logging.getLogger(__name__)
 
@@ -96,31 +91,19 @@ class StorageServer:
         if (counters["read_bytes"], counters["repaired_shards"]) == previous:
             self._node.window_buffers.trim_idle_buffers(0)
 
-    @property
-    def _transfer_seconds(self) -> float:
-        return self._node.genesis.update_length / MEMBER_BYTES_PER_SECOND
-
     def _record_announcement(self, peer: Identity) -> None:
         """Only a member's first announcement in each round counts, so false ones cannot stop repair."""
         round_number = self._node.replica.state.round.number
         if peer.role == "member" and self._announced_rounds.get(peer.organization) != round_number:
             self._announced_rounds[peer.organization] = round_number
-            # It lasts until the update commits, and a burst of uploads delays that.
-            self._node.pacer.record_round_traffic(2 * self._transfer_seconds)
+            self._node.pacer.record_round_traffic()
 
     def _record_round_progress(self, blocks: Sequence[Block]) -> None:
         """A round that advances uses the validators and links that repair needs, also on other nodes."""
         previous, current = self._last_round_state, self._node.replica.state.round
         self._last_round_state = current
         if current != previous and self._is_ready.is_set():
-            if current.phase == "closed":
-                duration = LAZY_INTERVAL_SECONDS + CLOSED_PHASE_TRANSFERS * self._transfer_seconds
-            elif current.phase == "open" and current.updates:
-                duration = LAZY_INTERVAL_SECONDS
-            else:
-                # Every member is downloading the model.
-                duration = self._transfer_seconds
-            self._node.pacer.record_round_phase(duration)
+            self._node.pacer.record_round_traffic()
 
     async def _identify_peer(self, peer_key: bytes) -> Identity:
         if not self._is_ready.is_set():

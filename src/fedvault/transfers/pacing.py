@@ -1,0 +1,57 @@
+"""How long a storage node's background work waits for a round (journal/195)."""
+
+import math
+from typing import Literal, TypeAlias
+
+# `audit` is any read by a member or an auditor that the round does not need.
+WorkClass: TypeAlias = Literal["repair", "audit", "maintenance"]
+
+# The part of the node's rate that each class gets while a round is active.
+SHARES: dict[WorkClass, float] = {"repair": 0.08, "audit": 0.02, "maintenance": 0.02}
+# A link can be slower than the config says, so the node's rate is also at most one update in this time.
+MIN_UPDATE_SECONDS = 2.0
+MIN_UPDATE_BYTES = 10**7
+MIN_COST_BYTES = 10_000
+# Longer than a lazy replica's pause, and than the encoding of an update.
+IDLE_TIMEOUT_SECONDS = 2.0
+# Round traffic that never stops must not starve a class, so each second of waiting costs one of credit.
+MIN_CREDIT_SECONDS, MAX_CREDIT_SECONDS = 0.1, 40.0
+CREDIT_PER_SECOND = 3.0
+
+
+def compute_node_rate(link_mbit: int, node_count: int, update_length: int) -> float:
+    """Return the bytes per second of one of the `node_count` nodes that share a link."""
+    return min(link_mbit * 10**6 / 8 / node_count, max(update_length, MIN_UPDATE_BYTES) / MIN_UPDATE_SECONDS)
+
+
+class PacingPolicy:
+    """Whether a round is active, and each class's credit. A class has one waiting request at a time."""
+
+    def __init__(self) -> None:
+        self._traffic_time = -math.inf
+        # The end of each class's last wait, and its credit at that time.
+        self._credits: dict[WorkClass, tuple[float, float]] = {}
+
+    def record_round_traffic(self, now: float) -> None:
+        self._traffic_time = now
+
+    def is_round_active(self, now: float) -> bool:
+        return now < self._traffic_time + IDLE_TIMEOUT_SECONDS
+
+    def _get_credit(self, work_class: WorkClass, now: float) -> float:
+        end_time, credit = self._credits.get(work_class, (-math.inf, 0.0))
+        return min(MAX_CREDIT_SECONDS, credit + CREDIT_PER_SECOND * (now - end_time))
+
+    def is_exempt(self, work_class: WorkClass, now: float) -> bool:
+        """A class that has used up its credit runs at full speed until it has all of it again."""
+        end_time, credit = self._credits.get(work_class, (-math.inf, 0.0))
+        return credit < MIN_CREDIT_SECONDS and now < end_time + MAX_CREDIT_SECONDS / CREDIT_PER_SECOND
+
+    def compute_delay(self, work_class: WorkClass, byte_count: int, node_rate: float, now: float) -> float:
+        """Return the seconds until work on `byte_count` bytes may start, if the round stays active."""
+        seconds = max(byte_count, MIN_COST_BYTES) / (SHARES[work_class] * node_rate)
+        return min(seconds, self._get_credit(work_class, now))
+
+    def record_wait(self, work_class: WorkClass, start_time: float, now: float) -> None:
+        credit = self._get_credit(work_class, start_time) - (now - start_time)
+        self._credits[work_class] = now, max(0.0, credit)

@@ -1,0 +1,62 @@
+"""Which reads of a shard are paced, and which reach the disk."""
+
+import asyncio
+
+import pytest
+
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code, PayloadShape
+from fedvault.formats.requests import ReadShard
+from fedvault.formats.state import BlobEntry
+from fedvault.services.storage.assignments import Assignment
+from fedvault.services.storage.reads import Reads
+from fedvault.shards.hashes import verify_table
+from tests.support.encoded_blobs import encode_blob
+from tests.support.storage_node import CURRENT_ROUND, create_node
+
+SENDER = "member-00"
+
+
+class StoredShard:
+    """A node in CURRENT_ROUND that has shard 0 of one blob of two stripes on its disk."""
+
+    def __init__(self, directory, round_number=1, member=SENDER):
+        self.node = node = create_node(directory)
+        header = BlobHeader(round_number, member, PayloadShape(0, 40_000, 4), Code(2, 1))
+        self.blob, self.table, (self.data, *_) = encode_blob(node.consortium_id, header, bytes(header.length))
+        image = node.files.create_image(verify_table(node.consortium_id, self.blob, self.table), 0)
+        image.data[:] = self.data
+        self.shard, self.reads = node.files.write(image, 0), Reads(node)
+        assignment = Assignment(BlobEntry(0, bytes(32), self.blob, (0, 2, 4), (0,) * 3), 0, False, None)
+        node.database.put_assignment(assignment)
+        self.path = node.files.get_path(assignment.key)
+
+    def read(self, role="auditor"):
+        peer = next(peer for peer in self.node.genesis.config.identities.values() if peer.role == role)
+        reply = asyncio.run(self.reads.read_shard(peer, ReadShard(self.blob, 0, 0, 2, False)))
+        if reply.on_sent:
+            reply.on_sent()
+        assert reply.body == self.data
+
+
+@pytest.mark.parametrize(
+    ("role", "round_number", "member", "is_paced"),
+    [
+        ("aggregator", CURRENT_ROUND, SENDER, False),
+        ("member", CURRENT_ROUND, MODEL_MEMBER, False),
+        ("member", 1, MODEL_MEMBER, True),
+        ("auditor", 1, SENDER, True),
+        ("auditor", CURRENT_ROUND, SENDER, True),
+    ],
+)
+def test_only_reads_that_the_round_does_not_need_are_paced(tmp_path, role, round_number, member, is_paced):
+    stored, waits = StoredShard(tmp_path, round_number, member), []
+
+    async def record_wait(work_class, byte_count, max_seconds):
+        waits.append((work_class, byte_count))
+
+    stored.node.pacer.wait_for_budget = record_wait
+    stored.read(role)
+    assert (waits, stored.node.pacer.is_pacing("repair")) == (
+        [("audit", len(stored.data))] * is_paced,
+        not is_paced,
+    )
