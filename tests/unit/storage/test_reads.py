@@ -9,6 +9,7 @@ from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
 from fedvault.shards.hashes import verify_table
 from tests.support.encoded_blobs import encode_blob
 from tests.support.storage_node import CURRENT_ROUND, create_node
@@ -29,6 +30,11 @@ class StoredShard:
         assignment = Assignment(BlobEntry(0, bytes(32), self.blob, (0, 2, 4), (0,) * 3), 0, False, None)
         node.database.put_assignment(assignment)
         self.path = node.files.get_path(assignment.key)
+
+    def flip_bit(self, offset):
+        contents = bytearray(self.path.read_bytes())
+        contents[offset] ^= 1
+        self.path.write_bytes(contents)
 
     def read(self, role="auditor"):
         peer = next(peer for peer in self.node.genesis.config.identities.values() if peer.role == role)
@@ -60,3 +66,13 @@ def test_only_reads_that_the_round_does_not_need_are_paced(tmp_path, role, round
         [("audit", len(stored.data))] * is_paced,
         not is_paced,
     )
+
+
+def test_second_read_verifies_the_chunks_without_reading_the_table(tmp_path):
+    stored = StoredShard(tmp_path)
+    stored.read()
+    stored.flip_bit(HEADER_BYTES)
+    stored.flip_bit(len(stored.data))
+    with pytest.raises(DamagedShardError, match="does not match its hash at stripe 1"):
+        stored.read()
+    assert stored.node.database.count_damaged() == 1

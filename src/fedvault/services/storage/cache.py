@@ -1,14 +1,21 @@
 """Recent shards in memory. O_DIRECT bypasses the page cache, and a new shard is read within seconds."""
 
 import asyncio
+from typing import Generic, TypeVar
 
 from fedvault.formats.blobs import Blob
 from fedvault.formats.state import RoundState
-from fedvault.services.storage.shard_files import ShardImage
-from fedvault.shards.hashes import VerifiedShard
+from fedvault.services.storage.shard_files import ShardImage, ShardKey
+from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
 MAX_CACHE_BYTES = 128 * 2**20
 MAX_CACHE_SHARDS = 256
+MAX_TABLE_BYTES = 4 * 2**20
+# What an entry's key and objects occupy.
+ENTRY_OVERHEAD_BYTES = 2**12
+
+K = TypeVar("K")
+V = TypeVar("V")
 
 
 def is_in_use(blob: Blob, round_state: RoundState) -> bool:
@@ -18,6 +25,30 @@ def is_in_use(blob: Blob, round_state: RoundState) -> bool:
     return is_parent or header.round_number >= round_state.number
 
 
+class LruCache(Generic[K, V]):
+    """Values of at most `max_bytes` in total. The least recently used is evicted first."""
+
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes, self.byte_count = max_bytes, 0
+        self._entries: dict[K, tuple[V, int]] = {}
+
+    def get(self, key: K) -> V | None:
+        if key not in self._entries:
+            return None
+        entry = self._entries[key] = self._entries.pop(key)
+        return entry[0]
+
+    def put(self, key: K, value: V, byte_count: int) -> None:
+        if key not in self._entries:
+            self._entries[key] = value, byte_count + ENTRY_OVERHEAD_BYTES
+            self.byte_count += byte_count + ENTRY_OVERHEAD_BYTES
+            self.trim(self._max_bytes)
+
+    def trim(self, max_bytes: int) -> None:
+        while self.byte_count > max_bytes:
+            self.byte_count -= self._entries.pop(next(iter(self._entries)))[1]
+
+
 class ShardCache:
     """Holds whole shards that are durable. The oldest is evicted first."""
 
@@ -25,6 +56,7 @@ class ShardCache:
         self._shards: dict[tuple[Blob, int], VerifiedShard] = {}
         # Updates' shards that are being received or written; None if the upload fails. Readers verify them.
         self.arriving: dict[tuple[Blob, int], asyncio.Future[ShardImage | None]] = {}
+        self.tables = LruCache[tuple[Blob, ShardKey], VerifiedTable](MAX_TABLE_BYTES)
 
     @property
     def byte_count(self) -> int:

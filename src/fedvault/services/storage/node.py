@@ -27,7 +27,7 @@ from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import DiskQuota
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
-from fedvault.shards.hashes import VerifiedShard
+from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
 T = TypeVar("T")
 
@@ -151,6 +151,13 @@ class NodeContext:
     async def read_shard(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
         """Return the chunks from disk. A damaged shard is queued for repair."""
         return await self._read_file(blob, key, lambda: self.files.read(blob, key, stripes))
+
+    async def read_chunks(self, table: VerifiedTable, key: ShardKey, stripes: range) -> VerifiedShard:
+        """Like `read_shard`, but the file's header and table are not read again."""
+        buffers = self.window_buffers
+        return await self._read_file(
+            table.blob, key, lambda: self.files.read_chunks(table, key, stripes, buffers)
+        )
 
     async def read_unverified_shard(self, blob: Blob, key: ShardKey, stripes: range) -> memoryview:
         """Like `read_shard`, but only a missing or truncated file is detected."""

@@ -84,6 +84,14 @@ class Reads:
                 self._node.cache.put(shard)
             return shard
 
+    async def _read_verified(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
+        node = self._node
+        if table := node.cache.tables.get((blob, key)):
+            return await node.read_chunks(table, key, stripes)
+        shard = await node.read_shard(blob, key, stripes)
+        node.cache.tables.put((blob, key), shard.table, len(shard.table.hashes))
+        return shard
+
     async def _read_from_disk(
         self, peer: Identity, blob: Blob, key: ShardKey, stripes: range, include_table: bool
     ) -> Reply:
@@ -96,7 +104,7 @@ class Reads:
         try:
             if peer.role == "storage" and is_assigned and not include_table:
                 return Reply(b"", await self._node.read_unverified_shard(blob, key, stripes), slots.release)
-            shard = await self._node.read_shard(blob, key, stripes)
+            shard = await self._read_verified(blob, key, stripes)
         except BaseException:
             slots.release()
             raise

@@ -13,7 +13,7 @@ import re
 import secrets
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -64,6 +64,14 @@ class ShardKey(NamedTuple):
 
 class DamagedShardError(UnavailableError):
     """The shard's file is missing, unreadable or different from what its shard root commits to."""
+
+
+@contextlib.contextmanager
+def _report_corruption(key: ShardKey) -> Iterator[None]:
+    try:
+        yield
+    except ShardHashError as error:
+        raise DamagedShardError(f"{key.file_name} is corrupt: {error}") from None
 
 
 def _get_data_offset(geometry: Geometry) -> int:
@@ -242,11 +250,17 @@ class ShardFiles:
             or bytes(data[data_bytes:]).strip(b"\0")
         ):
             raise DamagedShardError(f"{key.file_name} has a wrong size, header or padding")
-        try:
+        with _report_corruption(key):
             verified_table = verify_table(self._consortium_id, blob, table)
             return verify_shard(verified_table, key.shard_index, stripes, data[:data_bytes])
-        except ShardHashError as error:
-            raise DamagedShardError(f"{key.file_name} is corrupt: {error}") from None
+
+    def read_chunks(
+        self, table: VerifiedTable, key: ShardKey, stripes: range, buffers: BufferPool
+    ) -> VerifiedShard:
+        """Return the chunks of `stripes`, verified against `table`. Raise DamagedShardError."""
+        data = self.read_unverified(table.blob, key, stripes, buffers)
+        with _report_corruption(key):
+            return verify_shard(table, key.shard_index, stripes, data)
 
     def read_unverified(self, blob: Blob, key: ShardKey, stripes: range, buffers: BufferPool) -> memoryview:
         """Return the chunks of `stripes` for a reader that checks them. Raise DamagedShardError."""
