@@ -22,7 +22,7 @@ from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.encoding import Buffer, Digest, Unsigned, decode, encode
 from fedvault.formats.sizes import round_up
-from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.buffers import MIN_POOLED_BYTES, BufferPool
 from fedvault.runtime.files import create_directory, inherit_owner, sync_descriptor, sync_directory
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
@@ -202,7 +202,10 @@ class ShardFiles:
             try:
                 for start, end in ranges:
                     offset = start - start % BLOCK_BYTES
-                    buffer = buffers.allocate(max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES))
+                    size = max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES)
+                    # A pooled buffer saves a page fault for every block.
+                    is_large = size >= MIN_POOLED_BYTES // 4
+                    buffer = buffers.allocate(max(size, MIN_POOLED_BYTES) if is_large else size)[:size]
                     read_bytes = 0
                     while offset + read_bytes < end:
                         count = self._transfer(
