@@ -1,6 +1,8 @@
 """Which reads of a shard are paced, and which reach the disk."""
 
 import asyncio
+import dataclasses
+import mmap
 
 import pytest
 
@@ -8,6 +10,7 @@ from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code, PayloadShape
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.assignments import Assignment
+from fedvault.services.storage.cache import ENTRY_OVERHEAD_BYTES, MAX_CACHE_BYTES, LruCache
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
 from fedvault.shards.hashes import verify_table
@@ -76,3 +79,23 @@ def test_second_read_verifies_the_chunks_without_reading_the_table(tmp_path):
     with pytest.raises(DamagedShardError, match="does not match its hash at stripe 1"):
         stored.read()
     assert stored.node.database.count_damaged() == 1
+
+
+def test_repeated_read_stays_in_memory_until_the_round_fills_the_cache(tmp_path):
+    stored = StoredShard(tmp_path)
+    stored.read()
+    stored.read()
+    stored.path.unlink()
+    stored.read()
+    stored.node.cache.put(dataclasses.replace(stored.shard, index=1, data=mmap.mmap(-1, MAX_CACHE_BYTES)))
+    assert stored.node.cache.byte_count == MAX_CACHE_BYTES
+    with pytest.raises(DamagedShardError):
+        stored.read()
+
+
+def test_cache_evicts_the_least_recently_used_value():
+    cache = LruCache(2 * (ENTRY_OVERHEAD_BYTES + 100))
+    for key in "abc":
+        cache.put(key, key, 100)
+        cache.get("a")
+    assert [cache.get(key) for key in "abc"] == ["a", None, "c"]

@@ -1,6 +1,7 @@
 """Recent shards in memory. O_DIRECT bypasses the page cache, and a new shard is read within seconds."""
 
 import asyncio
+from dataclasses import replace
 from typing import Generic, TypeVar
 
 from fedvault.formats.blobs import Blob
@@ -10,6 +11,8 @@ from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
 MAX_CACHE_BYTES = 128 * 2**20
 MAX_CACHE_SHARDS = 256
+# Part of MAX_CACHE_BYTES.
+MAX_REPEATED_READ_BYTES = 64 * 2**20
 MAX_TABLE_BYTES = 4 * 2**20
 # What an entry's key and objects occupy.
 ENTRY_OVERHEAD_BYTES = 2**12
@@ -50,16 +53,23 @@ class LruCache(Generic[K, V]):
 
 
 class ShardCache:
-    """Holds whole shards that are durable. The oldest is evicted first."""
+    """The round's durable shards, of which the oldest is evicted first. Repeated reads use the rest."""
 
     def __init__(self) -> None:
         self._shards: dict[tuple[Blob, int], VerifiedShard] = {}
         # Updates' shards that are being received or written; None if the upload fails. Readers verify them.
         self.arriving: dict[tuple[Blob, int], asyncio.Future[ShardImage | None]] = {}
         self.tables = LruCache[tuple[Blob, ShardKey], VerifiedTable](MAX_TABLE_BYTES)
+        self.repeated_reads = LruCache[tuple[Blob, int, range], VerifiedShard](MAX_REPEATED_READ_BYTES)
+        # The keys that `repeated_reads` would have if it took every read.
+        self._recent_reads = LruCache[tuple[Blob, int, range], bool](MAX_REPEATED_READ_BYTES)
 
     @property
     def byte_count(self) -> int:
+        return self.repeated_reads.byte_count + self._shard_bytes
+
+    @property
+    def _shard_bytes(self) -> int:
         return sum(len(shard.data) for shard in self._shards.values())
 
     def get(self, blob: Blob, shard_index: int) -> VerifiedShard | None:
@@ -67,8 +77,18 @@ class ShardCache:
 
     def put(self, shard: VerifiedShard) -> None:
         self._shards[shard.table.blob, shard.index] = shard
-        while len(self._shards) > MAX_CACHE_SHARDS or self.byte_count > MAX_CACHE_BYTES:
+        while len(self._shards) > MAX_CACHE_SHARDS or self._shard_bytes > MAX_CACHE_BYTES:
             del self._shards[next(iter(self._shards))]
+        self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
+
+    def record_disk_read(self, shard: VerifiedShard) -> None:
+        """Only a second read is kept, so a replay of the history neither copies nor evicts anything."""
+        key, size = (shard.table.blob, shard.index, shard.stripes), len(shard.data) + len(shard.table.hashes)
+        if self._recent_reads.get(key):
+            # The pooled buffer is larger than the chunks.
+            self.repeated_reads.put(key, replace(shard, data=memoryview(bytes(shard.data))), size)
+            self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
+        self._recent_reads.put(key, True, size)
 
     def evict_unused(self, round_state: RoundState) -> None:
         self._shards = {key: shard for key, shard in self._shards.items() if is_in_use(key[0], round_state)}

@@ -84,12 +84,16 @@ class Reads:
                 self._node.cache.put(shard)
             return shard
 
-    async def _read_verified(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
+    async def _read_through_cache(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
         node = self._node
+        if shard := node.cache.repeated_reads.get((blob, key.shard_index, stripes)):
+            return shard
         if table := node.cache.tables.get((blob, key)):
-            return await node.read_chunks(table, key, stripes)
-        shard = await node.read_shard(blob, key, stripes)
-        node.cache.tables.put((blob, key), shard.table, len(shard.table.hashes))
+            shard = await node.read_chunks(table, key, stripes)
+        else:
+            shard = await node.read_shard(blob, key, stripes)
+            node.cache.tables.put((blob, key), shard.table, len(shard.table.hashes))
+        node.cache.record_disk_read(shard)
         return shard
 
     async def _read_from_disk(
@@ -104,7 +108,9 @@ class Reads:
         try:
             if peer.role == "storage" and is_assigned and not include_table:
                 return Reply(b"", await self._node.read_unverified_shard(blob, key, stripes), slots.release)
-            shard = await self._read_verified(blob, key, stripes)
+            # A repairer's second read must find the damage that its first one met, so it uses no cache.
+            read = self._node.read_shard if peer.role == "storage" else self._read_through_cache
+            shard = await read(blob, key, stripes)
         except BaseException:
             slots.release()
             raise
