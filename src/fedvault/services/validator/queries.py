@@ -82,8 +82,11 @@ class LedgerQueries:
 
         def is_decided() -> bool:
             current = ledger.head.state.round
+            # Every trainer polls for the model, so that case must not scan the updates.
             return current.number > round_number or (
-                current.number == round_number and current.find_update(request.member) is not None
+                current.number == round_number
+                and request.member != MODEL_MEMBER
+                and current.find_update(request.member) is not None
             )
 
         await self.wait_until(is_decided, request.wait_ms)
