@@ -7,6 +7,7 @@ import time
 from contextlib import suppress
 
 from fedvault import Client
+from fedvault.aggregation.partitions import plan_partitions
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import usage
 from fedvault.local_cluster.bench.scenario import SETTLE_SECONDS, run_benchmark_cluster
@@ -35,6 +36,8 @@ def measure_round(benchmark, auditor):
     cluster, genesis = benchmark.cluster, benchmark.genesis
     names = [f"{member}-aggregator" for member in genesis.config.aggregators]
     log_path, round_number = cluster.get_log_path(names[0]), benchmark.next_round
+    # Each default aggregator is in every committee, and reads everything while the others are paused.
+    read_count = len(genesis.config.members) * len(plan_partitions(genesis, genesis.config))
 
     def resume_after_close(_):
         while auditor.get_round(round_number).state == "open":
@@ -43,7 +46,8 @@ def measure_round(benchmark, auditor):
             log.read()
             start = time.monotonic()
             control.signal_processes(cluster, names[:1], signal.SIGCONT)
-            while "encoded the model" not in log.read():
+            text = ""
+            while (text := text + log.read()).count("finished ReadInput") < read_count:
                 time.sleep(0.005)
         seconds = time.monotonic() - start
         rate = len(genesis.config.members) * genesis.update_length / seconds / 1e9

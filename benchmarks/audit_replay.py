@@ -23,7 +23,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from blake3 import blake3
+from fedvault.shards.fingerprints import compute_fingerprint
 
 
 def time_hashing(paths):
@@ -32,7 +32,7 @@ def time_hashing(paths):
         with open(path, "rb") as file:
             data = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
         start = time.perf_counter()
-        fingerprint = blake3(data).hexdigest()
+        fingerprint = compute_fingerprint(data).hex()
         seconds += time.perf_counter() - start
         data.close()
         if fingerprint != path.stem:

@@ -84,7 +84,7 @@ class SyntheticHistory:
         members, records = [member.name for member in config.members], []
         receipts = tuple(Receipt(node_id, bytes(64)) for node_id in (self.measured.node_id, *self.holders))
         for index, member in enumerate(members, number * len(members)):
-            header = BlobHeader(number, member, genesis.update_length, config.storage.code)
+            header = BlobHeader(number, member, genesis.update_shape, config.storage.code)
             blob = Blob(header, os.urandom(32))
             if has_file := index * self.shard_file_count % self.certificate_count < self.shard_file_count:
                 path = files.get_path(ShardKey.from_blob(blob, 0, 0))

@@ -147,6 +147,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [87 Live replay](87-live-replay.md) | Each worker reads whole updates from the cluster and adds them to shared sums. | Holds |
 | [63 Ledger audit and impact](63-ledger-audit-and-impact.md) | A ledger audit keeps its tables in a temporary SQLite file, and `audit impact` reads only each round's last record. | Holds |
 | [134 Retractions in exports](134-retractions-in-exports.md) | The state has a hash chain of revocations and the list of rollbacks. | Holds |
+| [190 Audits of two fingerprint versions](190-audits-of-two-fingerprint-versions.md) | Workers hash the slices on which they compute. A version 1 file gets a second pass that links its two fingerprints. | Holds |
+| [191 The fingerprint of a file](191-fingerprints-of-files.md) | `fedvault fingerprint` takes only canonical payloads, and a cluster's models are pinned to those of 0.1. | Holds |
 
 ## Adapters and training
 

@@ -6,7 +6,9 @@ import tarfile
 
 import pytest
 
-from tests.cluster.harness import run_cli
+from fedvault import RefusedError
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT, run_cli
 from tests.compatibility.write_fixture import FIXTURE_DIRECTORY, describe_history, open_cluster
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
@@ -59,6 +61,59 @@ def test_cluster_serves_its_history_and_runs_another_round(directory):
         assert (manifest.parent, len(manifest.inputs)) == (expected["models"][-1]["fingerprint"], 4)
         assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", last_round + 2)["matches"]
         assert list_rejected_files(cluster) == []
+
+
+@pytest.fixture
+def upgraded_cluster(tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "0.1.0.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    with open_cluster(tmp_path / "cluster") as cluster:
+        cluster.start()
+        yield cluster
+
+
+def resubmit_update(cluster, round_number, member, parent):
+    tensors = cluster.get_client().get_update(round_number, member).tensors
+    return cluster.get_client(member).submit_update(tensors, parent=parent, timeout=TIMEOUT)
+
+
+def test_saved_version_1_model_names_the_parent(upgraded_cluster, tmp_path):
+    cluster, client = upgraded_cluster, upgraded_cluster.get_client("member-00")
+    for number in (2, 3):
+        client.get_model(number).save(tmp_path / f"model-{number}")
+    update = cluster.create_update("member-00", 5)
+    with pytest.raises(RefusedError):
+        client.submit_update(update, parent=tmp_path / "model-2", timeout=TIMEOUT)
+    with pytest.raises(RefusedError, match="round 3, where it started from another model"):
+        resubmit_update(cluster, 3, "member-00", tmp_path / "model-3")
+    assert client.submit_update(update, parent=tmp_path / "model-3", timeout=TIMEOUT).round_number == 5
+
+
+def test_update_revoked_under_version_1_is_refused_even_on_its_own_parent(upgraded_cluster, tmp_path):
+    execute_proposal(upgraded_cluster, "--rollback", 1)
+    upgraded_cluster.get_client().get_model().save(tmp_path / "parent")
+    with pytest.raises(RefusedError, match="round 2, where it was revoked"):
+        resubmit_update(upgraded_cluster, 2, "member-00", tmp_path / "parent")
+    assert resubmit_update(upgraded_cluster, 2, "member-01", tmp_path / "parent").round_number == 6
+
+
+def test_round_repeated_after_a_rollback_to_version_1_gives_the_same_bytes(upgraded_cluster, tmp_path):
+    cluster, auditor = upgraded_cluster, upgraded_cluster.get_client()
+    cluster.run_round()
+    execute_proposal(cluster, "--rollback", 2)
+    auditor.get_model().save(tmp_path / "parent")
+    for member in cluster.members:
+        resubmit_update(cluster, 3, member, tmp_path / "parent")
+    expected, model = auditor.get_model(3), auditor.wait_for_model(7, TIMEOUT)
+    assert (model.manifest.parent, bytes(model.payload)) == (
+        expected.manifest.parent,
+        bytes(expected.payload),
+    )
+    assert model.fingerprint != expected.fingerprint
+    assert cluster.run_cli("audit", "replay", "--round", 7)["fingerprint"] == model.fingerprint
+    cluster.run_cli("audit", "export", "--round", 7, "--output", tmp_path / "bundle")
+    arguments = (tmp_path / "bundle", "--genesis", cluster.directory / "genesis.json", "--json")
+    assert run_cli("audit", "verify", *arguments).json["fingerprint"] == model.fingerprint
 
 
 def test_unreadable_files_are_noticed(directory):

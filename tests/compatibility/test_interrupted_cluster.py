@@ -4,6 +4,7 @@ import json
 import tarfile
 from pathlib import Path
 
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import create_newcomer, execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.compatibility.write_fixture import open_cluster
@@ -38,7 +39,11 @@ def test_upgrade_in_steps_keeps_saved_updates_and_version_1_history_is_repaired(
             )
             client.submit_update(update, round_number=4)
         inputs = auditor.wait_for_model(4, TIMEOUT).manifest.inputs
-        assert {item.member: item.fingerprint for item in inputs[:2]} == expected
+        saved = [auditor.get_update(3, item.member) for item in inputs[:2]]
+        assert {item.member: item.fingerprint for item in saved} == expected
+        assert [item.fingerprint for item in inputs[:2]] == [
+            compute_fingerprint(item.payload).hex() for item in saved
+        ]
 
         cluster.run_cli("node", "declare-lost", "member-02-storage-1", home="member-02")
         wait_for_full_redundancy(cluster)

@@ -14,7 +14,7 @@ from fedvault.client.lineage import Origin, check_lineage
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.blobs import Blob, BlobHeader, PayloadShape, Receipt, list_holders
+from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import Endpoint, StorageNode, compute_quorum
 from fedvault.formats.encoding import Tag, encode
 from fedvault.formats.genesis import Genesis
@@ -47,10 +47,6 @@ from fedvault.shards.keys import derive_content_key, wrap_content_key
 
 UPLOAD_RETRY_SECONDS = 0.5
 RESERVATION_ATTEMPT_SECONDS = 15.0
-
-
-def _get_shape(genesis: Genesis, payload: memoryview) -> PayloadShape:
-    return genesis.update_shape if len(payload) == genesis.update_length else read_payload_shape(payload)
 
 
 def list_version_1_fingerprints(genesis: Genesis, payload: memoryview) -> list[bytes]:
@@ -93,7 +89,7 @@ class _Submission:
     ) -> None:
         self.session, self.ledger, self.member = session, session.ledger, session.home.name
         self.payload, self.round_number, self.skip_checks = payload, round_number, skip_checks
-        self.origin, self._shape = origin, _get_shape(session.genesis, payload)
+        self.origin, self._shape = origin, read_payload_shape(payload)
         self._slice_hashes = hash_slices(self._shape, payload)
         self.fingerprint = combine_slice_hashes(self._shape, self._slice_hashes)
         self.signed: SignedStatement | None = None
@@ -361,7 +357,7 @@ async def find_round_of_parent(session: Session, payload: memoryview, parents: S
     if current.parent and current.parent.fingerprint in parents:
         return current.number
     for fingerprint in (
-        compute_fingerprint(payload, _get_shape(genesis, payload)),
+        compute_fingerprint(payload),
         *list_version_1_fingerprints(genesis, payload),
     ):
         query = requests.FingerprintQuery(session.home.name, fingerprint)

@@ -15,10 +15,10 @@ _STATE_VERBS = {"active": "reinstate", "suspended": "suspend", "removed": "remov
 
 
 def _flatten_parameters(values: dict[str, Any]) -> dict[str, Any]:
-    """Select the fields of SetParameters, with the code as its own fields."""
+    """Select the fields of SetParameters, with the code as its two shard counts."""
     selected = {name: values[name] for name in formats.SetParameters.__struct_fields__}
     code = selected.pop("code")
-    return selected | (asdict(code) if code else {})
+    return selected | ({"data_shards": code.data_shards, "parity_shards": code.parity_shards} if code else {})
 
 
 def get_parameters(config: Config) -> dict[str, Any]:

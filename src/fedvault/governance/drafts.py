@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
@@ -52,7 +52,7 @@ def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> 
         raise InvalidInputError(f"there is no parameter {unknown[0]!r}, expected one of {', '.join(current)}")
     try:
         if not values.keys().isdisjoint(Code.__struct_fields__):
-            values["code"] = [values.pop(name, current[name]) for name in Code.__struct_fields__]
+            values["code"] = [values.pop(*field) for field in asdict(config.storage.code).items()]
         if "null" in (text.lower() for _, text in assignments):
             raise msgspec.ValidationError("a parameter cannot be unset")
         return msgspec.convert(values, formats.SetParameters, strict=False)
