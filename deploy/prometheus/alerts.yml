@@ -48,7 +48,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "The round is closed but has no model. Check the aggregators and storage capacity."
+          summary: "The round is closed but has no model. Check the aggregators' logs and disks, and storage capacity."
       - alert: FedvaultEvidenceAgainstUs
         expr: fedvault_ledger_own_evidence_records > min_over_time(fedvault_ledger_own_evidence_records[1h])
         labels: {severity: critical}
