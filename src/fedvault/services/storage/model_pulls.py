@@ -15,7 +15,7 @@ from fedvault.runtime.tasks import gather_all
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.uploads import Uploads, get_claim
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import VerifiedTable, verify_shard, verify_table
+from fedvault.shards.hashes import VerifiedTable, verify_shard
 from fedvault.transfers.model_routes import list_committee_sources
 from fedvault.transfers.scheduler import Job, Source
 
@@ -64,28 +64,22 @@ class ModelPulls:
         output[:] = await node.downloads.fetch_one(Job(1, len(output), list_sources), read)
 
     async def _pull_shard(
-        self, peer: Identity, request: PullModelShard, claim: ReceiptClaim, pull: _Pull
+        self, pull: _Pull, table: VerifiedTable, shard_index: int, shard: memoryview
     ) -> Receipt:
-        node = self._node
-        shard = await self._uploads.admit(peer, request, Geometry(claim.blob.header).shard_bytes)
+        node, config = self._node, self._node.replica.config
         try:
-            config, table = (
-                node.replica.config,
-                verify_table(node.consortium_id, claim.blob, request.table.hashes),
-            )
-            read = partial(self._read_partition, pull, config, table, claim.shard_index, shard)
+            read = partial(self._read_partition, pull, config, table, shard_index, shard)
             partitions = plan_partitions(node.genesis, config, node.replica.state.absent_aggregators)
-            await gather_all(read(*item) for item in enumerate(partitions, claim.shard_index))
+            await gather_all(read(*item) for item in enumerate(partitions, shard_index))
         except BaseException:
             self._uploads.end_upload(shard)
             raise
         return await self._uploads.store(shard)
 
-    async def _run_pull(
-        self, peer: Identity, request: PullModelShard, claim: ReceiptClaim, pull: _Pull
-    ) -> None:
+    async def _run_pull(self, claim: ReceiptClaim, table: VerifiedTable, shard: memoryview) -> None:
+        pull = self._pulls[claim]
         try:
-            pull.result.set_result(await self._pull_shard(peer, request, claim, pull))
+            pull.result.set_result(await self._pull_shard(pull, table, claim.shard_index, shard))
         except FedvaultError as error:
             pull.result.set_result(error)
         finally:
@@ -93,12 +87,18 @@ class ModelPulls:
 
     async def answer_request(self, peer: Identity, request: PullModelShard) -> Receipt:
         node, (claim, _) = self._node, get_claim(request)
-        await self._uploads.authorize(peer, request)
-        if (pull := self._pulls.get(claim)) is None:
+        table = await self._uploads.authorize(peer, request)
+        if claim not in self._pulls:
             if self._uploads.is_stored(claim):
                 return node.sign_receipt(claim)
-            pull = self._pulls[claim] = _Pull(asyncio.get_running_loop().create_future())
-            node.start_task(self._run_pull(peer, request, claim, pull))
+            # Only an admitted pull is shared, so that no request fails on the limits of another's sender.
+            shard = await self._uploads.admit(peer, request, Geometry(claim.blob.header).shard_bytes)
+            if claim in self._pulls:
+                self._uploads.end_upload(shard)
+            else:
+                self._pulls[claim] = _Pull(asyncio.get_running_loop().create_future())
+                node.start_task(self._run_pull(claim, table, shard))
+        pull = self._pulls[claim]
         pull.permits[request.permit.member] = request.permit
         node.downloads.request_poll()
         if isinstance(result := await asyncio.shield(pull.result), FedvaultError):
