@@ -230,3 +230,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Holds |
 | [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |
 | [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
+| [199 Review of the partitioned round](199-review-of-the-partitioned-round.md) | Seven faults were fixed, of which two halted rounds. A rollback after a decision can reveal an update. | Holds |
