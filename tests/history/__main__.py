@@ -41,11 +41,15 @@ def main():
 @click.option("--deadline-seconds", default=4.0, show_default=True, help="The rounds' deadline.")
 @click.option("--loss-phase-interval", default=2, show_default=True, help="Phases per forced node loss.")
 @click.option("--lying-members", "lying_member_count", default=0, help="Members that lie; the others govern.")
+@click.option("--members-aggregate", is_flag=True, help='Set aggregators = "members".')
+@click.option("--update-megabytes", type=click.FloatRange(0.01), help="The size of an update and of a model.")
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
     from tests.history.run import Scenario, run_scenario
 
-    scenario = Scenario(seed, members, **options)
+    scenario = Scenario(
+        seed, members, **{name: value for name, value in options.items() if value is not None}
+    )
     run_scenario(directory.absolute(), scenario, click.echo)
     check_directory(directory / "history")
 

@@ -87,15 +87,24 @@ class Changes:
         self._execute_proposal(*readmissions)
         return member
 
+    def _create_aggregator_changes(self, member):
+        """Return the change that removes the aggregator of `member`, and the one that then restores it."""
+        config = self._read_head().config
+        if not config.members_aggregate:
+            return formats.SetAggregators(removed=(member,)), formats.SetAggregators((member,))
+        others = tuple(name for name in config.aggregators if name != member)
+        return formats.ReplaceAggregators(others), formats.ReplaceAggregators(None)
+
     def _remove_lying_aggregator(self):
         member = self.generator.choice(sorted(self.lying_keys.keys() & self._read_head().config.aggregators))
-        removal, addition = formats.SetAggregators(removed=(member,)), formats.SetAggregators((member,))
+        removal, addition = self._create_aggregator_changes(member)
         return self._exclude_reader(member, ["updates"], [removal], [addition])
 
     def _suspend_lying_member(self, *other_changes):
         member = self.generator.choice(sorted(self.lying_keys))
         changes = [formats.SetState(member, "active")]
-        if member in self._read_head().config.aggregators:
+        config = self._read_head().config
+        if member in config.aggregators and not config.members_aggregate:
             changes.append(formats.SetAggregators((member,)))
         exclusions = [formats.SetState(member, "suspended"), *other_changes]
         return self._exclude_reader(member, GROUPS, exclusions, changes)
@@ -112,8 +121,8 @@ class Changes:
         """In between, the lying aggregators can stall rounds and rotations, but stay under the threshold."""
         aggregators = self._read_head().config.aggregators
         member = self.generator.choice([name for name in aggregators if name in self.honest_members])
-        self._execute_proposal(formats.SetAggregators(removed=(member,)))
-        self._execute_proposal(formats.SetAggregators((member,)))
+        for change in self._create_aggregator_changes(member):
+            self._execute_proposal(change)
         self._wait_for_rotation()
         return member
 

@@ -4,12 +4,12 @@ import asyncio
 import random
 from contextlib import asynccontextmanager
 
-from fedvault.services.aggregator.messages import ConfirmGroupKey
 from msgspec.structs import replace
 
 from fedvault.client import storage_admin
 from fedvault.client.blob_reads import find_certified
 from fedvault.formats import governance as formats
+from fedvault.formats.aggregator_requests import ConfirmGroupKey
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import WrappedSecret
 from fedvault.formats.encoding import Tag

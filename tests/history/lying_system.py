@@ -20,10 +20,15 @@ from tests.support.faulty_servers import spawn_faulty
 def choose_lying_members(config, count, generator):
     """Return `count` members, of which as many as the threshold tolerates are aggregators."""
     storage = config.storage
-    max_count = min((len(config.members) - 1) // 3, storage.code.parity_shards // storage.member_cap)
-    assert count <= max_count, f"lying_member_count={count} exceeds the tolerance, {max_count}"
-    aggregator_count = min(count, len(config.aggregators) - config.aggregator_threshold)
+    threshold = config.aggregator_threshold
+    aggregator_count = min(count, threshold - 1, len(config.aggregators) - threshold)
     others = [member.name for member in config.members if member.name not in config.aggregators]
+    max_count = min(
+        (len(config.members) - 1) // 3,
+        storage.code.parity_shards // storage.member_cap,
+        aggregator_count + len(others),
+    )
+    assert count <= max_count, f"lying_member_count={count} exceeds the tolerance, {max_count}"
     aggregators = generator.sample(config.aggregators, aggregator_count)
     return aggregators + generator.sample(others, count - aggregator_count)
 

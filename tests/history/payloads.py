@@ -2,6 +2,7 @@
 
 import json
 import math
+import struct
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +11,7 @@ from blake3 import blake3
 # Updates leave the first MARKER_LENGTH of every MARKER_STRIDE elements unchanged. So the bytes of those
 # elements of model 0 occur in every update and model, and a disk scan needs to search only for them.
 MARKER_STRIDE, MARKER_LENGTH, MARKER_COUNT = 64, 6, 8
+SEGMENT_BYTES = 4 * 32768
 
 
 def encode_payload(tensors):
@@ -24,13 +26,27 @@ def encode_payload(tensors):
     return len(header).to_bytes(8, "little") + header + data
 
 
-def decode_elements(payload):
+def _split_payload(payload):
+    """Return the header and the bytes of the elements."""
     offset = 8 + int.from_bytes(payload[:8], "little")
-    return np.frombuffer(payload, "<f4", offset=offset).astype(np.float64)
+    return payload[:offset], memoryview(payload)[offset:]
+
+
+def decode_elements(payload):
+    return np.frombuffer(_split_payload(payload)[1], "<f4").astype(np.float64)
 
 
 def compute_fingerprint(payload):
-    return blake3(payload).hexdigest()
+    header, data = _split_payload(payload)
+    segment_count = math.ceil(len(data) / SEGMENT_BYTES)
+    slice_bytes = SEGMENT_BYTES * min(max((segment_count + 40) // 80, 1), 16)
+    slice_count = math.ceil(len(data) / slice_bytes)
+    header_step = math.ceil(len(header) / slice_count)
+    hasher = blake3(b"fedvault/2/fingerprint\0" + struct.pack("<3Q", len(header), len(data) // 4, 4))
+    for index in range(slice_count):
+        slice_hasher = blake3(data[index * slice_bytes :][:slice_bytes])
+        hasher.update(slice_hasher.update(header[index * header_step :][:header_step]).digest())
+    return hasher.hexdigest()
 
 
 def compute_json_digest(value):

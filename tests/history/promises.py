@@ -94,7 +94,7 @@ def check_reads(reference):
 def check_conflicts(reference):
     """One update per member and round. A conflict is evidence, a retry is not, and a refusal is final."""
     for (kind, number, member), indexes in reference.indexes.items():
-        if kind in ("update", "evidence", "close", "model") and len(indexes) > 1:
+        if kind in ("update", "evidence", "close", "decision", "model") and len(indexes) > 1:
             yield f"records {indexes} are all of kind {kind} for round {number} and member {member}"
     for (number, member), events in reference.submissions.items():
         certified = reference.get_fingerprint(number, member)

@@ -15,7 +15,15 @@ from tests.history.records import HistoryWriter
 
 READ_TIMEOUT_SECONDS = 120.0
 THREAD_COUNT = 8
-ROUND_RECORD_KINDS = {"update", "revocation", "close", "model", "evidence", "attestation_evidence"}
+ROUND_RECORD_KINDS = {
+    "update",
+    "revocation",
+    "close",
+    "model",
+    "evidence",
+    "attestation_evidence",
+    "partition_evidence",
+}
 
 
 def _read_round(recorder, store, round_number):

@@ -1,6 +1,7 @@
 """A whole run on one machine: load, phases of faults, recovery after each phase, and the final reads."""
 
 import json
+import math
 import random
 import shutil
 import time
@@ -13,14 +14,9 @@ from tests.history.proxy import run_proxies
 from tests.history.readback import audit_rounds, read_back, scan_disks
 from tests.history.system import System
 
-LAYOUT = {
-    "dtype": "float32",
-    "tensors": [
-        [f"base_model.model.model.layers.{layer}.self_attn.q_proj.lora_{factor}.weight", shape]
-        for layer in range(2)
-        for factor, shape in (("A", [4, 256]), ("B", [256, 4]))
-    ],
-}
+# Five slices, of which the last is shorter.
+DEFAULT_UPDATE_MEGABYTES = 0.6
+LAYER_COUNT, LORA_RANK = 2, 4
 
 
 @dataclass
@@ -42,14 +38,20 @@ class Scenario:
     required_kinds: tuple[str, ...] = ()
     loss_phase_interval: int = 0
     lying_member_count: int = 0
+    members_aggregate: bool = False
+    update_megabytes: float = DEFAULT_UPDATE_MEGABYTES
 
     def create_settings(self):
         rounds = {"deadline_seconds": self.deadline_seconds, "grace_seconds": 1.0}
+        settings = {
+            "rounds": rounds,
+            "aggregation": {"aggregators": "members"} if self.members_aggregate else {},
+        }
         if not self.lying_member_count:
-            return {"rounds": rounds}
+            return settings
         # A narrow code lowers `member_cap`, which leaves honest nodes a part of the damage budget.
         data_shards = min(max(2, self.member_count - 7), 10)
-        return {
+        return settings | {
             "rounds": rounds | {"key_rotation_rounds": 5},
             "storage": {"data_shards": data_shards, "lost_after_seconds": 2 * self.max_fault_seconds + 15},
         }
@@ -60,8 +62,14 @@ class Scenario:
         return System(*arguments, self.seed)
 
 
-def write_layout(path):
-    path.write_text(json.dumps(LAYOUT))
+def write_layout(path, update_megabytes=DEFAULT_UPDATE_MEGABYTES):
+    width = math.ceil(update_megabytes * 10**6 / (4 * 2 * LAYER_COUNT * LORA_RANK))
+    tensors = [
+        [f"base_model.model.model.layers.{layer}.self_attn.q_proj.lora_{factor}.weight", shape]
+        for layer in range(LAYER_COUNT)
+        for factor, shape in (("A", [LORA_RANK, width]), ("B", [width, LORA_RANK]))
+    ]
+    path.write_text(json.dumps({"dtype": "float32", "tensors": tensors}))
     return path
 
 
@@ -96,7 +104,7 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             directory / "cluster",
             members,
             storage_nodes=scenario.storage_node_count,
-            layout=write_layout(directory / "layout.json"),
+            layout=write_layout(directory / "layout.json", scenario.update_megabytes),
             start=False,
             **scenario.create_settings(),
         ) as cluster,
