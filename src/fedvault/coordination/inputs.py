@@ -37,9 +37,14 @@ class Demand(NamedTuple):
 
 @dataclass(slots=True)
 class _Read:
-    """The state of one input in one partition."""
+    """The state of one input in one partition.
+
+    `failed_seconds` ends at the start of the last failed attempt. A stalling holder can delay an attempt's
+    failure until long after the other holders are back.
+    """
 
     measurement: InputMeasurement | None = None
+    start_time: float = -math.inf
     next_time: float = -math.inf
     probe_delay: float = 0.0
     first_failure_time: float | None = None
@@ -78,7 +83,8 @@ class InputTable:
             item = self._inputs[statement.member] = _Input(statement)
         item.is_certified = True
         for read in item.reads.values():
-            read.next_time = -math.inf
+            if read.measurement is None:
+                read.next_time = -math.inf
 
     def _end_read(self, job: ReadInput) -> _Read | None:
         item = self._inputs[job.statement.member]
@@ -101,7 +107,7 @@ class InputTable:
             return
         if read.first_failure_time is None:
             read.first_failure_time = now
-        read.failed_seconds = now - read.first_failure_time
+        read.failed_seconds = max(read.start_time - read.first_failure_time, 0.0)
         read.next_time = now + min(max(read.failed_seconds, MIN_RETRY_SECONDS), MAX_RETRY_SECONDS)
 
     def list_measurements(self, slices: range, members: Iterable[str]) -> dict[str, InputMeasurement]:
@@ -162,4 +168,6 @@ class InputTable:
                     len(key[1]) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT
                 )
                 self._running.add(key)
+                if key not in running:
+                    read.start_time = now
                 yield ReadInput(item.statement, key[1], priority, read.first_failure_time is not None)

@@ -66,11 +66,14 @@ class RoundView:
     def collect_signatures(
         self, tag: Tag, value: object, signatures: Mapping[str, bytes | None]
     ) -> MemberSignatures | None:
-        """Return the threshold of the valid ones among `signatures`, which are by member."""
+        """Return the threshold of the valid ones among `signatures`, which are by member.
+
+        The own one takes precedence, because only an attester may publish the model.
+        """
         valid = []
-        for member, signature in sorted(signatures.items()):
-            if signature and self.is_signed_by(member, tag, value, signature):
+        for member in sorted(signatures, key=lambda name: (name != self.machine.organization, name)):
+            if (signature := signatures[member]) and self.is_signed_by(member, tag, value, signature):
                 valid.append(MemberSignature(member, signature))
             if len(valid) == self.threshold:
-                return tuple(valid)
+                return tuple(sorted(valid, key=lambda item: item.member))
         return None

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from contextlib import aclosing, suppress
 
+from fedvault.coordination.probes import select_probed_aggregator
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import Tag
@@ -55,30 +56,21 @@ async def _report_absence(context: AggregatorContext, head: Head, name: str) -> 
 
 
 async def _check_neighbors(context: AggregatorContext, head: Head) -> None:
-    """Probe the next aggregators until the threshold has answered, so that a correct one probes each."""
-    aggregators = head.config.active_aggregators
-    names, ready_count = list(aggregators), 0
-    start = names.index(context.home.name)
+    results: dict[str, bool] = {}
     async with open_task_group() as reports:
-        for name in names[start + 1 :] + names[:start]:
-            if ready_count == head.config.aggregator_threshold:
-                break
-            if name in head.state.absent_aggregators:
-                continue
-            if await is_aggregator_ready(context.pool, aggregators[name]):
-                ready_count += 1
-            else:
+        while name := select_probed_aggregator(head, context.home.name, results):
+            results[name] = await is_aggregator_ready(context.pool, head.config.active_aggregators[name])
+            if not results[name]:
                 reports.create_task(_report_absence(context, head, name))
 
 
 async def report_absences(context: AggregatorContext) -> None:
-    """Run until cancelled. Only a round that stays closed causes probes, and only if committees can grow."""
+    """Run until cancelled. Only a round that stays closed causes probes."""
     closed_round = None
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         head = context.ledger.head
-        config, round_state = head.config, head.state.round
-        can_grow = len(config.active_aggregators) >= 2 * config.aggregator_threshold
-        if closed_round == round_state.number and can_grow and context.home.name in config.active_aggregators:
+        round_state = head.state.round
+        if closed_round == round_state.number:
             await _check_neighbors(context, head)
         closed_round = round_state.number if round_state.phase == "closed" else None
