@@ -1,15 +1,10 @@
 """Replay one seed, or run a range of seeds on several cores: python -m tests.simulation --help"""
 
 import argparse
-import re
 import sys
-import time
-import traceback
-from collections import Counter
 from dataclasses import is_dataclass
 from enum import Enum
 from functools import partial
-from multiprocessing import Pool
 from pprint import pprint
 
 import msgspec
@@ -18,9 +13,8 @@ from fedvault.formats.blocks import Block
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger.executor import Snapshot
 from tests.simulation.scenario import generate_scenario
+from tests.simulation.seed_ranges import add_seed_arguments, describe_failure, run_range
 from tests.simulation.simulation import run_seed
-
-MAX_LISTED_SEEDS = 8
 
 
 def format_value(value):
@@ -54,9 +48,7 @@ def summarize_seed(validator_count, seed):
     try:
         simulation = run_seed(validator_count, seed)
     except Exception as error:
-        frame = traceback.extract_tb(error.__traceback__)[-1]
-        message = re.sub(r"(?<!promise )\b[0-9a-f]*\d[0-9a-f]*\b", "N", f"{error}\n".splitlines()[0])
-        return seed, f"{type(error).__name__} in {frame.name}: {message}", {}, 0
+        return seed, describe_failure(error), {}, 0
     state = simulation.checker.head.state
     counters = {
         "steps": simulation.step_count,
@@ -68,34 +60,14 @@ def summarize_seed(validator_count, seed):
     return seed, None, counters, simulation.recovery_time_ms
 
 
-def run_range(validator_count, seeds, job_count):
-    failures, totals, slowest, start = {}, Counter(), (0, 0), time.monotonic()
-    with Pool(job_count) as pool:
-        results = pool.imap_unordered(partial(summarize_seed, validator_count), seeds, 1 + len(seeds) // 2000)
-        for seed, failure, counters, recovery_time_ms in results:
-            totals.update(counters)
-            slowest = max(slowest, (recovery_time_ms, seed))
-            if failure:
-                failures.setdefault(failure, []).append(seed)
-    for failure, failed_seeds in failures.items():
-        print(f"{len(failed_seeds)} x {failure}; seeds {sorted(failed_seeds)[:MAX_LISTED_SEEDS]}")
-    failure_count = sum(map(len, failures.values()))
-    print(f"{len(seeds)} seeds, {failure_count} failed, {time.monotonic() - start:.0f} s; {dict(totals)}")
-    print(f"longest time from the end of the faults to a commit: {slowest[0]} ms (seed {slowest[1]})")
-    return failure_count
-
-
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__.split(":")[0])
-    parser.add_argument("seeds", help="one seed, or FIRST:END for a range without END")
     parser.add_argument("--validators", type=int, default=4)
-    parser.add_argument("--jobs", type=int, help="processes for a range; by default one for each core")
-    parser.add_argument("--trace", action="store_true", help="print every step of a single seed")
+    add_seed_arguments(parser)
     options = parser.parse_args()
     if ":" in options.seeds:
-        return int(
-            run_range(options.validators, range(*map(int, options.seeds.split(":"))), options.jobs) > 0
-        )
+        duration_name = "time from the end of the faults to a commit"
+        return run_range(partial(summarize_seed, options.validators), options, duration_name)
     pprint(generate_scenario(options.validators, int(options.seeds)), width=110)
     trace = (lambda *parts: print(*map(format_value, parts))) if options.trace else None
     print(run_seed(options.validators, int(options.seeds), trace).describe_nodes())
