@@ -109,10 +109,10 @@ def test_holder_signs_only_for_the_attested_chunks(cluster, aggregators):
 
 
 def test_requests_of_all_aggregators_share_one_pull(cluster, aggregators):
-    """The first source stalls, so the pull lasts until the other requests have arrived."""
+    """Both active aggregators stall, so the pull lasts until the other requests have arrived."""
 
     async def read(name, request):
-        if name == next(iter(aggregators.read_counts)):
+        if name in list(aggregators.read_counts)[:2]:
             await asyncio.Future()
         return await aggregators.read_shard(name, request)
 
@@ -124,7 +124,7 @@ def test_requests_of_all_aggregators_share_one_pull(cluster, aggregators):
     aggregators.read = read
     cluster.get_client().run(pull_concurrently(), TIMEOUT)
     aggregators.check_pull(0)
-    assert list(aggregators.read_counts.values()) == [1, 1]
+    assert list(aggregators.read_counts.values()) == [1, 1, 1]
 
 
 def test_used_up_permit_does_not_fail_the_request_of_another_aggregator(cluster, aggregators):

@@ -51,7 +51,9 @@ class ModelPulls:
         machines = list_committee_sources(config, partition, rotation)
 
         def list_sources(job: Job) -> list[Source]:
-            return [source._replace(route=signer) for signer in pull.permits for source in machines]
+            # Another permit helps only after a refusal, and not against a machine that stalls.
+            idle = [item for item in machines if all(item.peer != other.peer for other in job.running)]
+            return [source._replace(route=signer) for signer in pull.permits for source in idle]
 
         async def read(source: Source) -> memoryview:
             permit, data = pull.permits[str(source.route)], memoryview(bytearray(len(output)))
