@@ -106,14 +106,13 @@ class Member(Document, frozen=True):
     state: Literal["active", "suspended", "removed"] = "active"
     sequence: Unsigned = 0
     link_mbit: Positive | None = None
+    roles: MemberRoles = MEMBER_ROLES
 
     @property
     def aggregator_machines(self) -> dict[str, Endpoint]:
         """The endpoints of the registered aggregator by process name, in the order of the machine indexes."""
         endpoints = enumerate(self.aggregator.endpoints if self.aggregator else ())
         return {f"{self.name}-{format_aggregator_process(index)}": item for index, item in endpoints}
-
-    roles: MemberRoles = MEMBER_ROLES
 
     def check_role(self, role: MemberRole) -> None:
         if role not in self.roles:
