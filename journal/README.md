@@ -19,6 +19,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [132 Signed holders](132-signed-holders.md) | The sender signs an update's holders, and one aggregator signs a model's. | Holds |
 | [133 Evidence against honest parties](133-evidence-and-restored-homes.md) | A client reserves the round during its upload. Only certification requests under current keys are evidence. | Holds |
 | [120 Damaged database keys](120-damaged-database-keys.md) | A lookup that finds no row verifies the rows on both sides. | Holds |
+| [171 A thousand trainers](171-a-thousand-trainers.md) | The check of a blob's receipts is cached, so a large burst costs no more for each update. | Holds |
 
 ## Consensus
 
@@ -60,6 +61,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [139 Redundancy of stored blobs](139-redundancy-of-stored-blobs.md) | A proposal states the redundancy that it leaves, and the ledger checks the statement. | Holds |
 | [140 Exposed updates](140-exposed-updates.md) | Weights and values of `min_updates` that reveal an update need explicit acceptance. | Holds |
 | [141 Vetoes by one member](141-vetoes-by-one-member.md) | A new signing key needs a proof of possession. After the genesis, members may share an address or an X25519 key. | Holds |
+| [169 Roles](169-roles.md) | Only the genesis and proposals set a member's roles. A registered server alone has no effect. | Holds |
+| [170 Approval by trainers](170-approval-by-trainers.md) | A proposal that yields a new credential for updates also needs two thirds of the trainers. | Holds |
 
 ## Aggregation
 
