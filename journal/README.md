@@ -106,6 +106,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [38 Uploads between hosts](38-uploads-between-hosts.md) | A client sends five shards at a time, and avoids the active aggregators' hosts. | Holds |
 | [136 Invalid receipts and false reports](136-invalid-receipts-and-false-reports.md) | A sender follows heads while its record is pending, and reads after a report back off. | Holds |
 | [151 One code path](151-one-code-path.md) | No transfer decision depends on whether an address is loopback. | Holds |
+| [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Holds |
 
 ## Storage and disks
 
@@ -119,6 +120,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [122 Data directory owner](122-data-directory-owner.md) | A marker names a data directory's owner. Without one, the contents decide. | Holds |
 | [123 Unreadable files](123-nothing-is-discarded-on-a-doubt.md) | A server discards only bytes that it has read and found wrong. | Holds |
 | [126 File owners](126-file-owners-and-unreadable-keys.md) | A new file gets its directory's owner, and a server outlives an unreadable key file. | Holds |
+| [196 Cost of a disk read](196-cost-of-a-disk-read.md) | A node caches tables and repeated reads, and reads into pooled buffers. | Holds |
 
 ## Repair
 
@@ -128,8 +130,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [29 Declaring nodes lost](29-declaring-nodes-lost.md) | Storage nodes challenge each other, and validators vote after their own probes fail. | Revised by [125](125-loss-needs-a-repairable-blob.md), [127](127-challenges-without-ciphertext.md), [129](129-rules-for-relocations.md) |
 | [30 Backoffs](30-repair-backoffs.md) | A failed repair is retried within 30 s. | Holds |
 | [31 Repair at full size](31-repair-at-full-size.md) | The first measurement at 40 members missed all three speed goals. | Superseded by [32](32-yielding-to-rounds.md), [33](33-repair-rate-and-memory.md), [34](34-blobs-repaired-twice.md) |
-| [32 Yielding to rounds](32-yielding-to-rounds.md) | Read windows follow latency, and a member's announcement pauses repair. | Revised by [98](98-final-figures.md) (the figures) |
-| [33 Rate and memory](33-repair-rate-and-memory.md) | A node runs three repairs, of which two read, from a separate buffer pool. | Holds |
+| [32 Yielding to rounds](32-yielding-to-rounds.md) | Read windows follow latency, and a member's announcement pauses repair. | Revised by [98](98-final-figures.md) (the figures), [195](195-shares-for-background-work.md) (the mechanism) |
+| [33 Rate and memory](33-repair-rate-and-memory.md) | A node runs three repairs, of which two read, from a separate buffer pool. | Revised by [195](195-shares-for-background-work.md) (all three read) |
 | [34 Blobs repaired twice](34-blobs-repaired-twice.md) | A blob with an unreachable holder waits up to 10 s after the latest declaration. | Holds |
 | [82 Repair on separate machines](82-repair-on-separate-machines.md) | The rate grew with the links, and missed the goal of 2 hours. | Superseded by [39](39-final-figures-on-separate-machines.md) |
 | [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Holds |
@@ -139,6 +141,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [130 Admitting repaired shards](130-admitting-repaired-shards.md) | A new holder confirms the move with a validator, and quotas count organizations. | Holds |
 | [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Holds |
 | [166 Review of the repair rules](166-review-of-repair-rules.md) | Five faults were fixed. A member may take more moves of a blob while no other has a slot. | Holds |
+| [195 Shares for background work](195-shares-for-background-work.md) | While a round is active, repair, audits and maintenance each get a share of a node's rate. | Holds |
 
 ## Audit
 

@@ -128,15 +128,16 @@ def test_requests_of_all_aggregators_share_one_pull(cluster, aggregators):
 
 
 def test_used_up_permit_does_not_fail_the_request_of_another_aggregator(cluster, aggregators):
-    """The refusals of the first permit come late, so the second request joins its pull."""
-    has_started, has_second_permit = asyncio.Event(), asyncio.Event()
+    """The refusals of the first permit wait until every aggregator has it, so the second one joins."""
+    has_started, may_refuse = asyncio.Event(), asyncio.Event()
 
     async def read(name, request):
         if request.permit.member == SENDER:
             has_started.set()
-            await has_second_permit.wait()
+            if len(aggregators.read_counts) == len(aggregators.names):
+                may_refuse.set()
+            await may_refuse.wait()
             raise RefusedError("the permit is used up")
-        has_second_permit.set()
         return await aggregators.read_shard(name, request)
 
     async def pull_concurrently():
