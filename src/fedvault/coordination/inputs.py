@@ -15,6 +15,8 @@ CERTIFIED_PRIORITY, ANNOUNCED_PRIORITY, FIRST_STANDBY_PRIORITY, PROBE_PRIORITY =
 # The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext.
 MAX_READING_BYTES = 128 * 10**6
 MAX_READ_COUNT = 64
+# An older read of a certified update no longer counts, so that silent holders do not leave the link idle.
+STALLED_READ_SECONDS = 5.0
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
@@ -164,10 +166,11 @@ class InputTable:
         reading_bytes: Counter[int] = Counter()
         for key, item, read, priority in due:
             if key in running or reading_bytes[priority] < MAX_READING_BYTES:
-                reading_bytes[priority] += max(
-                    len(key[1]) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT
-                )
                 self._running.add(key)
                 if key not in running:
                     read.start_time = now
+                if not item.is_certified or now < read.start_time + STALLED_READ_SECONDS:
+                    reading_bytes[priority] += max(
+                        len(key[1]) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT
+                    )
                 yield ReadInput(item.statement, key[1], priority, read.first_failure_time is not None)

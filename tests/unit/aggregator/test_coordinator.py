@@ -282,3 +282,13 @@ def test_failing_read_lets_the_other_inputs_go_first(current):
     table.add_read_failure(failed, 0.0)
     (following,) = select_reads(table, current.updates, TIMEOUT_SECONDS)
     assert following != failed
+
+
+def test_stalled_read_lets_one_more_start(current):
+    table = inputs.InputTable(inputs.MAX_READING_BYTES)
+    for update in current.updates.values():
+        table.add_certified(update.signed.statement)
+    counts = [len(select_reads(table, current.updates, now)) for now in (0, 1, 10, 11)]
+    assert counts == [1, 1, 2, 2]
+    table.add_measurement(select_reads(table, current.updates, 11)[0], MEASUREMENT, 11)
+    assert len(select_reads(table, current.updates, 11)) == 1
