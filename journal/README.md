@@ -155,6 +155,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [134 Retractions in exports](134-retractions-in-exports.md) | The state has a hash chain of revocations and the list of rollbacks. | Holds |
 | [190 Audits of two fingerprint versions](190-audits-of-two-fingerprint-versions.md) | Workers hash the slices on which they compute. A version 1 file gets a second pass that links its two fingerprints. | Holds |
 | [191 The fingerprint of a file](191-fingerprints-of-files.md) | `fedvault fingerprint` takes only canonical payloads, and a cluster's models are pinned to those of 0.1. | Holds |
+| [202 A verifier of version 2 from the docs](202-verifier-of-version-2.md) | The docs sufficed for slices, committees and roles. The verifier now says what it cannot check after governance. | Holds |
 
 ## Adapters and training
 

@@ -1,14 +1,19 @@
-"""Reproduces the models of a bundle from docs/formats.md and docs/arithmetic.md, without fedvault.
+"""Reproduces the models of a bundle from docs/formats.md, arithmetic.md and adapters.md, without fedvault.
 
     python independent_verifier.py BUNDLE_DIR genesis.json
 
-It trusts the validator quorum for the ledger's rules, and uses the first round's total weight throughout.
+It checks the input sets, the aggregators' signatures and the models, and trusts the validator quorum for the
+ledger's other rules. It executes no governance: after a record that may change the config, it checks no
+aggregator's signature and reproduces no later round, and says so on stderr.
 """
 
 import base64
 import json
 import math
+import struct
 import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
@@ -18,6 +23,11 @@ from nacl.signing import VerifyKey
 
 EPOCH, VIEW, HEIGHT, PARENT = range(4)
 RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = range(6, 11)
+FIRST_INDEX = 4
+SEGMENT_ELEMENTS = 32768
+DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2)}
+# The types of changes that affect no weight, committee or aggregator key.
+NEUTRAL_CHANGES = {"revoke_update", "roll_back", "rotate_group_key"}
 
 
 def require(condition, subject):
@@ -59,36 +69,45 @@ def decode_base64_fields(fields):
     return fields | {name: base64.b64decode(fields[name]) for name in names if fields[name]}
 
 
+def verify_quorum(votes, keys, message):
+    signers, signatures = votes
+    require(signers == sorted(set(signers) & set(range(len(keys)))), "signers")
+    require(len(signers) >= len(keys) - (len(keys) - 1) // 3, "quorum")
+    for signer, signature in zip(signers, signatures, strict=True):
+        VerifyKey(keys[signer]).verify(message, signature)
+
+
 def verify_commit(commit, epoch, keys, consortium_id):
-    header, (*signed, (signers, signatures)), trailers = commit
+    header, (*signed, votes), trailers = commit
     require(header[EPOCH] == epoch and not header[IS_TRAILER], "epoch")
     for trailer in trailers:
         require(trailer[IS_TRAILER] and trailer[PARENT] == compute_digest("header", header), "trailer")
         header = trailer
     require(signed == [epoch, header[VIEW], compute_digest("header", header)], "finalization")
-    require(signers == sorted(set(signers) & set(range(len(keys)))), "signers")
-    require(len(signers) >= len(keys) - (len(keys) - 1) // 3, "quorum")
-    for signer, signature in zip(signers, signatures, strict=True):
-        VerifyKey(keys[signer]).verify(get_tag("finalize") + consortium_id + encode(signed), signature)
+    verify_quorum(votes, keys, get_tag("finalize") + consortium_id + encode(signed))
 
 
-def select_members(config, role):
-    return [member for member in config["members"] if role in member.get("roles", [role])]
+def select_members(config, role, states):
+    members = [member for member in config["members"] if member.get("state", "active") in states]
+    return [member for member in members if role in member.get("roles", [role])]
 
 
 def verify_anchor(anchor, genesis, consortium_id):
+    """Return the committed header, and the validator keys of each epoch."""
     epochs, commit = anchor
-    keys = [member["validator"]["public_key"] for member in select_members(genesis["config"], "validator")]
+    validators = select_members(genesis["config"], "validator", ("active", "suspended"))
+    epoch_keys = [[member["validator"]["public_key"] for member in validators]]
     for epoch, (epoch_commit, next_keys) in enumerate(epochs):
-        verify_commit(epoch_commit, epoch, keys, consortium_id)
+        verify_commit(epoch_commit, epoch, epoch_keys[-1], consortium_id)
         require(epoch_commit[0][NEXT_VALIDATORS] == compute_digest("validators", next_keys), "validators")
-        keys = next_keys
+        epoch_keys.append(next_keys)
     if not epochs or commit != epochs[-1][0]:
-        verify_commit(commit, len(epochs), keys, consortium_id)
-    return commit[0]
+        verify_commit(commit, len(epochs), epoch_keys[-1], consortium_id)
+    return commit[0], epoch_keys
 
 
 def read_committed_records(directory, header, history_path, committed):
+    """Return the ledger index, the epoch and the record of each record after `header`."""
     data, offset, records = (directory / "blocks.bin").read_bytes(), 0, []
     while offset < len(data):
         end = offset + 4 + int.from_bytes(data[offset : offset + 4], "big")
@@ -97,7 +116,9 @@ def read_committed_records(directory, header, history_path, committed):
         leaves = [compute_digest("record", record) for record in block_records]
         require(child[RECORDS_ROOT] == compute_root(leaves), "records root")
         header, offset = child, end
-        records += block_records
+        records += [
+            (index, header[EPOCH], item) for index, item in enumerate(block_records, header[FIRST_INDEX])
+        ]
     if header != committed:
         root = compute_path_root(
             compute_digest("header", header), header[HEIGHT], committed[HEIGHT], history_path
@@ -106,11 +127,17 @@ def read_committed_records(directory, header, history_path, committed):
     return records
 
 
+def verify_state(state, header, subject):
+    """Return the state with all ten fields: an export leaves out the last four while they are empty."""
+    require(compute_digest("state", state) == header[STATE_DIGEST], subject)
+    require(len(state) == (10 if any(state[6:]) else 6), subject)
+    return state if len(state) == 10 else [*state, None, [], None, []]
+
+
 def report_retractions(retractions, committed, first_index):
-    """Check that no revocation from `first_index` on is missing, and print them and every rollback."""
+    """Print every rollback and the revocations from `first_index` on, and return those revocations."""
     state, revocations = retractions
-    require(compute_digest("state", state) == committed[STATE_DIGEST], "anchor state")
-    link, rollbacks = state[6] if len(state) > 6 else None, state[7] if len(state) > 7 else []
+    link, rollbacks = verify_state(state, committed, "anchor state")[6:8]
     for entry in revocations:
         require(link == [entry[0], compute_digest("2/revocation-entry", entry)], "revocation")
         ledger_index, member, fingerprint, link = entry
@@ -118,22 +145,170 @@ def report_retractions(retractions, committed, first_index):
     require(link is None or link[0] < first_index, "revocation count")
     for ledger_index, ended_round, restored_round in rollbacks:
         print(f"record {ledger_index} rolled round {ended_round} back to {restored_round}", file=sys.stderr)
+    return [entry[:3] for entry in revocations]
 
 
-def read_payload(directory, fingerprint, dtype):
-    """Return the header's bytes, and the elements as float64."""
-    data = (directory / "payloads" / f"{fingerprint.hex()}.safetensors").read_bytes()
-    require(blake3(data).digest() == fingerprint, "payload fingerprint")
-    start = 8 + int.from_bytes(data[:8], "little")
-    if dtype == "bfloat16":
-        elements = (np.frombuffer(data[start:], "<u2").astype(np.uint32) << 16).view(np.float32)
-    else:
-        elements = np.frombuffer(data[start:], {"float32": "<f4", "float16": "<f2"}[dtype])
-    return data[:start], elements.astype(np.float64)
+def divide_up(dividend, divisor):
+    return -(-dividend // divisor)
+
+
+class Layout:
+    """The canonical payload of a spec's `tensors` in `dtype`, and its division into slices."""
+
+    def __init__(self, tensors, dtype):
+        self.dtype, (dtype_name, self.element_bytes) = dtype, DTYPES[dtype]
+        entries, offset = {}, 0
+        for name, shape in sorted(tensors):
+            end = offset + math.prod(shape) * self.element_bytes
+            entries[name], offset = {"dtype": dtype_name, "shape": shape, "data_offsets": [offset, end]}, end
+        text = json.dumps(entries, separators=(",", ":"), ensure_ascii=False).encode()
+        text += b" " * (-(8 + len(text)) % 64)
+        self.header, self.element_count = struct.pack("<Q", len(text)) + text, offset // self.element_bytes
+        self.length = len(self.header) + offset
+        segment_count = divide_up(self.element_count, SEGMENT_ELEMENTS)
+        self.slice_elements = SEGMENT_ELEMENTS * min(max((segment_count + 40) // 80, 1), 16)
+        self.slice_count = max(divide_up(self.element_count, self.slice_elements), 1)
+
+    def compute_fingerprint(self, payload, version):
+        if version == 1:
+            return blake3(payload).digest()
+        header, data = payload[: len(self.header)], payload[len(self.header) :]
+        data_step, header_step = (
+            self.slice_elements * self.element_bytes,
+            divide_up(len(header), self.slice_count),
+        )
+        shape = struct.pack("<3Q", len(header), self.element_count, self.element_bytes)
+        hasher = blake3(get_tag("2/fingerprint") + shape)
+        for index in range(self.slice_count):
+            slice_hasher = blake3(data[index * data_step : (index + 1) * data_step])
+            slice_hasher.update(header[index * header_step : (index + 1) * header_step])
+            hasher.update(slice_hasher.digest())
+        return hasher.digest()
+
+    def read_payload(self, directory, fingerprint, versions):
+        payload = (directory / "payloads" / f"{fingerprint.hex()}.safetensors").read_bytes()
+        require(len(payload) == self.length and payload.startswith(self.header), "payload layout")
+        fingerprints = [self.compute_fingerprint(payload, version) for version in versions]
+        require(fingerprint in fingerprints, "payload fingerprint")
+        return payload
+
+    def decode_elements(self, payload):
+        data = payload[len(self.header) :]
+        if self.dtype == "bfloat16":
+            return (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32).astype(np.float64)
+        return np.frombuffer(data, f"<f{self.element_bytes}").astype(np.float64)
+
+
+def list_committees(config, slice_count, absent_aggregators):
+    """Return the set of aggregator names for each slice."""
+    regions = {member["name"]: member["region"] for member in config["members"]}
+    counts = Counter(regions[name] for name in config["aggregators"])
+    names = sorted(config["aggregators"], key=lambda name: (-counts[regions[name]], regions[name], name))
+    stride = max(counts.values())
+    ring = [name for start in range(stride) for name in names[start::stride]]
+    committees = []
+    for index in range(slice_count):
+        start, committee = index * len(ring) // slice_count, set()
+        for name in ring[start:] + ring[:start]:
+            if len(committee - absent_aggregators) < 2 * config["aggregator_threshold"] - 1:
+                committee.add(name)
+        committees.append(committee)
+    return committees
+
+
+@dataclass
+class Round:
+    """A round's config, if known, and its records. `updates` maps a member to its fingerprint and parent."""
+
+    config: dict | None
+    updates: dict = field(default_factory=dict)
+    close_index: int = 0
+    absent_aggregators: set = field(default_factory=set)
+    unreadable_members: set = field(default_factory=set)
+    decision: list | None = None
+    manifest: list | None = None
+    version: int | None = None
+
+
+class RecordReader:
+    """A pass over a bundle's records, which fills `rounds` and checks what aggregators signed.
+
+    `config` is the config in force, or None once it is unknown.
+    """
+
+    def __init__(self, consortium_id, config, slice_count, epoch_keys, revocations):
+        self.consortium_id, self.config, self.version = consortium_id, config, config.get("version", 1)
+        self.slice_count, self.epoch_keys, self.revocations = slice_count, epoch_keys, revocations
+        self.rounds = defaultdict(lambda: Round(self.config))
+
+    def read_record(self, ledger_index, epoch, record):
+        match record:
+            case ["update", [_, [[[number, member, *_], _], fingerprint, parent, *_], *_], _]:
+                self.rounds[number].updates[member] = fingerprint, parent
+            case ["revocation", [_, member, fingerprint, _], _]:
+                self.revocations.append([ledger_index, member, fingerprint])
+            case ["close", number, *_]:
+                self.rounds[number].close_index = ledger_index
+            case ["absence", number, member, votes]:
+                message = self.build_message("2/absence", [epoch, number, member])
+                verify_quorum(votes, self.epoch_keys[epoch], message)
+                self.rounds[number].absent_aggregators.add(member)
+            case ["exclusion", number, member, signatures]:
+                self.verify_signers(number, signatures, "exclusion", [number, member], self.slice_count)
+                self.rounds[number].unreadable_members.add(member)
+            case ["decision", [number, *_] as decision, signatures]:
+                self.verify_signers(number, signatures, "2/decision", decision)
+                self.rounds[number].decision = decision
+            case ["model", [_, [number, *_] as manifest, attestations, *_], _]:
+                self.verify_signers(number, attestations, "attestation", manifest)
+                self.rounds[number].manifest, self.rounds[number].version = manifest, self.version
+                self.verify_manifest(self.rounds[number])
+            case ["upgrade", version, *_]:
+                self.version = version
+            case ["proposal" | "approval", [*_, changes], *_] | ["edit", _, _, changes, _]:
+                if self.config and not {change["type"] for change in changes} <= NEUTRAL_CHANGES:
+                    print(f"aggregator signatures after record {ledger_index} are unchecked", file=sys.stderr)
+                    self.config = None
+
+    def build_message(self, tag_name, value):
+        return get_tag(tag_name) + self.consortium_id + encode(value)
+
+    def verify_signers(self, round_number, signatures, tag_name, value, committee_count=1):
+        """Check that the threshold signed `value`, all from one of the first `committee_count` committees."""
+        if self.config is None:
+            return
+        names, groups = [name for name, _ in signatures], [set(self.config["aggregators"])]
+        require(names == sorted(set(names)), "signer order")
+        require(len(names) >= self.config["aggregator_threshold"], "signer count")
+        if self.version > 1:
+            groups = list_committees(
+                self.config, self.slice_count, self.rounds[round_number].absent_aggregators
+            )
+        require(any(set(names) <= group for group in groups[:committee_count]), "committee")
+        members = {member["name"]: member for member in self.config["members"]}
+        for name, signature in signatures:
+            key = VerifyKey(members[name]["aggregator"]["endpoint"]["public_key"])
+            key.verify(self.build_message(tag_name, value), signature)
+
+    def verify_manifest(self, ended):
+        _, parent, _, inputs, excluded, _ = ended.manifest
+        revoked = {(member, item) for index, member, item in self.revocations if index < ended.close_index}
+        input_set = {
+            member: item for member, item in ended.updates.items() if (member, item[0]) not in revoked
+        }
+        require(all(input_set.get(item[0]) == (item[1], parent) for item in inputs), "input set")
+        # Only the retractions show an executed `revoke_update`, and a version 1 state has none.
+        require(
+            ended.version == 1 or sorted(item[0] for item in inputs + excluded) == sorted(input_set),
+            "input set",
+        )
+        unreadable_members = {member for member, reason in excluded if reason == "unreadable"}
+        require(unreadable_members == ended.unreadable_members, "unreadable members")
+        require(ended.decision in (None, [*ended.manifest[:-1], None]), "decision")
 
 
 def compute_norm(delta):
-    squares = np.pad(delta * delta, (0, -len(delta) % 32768)).reshape(-1, 32768)
+    squares = np.pad(delta * delta, (0, -len(delta) % SEGMENT_ELEMENTS)).reshape(-1, SEGMENT_ELEMENTS)
     while (half := squares.shape[1] // 2) >= 32:
         squares = squares[:, :half] + squares[:, half:]
     return math.sqrt(math.fsum(math.fsum(row) for row in squares))
@@ -156,6 +331,45 @@ def compute_model(rule, parent, updates, weights, total_weight):
     return parent + total.astype(np.float64) / math.fsum(multipliers)
 
 
+def reproduce_models(directory, genesis, rounds, opening_parent):
+    dtype, tensors, _ = genesis["spec"]
+    layout, model_layout = Layout(tensors, dtype), Layout(tensors, "float32")
+    # A parent from before the bundle has any version since that of the genesis.
+    versions, fingerprints = defaultdict(lambda: range(genesis["version"], 3)), {}
+
+    def read_model(fingerprint):
+        return model_layout.read_payload(directory, fingerprint, versions[fingerprint])
+
+    def verify_initial_model(payload):
+        fingerprint = model_layout.compute_fingerprint(payload, genesis["version"])
+        require(fingerprint == genesis["model_fingerprint"], "model 0")
+
+    for ended in rounds:
+        round_number, parent_fingerprint, rule, inputs, _, (fingerprint, *_) = ended.manifest
+        versions[fingerprint] = [ended.version]
+        model = read_model(fingerprint)
+        if round_number == 0:
+            verify_initial_model(model)
+            continue
+        parent = read_model(parent_fingerprint)
+        if opening_parent == [0, parent_fingerprint]:
+            verify_initial_model(parent)
+        if ended.config is None:
+            print(
+                f"round {round_number} is not reproduced: export it alone, with its config", file=sys.stderr
+            )
+            continue
+        total_weight = sum(
+            member["weight"] for member in select_members(ended.config, "trainer", ("active",))
+        )
+        payloads = (layout.read_payload(directory, item[1], [ended.version]) for item in inputs)
+        updates, weights = list(map(layout.decode_elements, payloads)), [item[2] for item in inputs]
+        elements = compute_model(rule, model_layout.decode_elements(parent), updates, weights, total_weight)
+        require(model == model_layout.header + elements.astype("<f4").tobytes(), "model fingerprint")
+        fingerprints[round_number] = fingerprint.hex()
+    return fingerprints
+
+
 def verify_bundle(directory, genesis_path):
     """Return the reproduced fingerprint of each round that has a model and a parent."""
     genesis = json.loads(Path(genesis_path).read_text())["genesis"]
@@ -164,36 +378,22 @@ def verify_bundle(directory, genesis_path):
     require(version == b"fedvault bundle 1", "version")
     consortium_id, _, (header, state, configs, _), history_path, anchor, *retractions = decode(data)
     require(consortium_id == compute_digest("genesis", genesis), "consortium id")
-    committed = verify_anchor(anchor, genesis, consortium_id)
+    committed, epoch_keys = verify_anchor(anchor, genesis, consortium_id)
     records = read_committed_records(directory, header, history_path, committed)
+    _, record_count, config_digest, round_state, *_ = verify_state(state, header, "state")
+    first_round, round_config_digest, parent, *_ = round_state
     require(retractions or genesis["version"] == 1, "retractions")
-    if retractions:
-        report_retractions(*retractions, committed, state[1])
-    require(compute_digest("state", state) == header[STATE_DIGEST], "state")
-    config = {compute_digest("config", config): config for config in configs}[state[3][1]]
-    total_weight = sum(
-        member["weight"] for member in select_members(config, "trainer") if "state" not in member
-    )
-    fingerprints, certified, input_set = {}, set(), set()
-    for kind, body, *_ in records:
-        if kind == "update":
-            (blob_header, _), fingerprint, *_ = body[1]
-            certified.add((blob_header[1], fingerprint))
-        elif kind == "revocation":
-            certified.discard((body[1], body[2]))
-        elif kind == "close":
-            input_set, certified = certified, set()
-        elif kind == "model":
-            round_number, parent_fingerprint, rule, inputs, _, model = body[1]
-            require({(item[0], item[1]) for item in inputs} <= input_set, "input set")
-            if model and parent_fingerprint:
-                payload_header, parent = read_payload(directory, parent_fingerprint, "float32")
-                updates = [read_payload(directory, item[1], genesis["spec"][0])[1] for item in inputs]
-                elements = compute_model(rule, parent, updates, [item[2] for item in inputs], total_weight)
-                fingerprint = blake3(payload_header + elements.astype("<f4").tobytes()).digest()
-                require(fingerprint == model[0], "model fingerprint")
-                fingerprints[round_number] = fingerprint.hex()
-    return fingerprints
+    revocations = report_retractions(*retractions, committed, record_count) if retractions else []
+    configs = {compute_digest("config", config): config for config in configs}
+    require(set(configs) == {config_digest, round_config_digest}, "configs")
+    dtype, tensors, _ = genesis["spec"]
+    slice_count = Layout(tensors, dtype).slice_count
+    reader = RecordReader(consortium_id, configs[config_digest], slice_count, epoch_keys, revocations)
+    reader.rounds[first_round] = Round(configs[round_config_digest])
+    for item in records:
+        reader.read_record(*item)
+    rounds = [ended for ended in reader.rounds.values() if ended.manifest and ended.manifest[-1]]
+    return reproduce_models(directory, genesis, rounds, parent)
 
 
 if __name__ == "__main__":
