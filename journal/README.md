@@ -77,6 +77,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [44 Splitting an aggregator](44-splitting-an-aggregator.md) | An aggregator stays on one machine. Splitting gains only in bursts and very large rounds. | Holds |
 | [45 Threads and chunk size](45-threads-and-chunk-size.md) | Workers are processes, and chunks have at most 256 KiB. | Holds |
 | [75 Stale attestation](75-stale-attestation.md) | The step that handles a new head cancels the outdated publication. | Holds |
+| [192 Faults of the partitioned round](192-faults-of-the-partitioned-round.md) | A standby's complete tally only postpones its work. Seven smaller faults were fixed. | Revised by [199](199-review-of-the-partitioned-round.md) (start of the timeout) |
 
 ## Transport
 
@@ -220,6 +221,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [72 Power loss on separate machines](72-separate-machines.md) | Power losses and partitions on 40 machines lost nothing. | Revised by [94](94-review-of-the-checker.md) (two checks did not run), [37](37-silent-region.md) (silent regions) |
 | [95 Check of every promise](95-final-check.md) | No check failed before the speed work. | Superseded by [99](99-final-check-after-the-speed-work.md) |
 | [99 Check after the speed work](99-final-check-after-the-speed-work.md) | No check failed on fdfe492. The long runs had no lying party. | Holds for release 0.1 |
+| [193 Tests of the replaced aggregator](193-tests-of-the-replaced-aggregator.md) | Each test of a removed mechanism has a replacement for the same fault. | Holds |
 
 ## Reviews and structure
 
