@@ -6,6 +6,7 @@ import pytest
 
 from fedvault import UnavailableError
 from tests.cluster.harness import TIMEOUT, write_small_layout
+from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_rounds import ControlledRound
 
 
@@ -23,9 +24,15 @@ def test_rounds_finish_with_13_validators_down_and_nothing_is_saved_with_14(crea
 
     later = ControlledRound(cluster)
     cluster.kill(validators[13])
-    with pytest.raises(UnavailableError, match="timeout after 5 s while"):
+    with (
+        defer_timeouts_to_stage("a quorum of"),
+        pytest.raises(UnavailableError, match="timeout after 5 s while"),
+    ):
         later.submit_updates(["member-39"], timeout=5)
-    with pytest.raises(UnavailableError, match="a quorum of 27 of 40 validators") as caught:
+    with (
+        defer_timeouts_to_stage("a quorum of"),
+        pytest.raises(UnavailableError, match="a quorum of 27 of 40 validators") as caught,
+    ):
         later.auditor.get_round(timeout=2)
     assert caught.value.code == "no_quorum"
     assert [item for item in later.auditor.list_records("member-39") if item.round_number == 2] == []

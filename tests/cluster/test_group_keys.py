@@ -26,6 +26,7 @@ from tests.cluster.governance_support import (
     submit_shares,
 )
 from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.deferred_timeouts import defer_timeouts_to_stage
 
 
 def request_confirmation(cluster, signing_key, member, key):
@@ -110,7 +111,7 @@ def test_new_auditor_reads_despite_invalid_shares(cluster):
     submit_shares(
         cluster, "member-03", *(SecretShare(KeyId(DEFAULT_TASK, group, 0), invalid) for group in GROUPS)
     )
-    with pytest.raises(UnavailableError, match="fedvault keys sync"):
+    with defer_timeouts_to_stage("keys sync"), pytest.raises(UnavailableError, match="fedvault keys sync"):
         newcomer.get_update(1, "member-00", timeout=3)
     cluster.start(*aggregators)
     assert newcomer.get_model(1).fingerprint == model.fingerprint
@@ -126,7 +127,10 @@ def test_round_after_a_rollback_waits_for_keys_that_the_former_aggregator_lacks(
     former, *others = cluster.genesis.config.aggregators
     cluster.kill(*cluster.list_names("aggregator"))
     execute_proposal(cluster, "--remove-aggregator", former, "--rollback", 1)
-    with pytest.raises(UnavailableError, match="confirm new group keys"):
+    with (
+        defer_timeouts_to_stage("new group keys"),
+        pytest.raises(UnavailableError, match="confirm new group keys"),
+    ):
         cluster.get_client(former).submit_update(
             cluster.create_update(former, 3), parent=cluster.get_client().get_model(), timeout=5
         )

@@ -1,20 +1,43 @@
 """A home from a backup does not know what the original signed since. That never accuses its member."""
 
+import asyncio
 import shutil
+from unittest import mock
 
 import pytest
 
 from fedvault import Client, RefusedError, UnavailableError
+from fedvault.formats.config import compute_quorum
+from fedvault.formats.requests import ReserveRound
 from tests.cluster.harness import TIMEOUT, run_cli
+from tests.support.deferred_timeouts import defer_timeouts
 
 MEMBER = "member-03"
 
 
 def submit_during_outage(cluster, update):
-    stopped = cluster.list_names("storage")[:3]
+    """Fail to submit `update`, after a quorum of validators has reserved the round for it."""
+    client, stopped = cluster.get_client(MEMBER), cluster.list_names("storage")[:3]
+    validators, reserved_endpoints = client.session.ledger.validators, set()
+
+    async def record_reservation(endpoint, request, *arguments, call=validators.call, **options):
+        reply = await call(endpoint, request, *arguments, **options)
+        if isinstance(request, ReserveRound) and reply:
+            reserved_endpoints.add(endpoint)
+        return reply
+
+    def call_validator(endpoint, request, *arguments, **options):
+        """A failed upload cancels the ReserveRound calls, possibly before their replies."""
+        call = record_reservation(endpoint, request, *arguments, **options)
+        return asyncio.shield(call) if isinstance(request, ReserveRound) else call
+
     cluster.kill(*stopped)
-    with pytest.raises(UnavailableError):
-        cluster.get_client(MEMBER).submit_update(update, 1, timeout=5)
+    with (
+        mock.patch.object(validators, "call", call_validator),
+        defer_timeouts(lambda _: len(reserved_endpoints) >= compute_quorum(len(validators.endpoints))),
+        pytest.raises(UnavailableError),
+    ):
+        client.submit_update(update, 1, timeout=5)
     cluster.start(*stopped)
 
 

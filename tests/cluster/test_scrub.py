@@ -6,6 +6,7 @@ import pytest
 
 from fedvault.errors import UnavailableError
 from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.faulty_rounds import ControlledRound
 from tests.support.storage import (
     get_gauge,
     get_storage_status,
@@ -113,7 +114,7 @@ def test_node_is_recovering_until_a_quorum_answers(store):
 
 def test_full_store_refuses_updates_but_finishes_rounds_and_repairs(create_cluster):
     cluster = create_cluster(
-        storage={"node_capacity_bytes": 400_000}, rounds={"min_updates": 1, "deadline_seconds": 3}
+        storage={"node_capacity_bytes": 400_000}, rounds={"min_updates": 1, "deadline_seconds": 3600}
     )
     completed_rounds = []
     with pytest.raises(UnavailableError) as caught:
@@ -125,6 +126,7 @@ def test_full_store_refuses_updates_but_finishes_rounds_and_repairs(create_clust
             completed_rounds.append(round_number)
     assert caught.value.code == "no_capacity"
     if cluster.get_client().get_round(round_number).updates:
+        ControlledRound(cluster).close()
         cluster.get_client().wait_for_model(round_number, timeout=TIMEOUT)
     assert any(node.is_full for node in get_storage_status(cluster).nodes)
     expected = read_fingerprints(cluster, completed_rounds)

@@ -2,13 +2,16 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from unittest import mock
 
 import pytest
 
 from fedvault import InvalidInputError, UnavailableError
 from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
+from fedvault.remote.certification import UPLOAD_STAGE
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.deferred_timeouts import defer_timeouts
 
 MEMBER = "member-00"
 
@@ -36,7 +39,14 @@ def test_restart_submits_the_signed_bytes(cluster, participant, is_saved_before_
     parent = participant.join()
     storage_nodes = cluster.list_names("storage")
     update = cluster.create_update(MEMBER, parent.next_round, parent)
-    with closing(Participant(cluster.get_home(MEMBER), timeout=3)) as earlier:
+    before_attempt = mock.Mock()
+
+    def is_blocked(stages):
+        """The third request waits for the round to end, after those that join and submit."""
+        return before_attempt.call_count >= 3 if is_saved_before_crash else UPLOAD_STAGE in stages
+
+    earlier = Participant(cluster.get_home(MEMBER), timeout=3, before_attempt=before_attempt)
+    with closing(earlier), defer_timeouts(is_blocked):
         earlier.join()
         if is_saved_before_crash:
             cluster.get_client(MEMBER).submit_update(update, parent.next_round)

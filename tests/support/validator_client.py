@@ -26,11 +26,20 @@ class ValidatorClient:
     async def get_status(self, index):
         return await self.call(index, requests.GetStatus(), requests.Status)
 
-    async def is_ready(self, index):
+    async def read_state(self, index):
+        """Return None if the validator does not answer."""
         try:
-            return (await self.get_status(index)).state == "ready"
+            return (await self.get_status(index)).state
         except UnavailableError:
-            return False
+            return None
+
+    async def is_ready(self, index):
+        return await self.read_state(index) == "ready"
+
+    async def wait_until_listening(self, *indexes):
+        for index in indexes:
+            while await self.read_state(index) is None:
+                await asyncio.sleep(0.02)
 
     async def wait_until_ready(self, *indexes):
         for index in indexes:

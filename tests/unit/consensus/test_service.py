@@ -85,6 +85,7 @@ def test_two_lost_logs_of_four_halt_the_ledger_until_the_operators_order_recover
         for index in (2, 3):
             shutil.rmtree(cluster.options[index].data_directory)
         cluster.start(2, 3)
+        await cluster.wait_until_listening(2, 3)
         await asyncio.sleep(2)
         with pytest.raises(UnavailableError, match="recovering"):
             await cluster.call(2, requests.GetHead(0), requests.HeadProof)
