@@ -20,5 +20,8 @@ them would have dropped the faults that they covered. This list is for a second 
 `omit_input` and `include_revoked_input` now sign their wrong manifest themselves, because the real code attests only the ledger's
 decision. A signature of a wrong decision alone is no evidence: a correct aggregator signs a candidate before the close.
 
+That test failed once with `attest_wrong_model`, because the round had ended while the third correct aggregator was held. The behavior
+was too weak: it attested wrong slices, and then signed the manifest of the agreed, correct ones. It now signs no such manifest.
+
 The cluster tests of members and aggregators used payloads of one to a few stripes, and now use 7 to 19 slices. They stop a round at a step with
 `hold_jobs` instead of waiting for a debug message.

@@ -46,13 +46,20 @@ def _replace_in_partitions(report, **changes):
 
 
 def attest_wrong_model():
-    """Flip a bit in every slice, and attest and serve the result."""
+    """Flip a bit in every slice, and attest and serve the result. Sign no other model's manifest."""
 
     @wrap_method(Workspace, "encode_slice")
     def encode_slice(original, workspace, cipher, index, elements):
         elements = elements.copy()
         elements.view("<u4")[-1] ^= 1
         return original(workspace, cipher, index, elements)
+
+    @wrap_method(RoundRunner, "run_job")
+    def run_job(original, runner, job):
+        rows = [item.row for item in runner.list_published_slices().values()]
+        if isinstance(job, jobs.DescribeModel) and not (rows and rows[0] in job.hashes):
+            return asyncio.sleep(0.05)
+        return original(runner, job)
 
     @_forge_reports
     def record_attestation(coordinator, report, sign):
@@ -108,7 +115,7 @@ def include_revoked_input():
             signed_manifest=SignedManifest(decision, sign(Tag.ATTESTATION, decision)),
         )
 
-    _skip_jobs(jobs.CertifyModel)
+    _skip_jobs(jobs.DescribeModel)
 
 
 def report_wrong_measurements():
