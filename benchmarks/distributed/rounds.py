@@ -71,7 +71,8 @@ def run_member(directory, index, spreads, preset, barrier_host, barrier_port, ti
     cluster = ClusterDirectory(directory)
     with Client(cluster.auditor_home) as client:
         members = client.home.genesis.config.members
-        first_round = client.get_round(timeout=timeout).round_number
+        # A member without servers can start before model 0 is certified.
+        first_round = max(1, client.get_round(timeout=timeout).round_number)
     member = SimulatedMember(cluster.get_member_home(members[index].name), index, timeout)
     barrier = connect_barrier((barrier_host, barrier_port), index, timeout)
     for round_number, spread in enumerate(spreads, first_round):
@@ -103,7 +104,8 @@ class RoundRecorder:
         self._readers = WorkerGroup(stack)
         self._readers.start_worker(partial(SimulatedAuditor, home, 0, timeout))
         self._model = self._client.get_model(timeout=timeout)
-        self._ledger = LedgerObserver(self._client, sorted(self._names, key=config.aggregators.__contains__))
+        validators = [member.name for member in config.members if member.validator]
+        self._ledger = LedgerObserver(self._client, sorted(validators, key=config.aggregators.__contains__))
         self._readers.receive_results()
         self._barrier = BarrierServer(barrier_address, len(self._names), timeout)
 

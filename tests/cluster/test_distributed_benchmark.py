@@ -11,7 +11,7 @@ from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.local_cluster.ports import HOST, reserve_ports
 from tests.cluster.harness import TIMEOUT, run_cli, write_small_layout
 
-MEMBER_COUNT = 4
+MEMBER_COUNT = 5
 SERVER_PORT_COUNT = 6 * MEMBER_COUNT
 
 
@@ -30,7 +30,7 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(tmp_path, pyte
         run_script("rounds", "member", directory, index, *round_arguments)
 
     seed, results, config = tmp_path / "seed", tmp_path / "results.jsonl", tmp_path / "consortium.toml"
-    config.write_text('rounds.min_updates = 2\n[[members]]\nname = "member-01"\nregion = "north"\n')
+    config.write_text('rounds.min_updates = 2\n[[members]]\nname = "member-01"\nroles = ["trainer"]\n')
     with ExitStack() as stack, ThreadPoolExecutor(MEMBER_COUNT) as executor:
         base_port = stack.enter_context(reserve_ports(SERVER_PORT_COUNT + 1))
         options = ["--config", config, "--layout", write_small_layout(tmp_path, 2**14)]
@@ -41,7 +41,7 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(tmp_path, pyte
         list(members)
 
     founded = Home(ClusterDirectory(seed).auditor_home).genesis.config
-    assert (founded.rounds.min_updates, founded.members[1].region) == (2, "north")
+    assert (founded.rounds.min_updates, founded.members[1].validator) == (2, None)
     assert [
         (item["round"], item["traffic"], item["clipped_count"], len(item["members"]))
         for item in map(json.loads, results.read_text().splitlines())
