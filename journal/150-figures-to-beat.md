@@ -9,7 +9,7 @@ P="--traffic plain --layout benchmarks/layouts/llama2_7b_r12_bf16.json --spread-
 .venv/bin/fedvault bench --json --rounds 2 --arrivals uneven --network OPTIONS
 ```
 
-40 members at scale 4, with BBR, on a 32-core AMD EPYC virtual machine that ran nothing else. Each set of options ran once;
+40 members at scale 4, with BBR, on a 32-core AMD EPYC virtual machine that ran nothing else. Each set of options ran once, unless stated;
 the tables give every timed round, in seconds. Every model matched the float64 computation.
 
 ## Against separate machines
@@ -34,11 +34,45 @@ on equal links, and 8.3 s on this draw of uneven ones.
 
 The four cases with equal links and large packets agree in order and size. The others agree less:
 
-- Small packets cost half as much here. The separate machines' tunnels carried less with them; these links keep their rate.
+- Small packets cost half as much here. The separate machines' tunnels carry less with them; [see below](#small-packets-at-the-measured-rates).
 - Uneven links are a third faster here, and level with the clipped case instead of above it. The slow links are another draw.
 - The partition ran from a script around `Network.partition_hosts`. It is the slowest case in both, and costs what an uneven burst does.
 - CUBIC could not be run ([journal 148](148-test-network.md)). Reno is no slower than BBR here, probably because 0.01% loss hardly limits
   a flow on a link of a quarter of the rate. **Small packets and congestion control therefore need separate machines.**
+
+## Small packets at the measured rates
+
+`benchmarks/distributed/link.py fetch` on 40 shared virtual machines with 4 cores, 1 Gbit/s caps and 1,500-byte packets through
+tunnels, in six regions 20 to 90 ms apart. TCP payload in Mbit/s, over the second half of one run of 4 to 10 s:
+
+| Into one machine | BBR, 0.01% loss | CUBIC, 0.01% | BBR, 0.1% | CUBIC, 0.1% |
+| --- | --- | --- | --- | --- |
+| 39 senders, for the 5 aggregators at once | 472 to 750 | 499 to 764 | 424 to 705 | 579 to 791 |
+| 39 senders, for all 40 machines, 5 at a time | 439 to 972; **median 652** | | | |
+| 39 senders, for all 40 at once | 126 to 858; median 236 | | | |
+| One flow over 20 ms | 673 | 76 | 570 | 16 |
+| One flow over 90 ms | 230 | 43 | 168 | 9 |
+
+The caps allow 956, so the tunnels are the bound. Loss of 0.01% applied between regions; for 0.1%, each sender lost 0.09% more.
+Release 0.1 then ran with the traffic of `$P` and the same arrivals, on those machines and on two network files with `mtu = 1500`.
+A file's rates include headers, so they are the measured ones times 1514/1448, in both directions.
+
+| Network | Close-to-model | Round |
+| --- | --- | --- |
+| Those separate machines, BBR | 16.06, 14.20, 14.22 | 45.91, 43.90, 40.72 |
+| First file: each member has its machine's rate; two runs | 25.32, 27.87, 30.92; 27.77, 26.18, 29.78 | 54.8 to 57.5 |
+| The same, with Reno | 20.33, 20.53, 23.48 | 49.4 to 50.2 |
+| Second file: every member has the median, `link_mbit = 682` | 14.27, 13.72, 17.33 | 43.99, 43.12, 43.27 |
+
+The lower rate accounts for the gap: **at the median rate, the test network agrees with the machines that gave that rate**, and
+is a little above the earlier machines' 10.6 to 13.6 s. The second file was chosen after the first had given twice the time.
+
+In the first file, one aggregator has 462 Mbit/s and needs 42 s for a round's updates. The separate machines finished a whole
+round in 40.7 s, so either that machine was faster during the rounds, or a standby replaced it. Their logs were not kept.
+A fixed rate in each direction is only an approximation of a tunnel, whose rate falls to a third when all machines send and receive.
+
+**The CUBIC row is still not reproduced.** Many CUBIC flows carry as much as BBR's, and one flow a ninth to a fifth at 0.01% loss,
+so no link rate represents it. At most 0.7% of the packets were late in the timed rounds.
 
 ## With 60 MB updates and models
 

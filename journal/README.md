@@ -193,6 +193,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [172 Links, machines and members](172-links-machines-and-members.md) | Only proposals change link rates, machine counts and who aggregates. One formula predicts a burst. | Holds |
 | [173 Comparing faulty rounds](173-comparing-faulty-rounds.md) | Each fault or load is timed against a healthy round with the same arrivals and inputs. | Holds |
 | [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
+| [168 One driver on separate machines](168-one-driver-on-separate-machines.md) | An auditor's host starts and checks the benchmark's rounds, for this version and for 0.1. | Holds |
 | [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
 | [09 What bounds a round](09-what-bounds-a-round.md) | The disk bounds a burst, so the roofline is measured in the same run. | Holds |
 | [78 Synthetic year](78-synthetic-year.md) | Workers write a year of history directly into a stopped cluster. | Holds |
