@@ -13,6 +13,8 @@ from fedvault.remote.keyring import Keyring, fetch_group_key
 from fedvault.shards.geometry import HASH_BYTES, Geometry
 from fedvault.shards.hashes import hash_chunk, verify_table
 
+READS_PER_NODE = 2
+
 
 async def wait_for_rotation(ledger):
     """Wait until every generation that is due now has been replaced."""
@@ -63,26 +65,34 @@ async def count_degraded_blobs(session, lying_members):
     """Return the counts of `storage status`, from the certified holders and a read of each honest one.
 
     No repair can restore a shard on a lying member's active node, so it counts only against readability.
+    Each node paces an auditor's reads during a round, so all nodes are read at once.
     """
     ledger, head = session.ledger, await session.ledger.read_barrier()
     config, counts = head.config, {"blob_count": 0, "degraded_count": 0, "unreadable_count": 0}
+    read_slots = {node_id: asyncio.Semaphore(READS_PER_NODE) for node_id in config.nodes}
 
-    async def count_blob(round_number, member):
-        entry = await ledger.run_query(requests.BlobQuery(round_number, member), BlobEntry | None, head)
-        if entry is None:
-            return
+    async def probe_shard(node, entry, index):
+        async with read_slots[node.node_id]:
+            return await _has_shard(session, node, entry, index)
+
+    async def count_blob(entry):
         nodes = [config.nodes[node_id] for node_id in entry.holders]
-        present = [
-            await _has_shard(session, node, entry, index)
-            for index, node in enumerate(nodes)
-            if config.node_owners[node.node_id].name not in lying_members
-        ]
+        present = await asyncio.gather(
+            *(
+                probe_shard(node, entry, index)
+                for index, node in enumerate(nodes)
+                if config.node_owners[node.node_id].name not in lying_members
+            )
+        )
         counts["blob_count"] += 1
         counts["degraded_count"] += not all(present) or any(node.state != "active" for node in nodes)
         counts["unreadable_count"] += sum(present) < entry.blob.header.code.data_shards
 
+    entries = []
     for number in range(head.state.round.number):
         state = await get_round_state(ledger, head, number)
         members = [MODEL_MEMBER, *(entry.member for entry in state.updates)]
-        await asyncio.gather(*(count_blob(number, member) for member in members))
+        queries = [requests.BlobQuery(number, member) for member in members]
+        entries += await asyncio.gather(*(ledger.run_query(item, BlobEntry | None, head) for item in queries))
+    await asyncio.gather(*map(count_blob, filter(None, entries)))
     return counts
