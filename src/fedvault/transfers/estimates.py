@@ -78,7 +78,7 @@ class LinkEstimates:
 
     def get_cost(self, peer: Endpoint, now: float) -> float:
         """Return the expected duration of a transfer with `peer`, relative to the typical one."""
-        if self.has_failed(peer, now):
-            return FAILURE_COST
         slowness = self._get_slowness(peer, now)
-        return slowness if slowness >= MIN_SLOWNESS else 1.0
+        cost = slowness if slowness >= MIN_SLOWNESS else 1.0
+        # A silent peer makes its whole host look slow, and must still cost more than the host's other peers.
+        return cost * FAILURE_COST if self.has_failed(peer, now) else cost

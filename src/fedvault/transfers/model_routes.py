@@ -17,6 +17,8 @@ from fedvault.transfers.scheduler import Source
 # Below either, the aggregators send the model to every trainer in less time than the extra hop takes.
 MIN_RELAYED_BYTES_PER_MACHINE = 8 * 10**6
 MIN_RELAY_CAPACITY_RATIO = 1.5
+# A relay keeps its share in memory, and also its predecessor's if that one fails.
+MAX_BYTES_PER_RELAY = 128 * 10**6
 # The models that the aggregators together send to the relays and to the holders.
 AGGREGATOR_MODEL_COUNT = 3
 # Each fallback uses a link that has a full share of its own.
@@ -60,13 +62,27 @@ def _weigh_relays(genesis: Genesis, config: Config) -> dict[Endpoint, float]:
     return {endpoint: weight for endpoint, weight in weights.items() if weight > 0}
 
 
+def _limit_shares(weights: dict[Endpoint, float], max_share: float) -> dict[Endpoint, float]:
+    """Divide 1 in proportion to `weights`, with no share above `max_share`, or else return {}."""
+    if len(weights) * max_share < 1:
+        return {}
+    shares, remaining_share, relays = dict(weights), 1.0, sorted(weights, key=weights.__getitem__)
+    remaining_weights = list(accumulate(weights[relay] for relay in relays))
+    for relay in reversed(relays):
+        shares[relay] = min(max_share, remaining_share * (weights[relay] / remaining_weights.pop()))
+        remaining_share -= shares[relay]
+    return shares
+
+
 class ModelRoutes:
     """The routes under one config. Each relay has a part of the line of all pairs (slice, receiver)."""
 
     def __init__(self, genesis: Genesis, config: Config, absent: tuple[str, ...]) -> None:
         self._config, self._slice_count = config, genesis.model_shape.slice_count
         self._partitions = [item for item in plan_partitions(genesis, config, absent) for _ in item.slices]
-        weights = _weigh_relays(genesis, config)
+        weights = _limit_shares(
+            _weigh_relays(genesis, config), MAX_BYTES_PER_RELAY / genesis.model_shape.length
+        )
         self.relays, total_weight = list(weights), sum(weights.values())
         # The position, in slices, at which each relay's part starts, and then the end of the last part.
         self._bounds = [value / total_weight * self._slice_count for value in accumulate(weights.values())]

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from itertools import zip_longest
 
 import pytest
 from msgspec.structs import replace
@@ -65,19 +66,37 @@ def test_relays_spread_their_reads_over_all_aggregators():
     assert len(counts) == 3 and max(counts.values()) <= 1.25 * min(counts.values())
 
 
-@pytest.mark.parametrize(("member_count", "length"), [(4, 60 * 10**6), (40, 10**5)])
+@pytest.mark.parametrize(("member_count", "length"), [(4, 60 * 10**6), (5, 700 * 10**6), (40, 10**5)])
 def test_few_members_or_a_small_model_have_no_relays(member_count, length):
     genesis, routes = create_routes(member_count, length)
     aggregators = {item.endpoint for item in genesis.config.active_aggregators.values()}
     assert routes.relays == [] and {peer for _, peer in list_choices(genesis, routes, 0)} <= aggregators
 
 
-def count_aggregator_reads(faulty_relays, behavior):
-    """Download a model while the relays in the slice `faulty_relays` are `silent` or `wrong`."""
+@pytest.mark.parametrize(
+    ("member_count", "link_rates"), [(5, []), (40, [100_000]), (12, [100_000, 10_000, 3000])], ids=str
+)
+def test_relay_share_is_at_most_128_megabytes(member_count, link_rates):
+    genesis, _ = create_routes(member_count, 600 * 10**6)
+    rates = [None] * len(genesis.config.aggregators) + link_rates
+    members = tuple(
+        replace(member, link_mbit=rate) for member, rate in zip_longest(genesis.config.members, rates)
+    )
+    routes = ModelRoutes(genesis, replace(genesis.config, members=members), ())
+    counts = Counter(relay for _, relay in list_choices(genesis, routes, 0))
+    assert counts.keys() == set(routes.relays)
+    assert 600 * max(counts.values()) / counts.total() == pytest.approx(128, abs=0.5)
+
+
+def count_reads(faulty_relays, behavior, download_count=1):
+    """Return the last download's requests per slice, by the kind of their source.
+
+    The relays in the slice `faulty_relays` are `silent` or `wrong`.
+    """
     genesis, routes = create_routes(40, 10**6)
     header, consortium_id = BlobHeader(1, MODEL_MEMBER, genesis.model_shape, Code(2, 1)), bytes(32)
     cipher, expected = BlobCipher(consortium_id, header, bytes(32)), b"\1" * header.length
-    (blob, hashes, shards), aggregator_reads = encode_blob(consortium_id, header, expected), []
+    (blob, hashes, shards), counts = encode_blob(consortium_id, header, expected), Counter()
 
     class Pool:
         def get_round_trip(self, endpoint):
@@ -85,27 +104,40 @@ def count_aggregator_reads(faulty_relays, behavior):
 
         async def call(self, endpoint, request, response_type, *, into, timeout):
             fault = behavior if endpoint in routes.relays[faulty_relays] else None
-            aggregator_reads.append(endpoint not in routes.relays)
+            counts[fault or ("relay" if endpoint in routes.relays else "aggregator")] += 1
             await (asyncio.Event().wait() if fault == "silent" else asyncio.sleep(0.01))
             into[:] = b"".join(cipher.geometry.get_chunk(shard, request.slice_index) for shard in shards[:2])
             into[-1] ^= fault == "wrong"
 
     payload, table = memoryview(bytearray(header.length)), verify_table(consortium_id, blob, hashes)
     transfers = Transfers(Pool(), read_clock=read_loop_time)
-    run_in_virtual_time(download_model(transfers, routes, RECEIVER, cipher, table, payload))
+
+    async def download_models():
+        for _ in range(download_count):
+            counts.clear()
+            await download_model(transfers, routes, RECEIVER, cipher, table, payload)
+
+    run_in_virtual_time(download_models())
     assert payload == expected
-    return sum(aggregator_reads) / header.size.slice_count
+    return Counter({kind: count / header.size.slice_count for kind, count in counts.items()})
 
 
 def test_aggregators_are_not_asked_while_the_relays_answer():
-    assert count_aggregator_reads(slice(0), None) == 0
+    assert count_reads(slice(0), None)["aggregator"] == 0
 
 
 @pytest.mark.parametrize("behavior", ["silent", "wrong"])
 def test_second_relay_replaces_a_faulty_one(behavior):
-    assert count_aggregator_reads(slice(1, None, 2), behavior) == 0
+    assert count_reads(slice(1, None, 2), behavior)["aggregator"] == 0
 
 
 @pytest.mark.parametrize("behavior", ["silent", "wrong"])
 def test_aggregators_replace_relays_that_are_all_faulty(behavior):
-    assert count_aggregator_reads(slice(None), behavior) == 1
+    assert count_reads(slice(None), behavior)["aggregator"] == 1
+
+
+@pytest.mark.parametrize("behavior", ["silent", "wrong"])
+@pytest.mark.parametrize("faulty_relays", [slice(1, None, 2), slice(None)], ids=["half", "all"])
+def test_next_download_avoids_the_faulty_relays(faulty_relays, behavior):
+    assert count_reads(faulty_relays, behavior)[behavior] > 0
+    assert count_reads(faulty_relays, behavior, download_count=2)[behavior] == 0
