@@ -1,5 +1,7 @@
 """Correct aggregators under crashes, unreadable inputs, each rule and each way for a round to end."""
 
+from functools import partial
+
 import pytest
 
 from fedvault import RefusedError
@@ -30,6 +32,13 @@ def shared_cluster(create_module_cluster, tmp_path_factory):
     return create_module_cluster(layout=layout, rounds=MANUAL_CLOSE)
 
 
+@pytest.fixture(scope="module")
+def large_cluster(create_module_cluster, tmp_path_factory):
+    """Its updates exceed 8 MiB."""
+    layout = write_sliced_layout(tmp_path_factory.mktemp("layout"), 65)
+    return create_module_cluster(layout=layout, rounds=MANUAL_CLOSE)
+
+
 def close_and_hold_round(current, directory, job_type):
     """Return once the closed round waits for a job of `job_type`, with the file that holds such jobs."""
     cluster, path = current.cluster, directory / job_type.__name__
@@ -55,8 +64,8 @@ def wipe_aggregator(cluster, name):
 
 
 @pytest.mark.parametrize("interrupt", [restart_aggregator, wipe_aggregator])
-def test_interrupted_aggregators_compute_the_same_model(shared_cluster, interrupt):
-    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+def test_interrupted_aggregators_compute_the_same_model(large_cluster, interrupt):
+    cluster, current = large_cluster, ControlledRound(large_cluster)
     current.scale_update("member-00", 100)
     current.submit_updates(cluster.members[:3])
     for name in cluster.list_names("aggregator"):
@@ -102,17 +111,24 @@ def test_aggregator_that_is_appointed_before_or_after_the_decision_ends_the_roun
     ControlledRound(cluster).finish()
 
 
-def test_paused_aggregator_delays_no_model_and_rejoins(shared_cluster):
-    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+@pytest.mark.parametrize("target", ["process", "ReadInput", "ComputePartition"])
+def test_paused_aggregator_delays_no_model_and_rejoins(large_cluster, tmp_path, target):
+    cluster, current = large_cluster, ControlledRound(large_cluster)
     paused, other, _ = cluster.list_names("aggregator")
+    pause, resume = partial(cluster.pause, paused), partial(cluster.resume, paused)
+    if target != "process":
+        start_faulty(cluster, hold_jobs, [paused], tmp_path)
+        pause, resume = (tmp_path / target).touch, (tmp_path / target).unlink
     current.submit_updates(cluster.members[:1])
-    cluster.pause(paused)
+    fault_count = count_faults(cluster, paused)
+    pause()
     try:
         current.submit_updates(cluster.members[1:])
+        wait_until(lambda: target == "process" or count_faults(cluster, paused) > fault_count)
         current.close()
         current.check_model()
     finally:
-        cluster.resume(paused)
+        resume()
     cluster.kill(other)
     later = ControlledRound(cluster)
     later.finish()
@@ -120,8 +136,8 @@ def test_paused_aggregator_delays_no_model_and_rejoins(shared_cluster):
     cluster.start()
 
 
-def test_aggregator_without_storage_links_reads_through_another(shared_cluster):
-    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+def test_aggregator_without_storage_links_reads_through_another(large_cluster):
+    cluster, current = large_cluster, ControlledRound(large_cluster)
     isolated, stopped, _ = cluster.list_names("aggregator")
     cluster.kill(stopped)
     with run_faulty(cluster, lose_storage_links, [isolated], f"127.0.0.1:{cluster.spare_ports[0]}"):
@@ -236,8 +252,8 @@ def test_rule_matches_its_definition(create_cluster, tmp_path, rule):
         assert {item.clip_factor for item in model.manifest.inputs} == {1.0}
 
 
-def test_round_with_too_few_usable_inputs_has_no_model_and_keeps_the_parent(shared_cluster):
-    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+def test_round_with_too_few_usable_inputs_has_no_model_and_keeps_the_parent(large_cluster):
+    cluster, current = large_cluster, ControlledRound(large_cluster)
     current.scale_update("member-00", 1e9)
     current.submit_updates(cluster.members[:3], skip_checks=True)
     current.close()

@@ -30,7 +30,9 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(tmp_path, pyte
         run_script("rounds", "member", directory, index, *round_arguments)
 
     seed, results, config = tmp_path / "seed", tmp_path / "results.jsonl", tmp_path / "consortium.toml"
-    config.write_text('rounds.min_updates = 2\n[[members]]\nname = "member-01"\nroles = ["trainer"]\n')
+    config.write_text(
+        'rounds.min_updates = 2\n[[members]]\nname = "member-01"\nregion = "north"\nroles = ["trainer"]\n'
+    )
     with ExitStack() as stack, ThreadPoolExecutor(MEMBER_COUNT) as executor:
         base_port = stack.enter_context(reserve_ports(SERVER_PORT_COUNT + 1))
         options = ["--config", config, "--layout", write_small_layout(tmp_path, 2**14)]
@@ -41,7 +43,8 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(tmp_path, pyte
         list(members)
 
     founded = Home(ClusterDirectory(seed).auditor_home).genesis.config
-    assert (founded.rounds.min_updates, founded.members[1].validator) == (2, None)
+    member = founded.members[1]
+    assert (founded.rounds.min_updates, member.region, member.validator) == (2, "north", None)
     assert [
         (item["round"], item["traffic"], item["clipped_count"], len(item["members"]))
         for item in map(json.loads, results.read_text().splitlines())

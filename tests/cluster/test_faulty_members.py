@@ -1,6 +1,7 @@
 """Nothing that a member forges, replays or corrupts reaches the model. Each test uses one round."""
 
 import asyncio
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
@@ -292,12 +293,20 @@ def test_sender_that_announces_and_stalls_does_not_hold_up_the_round(current, up
     current.check_model(None if is_resumed else OTHERS)
 
 
-def test_announced_update_whose_holders_stop_answering_does_not_hold_up_the_round(current, tmp_path):
+@pytest.mark.parametrize("paused_count", [0, 1])
+def test_announced_update_whose_holders_stop_answering_does_not_hold_up_the_round(
+    current, tmp_path, paused_count
+):
+    """With one of the three aggregators paused, the round needs both of the others."""
     cluster, nodes = current.cluster, current.cluster.list_names("storage")
-    with run_faulty(cluster, stall_reads, nodes, SENDER, tmp_path):
+    with run_faulty(cluster, stall_reads, nodes, SENDER, tmp_path), ExitStack() as stack:
         update = CraftedUpdate(cluster, SENDER, current.updates[SENDER])
         wait_for_aggregators(cluster, current.number)
         fault_count = count_faults(cluster, *nodes)
         update.announce([receipt.node_id for receipt in update.upload_shards()])
         wait_until(lambda: count_faults(cluster, *nodes) > fault_count)
+        if paused_count:
+            last_aggregator = cluster.list_names("aggregator")[-1]
+            cluster.pause(last_aggregator)
+            stack.callback(cluster.resume, last_aggregator)
         finish_round(current)

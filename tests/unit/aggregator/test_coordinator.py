@@ -72,11 +72,11 @@ class Round:
                     self.decision = record.decision
                 self.commit(record)
 
-    def run(self, seconds=TIMEOUT_SECONDS):
+    def run(self, seconds=TIMEOUT_SECONDS, step_seconds=STEP_SECONDS):
         """Return the manifest that a machine begins to certify within `seconds`, or None."""
         deadline = self.now + seconds
         while self.now < deadline and not self.tables:
-            self.now += STEP_SECONDS
+            self.now += step_seconds
             for machine, coordinator in self.coordinators.items():
                 effects = coordinator.poll(self.now)
                 for receiver, original in effects.reports:
@@ -105,6 +105,28 @@ def test_only_as_many_standbys_compute_as_machines_are_down(current, down_count)
     current.close()
     assert current.run()
     assert current.list_machines(jobs.ComputePartition) == current.committee[down_count : down_count + 3]
+
+
+@pytest.mark.parametrize("stopped_indexes", [[0], [2], [0, 1]], ids=str)
+@pytest.mark.parametrize(("has_reported", "max_delay_seconds"), [(False, 0.0), (True, 0.5)])
+def test_standbys_replace_a_stopped_machine_within_half_a_second(
+    current, stopped_indexes, has_reported, max_delay_seconds
+):
+    if has_reported:
+        current.run(1)
+    for index in stopped_indexes:
+        del current.coordinators[current.committee[index]]
+    current.close()
+    assert current.run(max_delay_seconds + 0.02, step_seconds=0.002)
+
+
+def test_machine_that_has_attested_is_not_replaced_after_half_a_second(current):
+    current.is_stalled = lambda machine, job: isinstance(job, jobs.CertifyModel)
+    current.close()
+    current.run(0.01, step_seconds=0.002)
+    current.change_report = lambda sender, receiver, report: None
+    current.run(1)
+    assert current.list_machines(jobs.ComputePartition) == current.committee[:3]
 
 
 def test_two_machines_decide_nothing(current):

@@ -15,6 +15,7 @@ from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.remote import shard_writer
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
+from fedvault.transfers.scheduler import MIN_TRANSFER_COUNT
 from tests.support.consortium import Consortium
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
@@ -100,7 +101,7 @@ def test_few_shards_are_sent_at_a_time_and_the_most_distant_first():
         uploader.upload_blob(create_transfer(seconds=0.3), length=60 * 10**6)
     )
     assert list(start_times) == sorted(uploader.select_holders(), reverse=True)
-    assert 1 < max(Counter(start_times.values()).values()) <= 7
+    assert max(Counter(start_times.values()).values()) == MIN_TRANSFER_COUNT <= 7
 
 
 @pytest.mark.parametrize("suspect_count", [0, 1])
