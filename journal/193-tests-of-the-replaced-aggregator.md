@@ -1,7 +1,7 @@
 # Tests of the replaced aggregator
 
 The partitioned aggregator has no heartbeats, shared upload, worker processes or read limiter. Their tests could not stay, and deleting
-them would have dropped the faults that they covered. This list is for a second reader, who has not checked it yet.
+them would have dropped the faults that they covered. [Entry 203](203-second-reading-of-replaced-tests.md) checks this list.
 
 | Fault | Removed or changed test | Replacement |
 | --- | --- | --- |

@@ -107,7 +107,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [38 Uploads between hosts](38-uploads-between-hosts.md) | A client sends five shards at a time, and avoids the active aggregators' hosts. | Holds |
 | [136 Invalid receipts and false reports](136-invalid-receipts-and-false-reports.md) | A sender follows heads while its record is pending, and reads after a report back off. | Holds |
 | [151 One code path](151-one-code-path.md) | No transfer decision depends on whether an address is loopback. | Holds |
-| [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Holds |
+| [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
 
 ## Storage and disks
 
@@ -222,7 +222,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [72 Power loss on separate machines](72-separate-machines.md) | Power losses and partitions on 40 machines lost nothing. | Revised by [94](94-review-of-the-checker.md) (two checks did not run), [37](37-silent-region.md) (silent regions) |
 | [95 Check of every promise](95-final-check.md) | No check failed before the speed work. | Superseded by [99](99-final-check-after-the-speed-work.md) |
 | [99 Check after the speed work](99-final-check-after-the-speed-work.md) | No check failed on fdfe492. The long runs had no lying party. | Holds for release 0.1 |
-| [193 Tests of the replaced aggregator](193-tests-of-the-replaced-aggregator.md) | Each test of a removed mechanism has a replacement for the same fault. | Holds |
+| [193 Tests of the replaced aggregator](193-tests-of-the-replaced-aggregator.md) | Each test of a removed mechanism has a replacement for the same fault. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
 
 ## Reviews and structure
 
@@ -241,3 +241,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |
 | [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
 | [199 Review of the partitioned round](199-review-of-the-partitioned-round.md) | Seven faults were fixed, of which two halted rounds. A rollback after a decision can reveal an update. | Holds |
+| [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Nine weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
