@@ -210,6 +210,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | --- | --- | --- |
 | [55 Simulator](55-simulator-design.md) | A seed generates a scenario for the real replica, and planted bugs show that the checks can fail. | Revised by [146](146-lying-members-in-the-simulator.md) |
 | [146 Lying members in the simulator](146-lying-members-in-the-simulator.md) | Seeds add honest maintenance tasks and members that misuse records. | Holds |
+| [197 Simulating the round](197-simulating-the-round.md) | A second simulator runs the coordinator and the scheduler with symbolic payloads; 74 of its first 300 seeds failed. | Holds |
+| [198 History checker with slices](198-history-checker-with-slices.md) | The payload has five slices, options select the aggregators and the size, and the redundancy scan reads all nodes at once. | Holds |
 | [153 Message generator](153-message-generator.md) | One member mutates live values of every message type, and finds four planted bugs. | Revised by [167](167-sweep-of-held-records.md) (planted bugs) |
 | [167 Sweep of held records](167-sweep-of-held-records.md) | Honest parties hold each record while the liar enumerates its competitors, so no race or draw hides a planted bug. | Holds |
 | [154 Daily cost of one member](154-daily-cost-of-one-member.md) | The ledger cost is measured on the most expensive known strategy. It is mostly stored configs. | Holds |
