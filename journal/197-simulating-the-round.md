@@ -38,6 +38,6 @@ of `members-60mb`. No seed, before or after, exposed a candidate or certified a 
 
 - In seed 2 of `members-60mb`, nearly all aggregators restart in a closed round, and 37 get absence records. Every
   committee then has all 40 machines. On their return they read as standbys of every partition, 10.6 GB in 3 s, and
-  one simulated second took up to 139 s of CPU time. The run was stopped unfinished. With 1 MB updates, the same scenario ends its
-  round in 21 s, and transfers 491 MB against 283 MB without its faults.
+  one simulated second took up to 139 s of CPU time. The run was stopped after its decision, without a model yet.
+  With 1 MB updates, the same scenario ends its round in 21 s, and transfers 491 MB against 283 MB without its faults.
 - `Scheduler.poll` visits every job. It had 42% of a profile of the first 2.8 simulated seconds of `members-60mb`.
