@@ -14,6 +14,8 @@ HUGE_PAGE_BYTES = 2**21
 MIN_POOLED_BYTES = HUGE_PAGE_BYTES // 2
 MIN_COLLECTION_BYTES = 2**26
 _MFD_CLOEXEC = 1
+# glibc's M_TRIM_THRESHOLD, M_MMAP_THRESHOLD and M_ARENA_MAX. Only the main arena can be kept from shrinking.
+_RETAINING_MALLOC_OPTIONS = {-1: -1, -3: 2**25, -8: 1}
 
 
 def create_memory_file(name: str) -> int:
@@ -23,6 +25,16 @@ def create_memory_file(name: str) -> int:
         error_number = ctypes.get_errno()
         raise OSError(error_number, os.strerror(error_number), name)
     return descriptor
+
+
+def retain_freed_memory() -> None:
+    """Make this process reuse freed memory instead of returning it. Call before it starts threads.
+
+    On a virtual machine, the first touch of a page can cost more than decrypting it (journal/179).
+    """
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        for option in _RETAINING_MALLOC_OPTIONS.items():
+            mallopt(*option)
 
 
 class BufferPool:

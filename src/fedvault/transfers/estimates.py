@@ -8,6 +8,8 @@ from fedvault.formats.config import Endpoint
 SAMPLE_COUNT = 16
 # Transfers complete in bursts, so a shorter interval overestimates the rate.
 RATE_INTERVAL_SECONDS = 0.25
+# A lower rate shrinks the window, which lowers the next rate, so the samples span more than a round.
+RATE_SAMPLE_COUNT = 256
 FAILURE_MEMORY_SECONDS = 30.0
 FAILURE_COST = 100.0
 # A slow link outlasts the pause between two rounds.
@@ -28,16 +30,13 @@ class LinkEstimates:
         # The seconds and the bytes of the latest transfers.
         self.samples: deque[tuple[float, int]] = deque(maxlen=SAMPLE_COUNT)
         self._typical_seconds: dict[int, float] = {}
-        self._rates: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._rates: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
+        # The highest recent rate. A lower one shows only that the peers or the demand were the limit.
+        self.byte_rate: float | None = None
         self._interval_seconds, self._interval_bytes = 0.0, 0
         self._failure_times: dict[Endpoint, float] = {}
         # By host, whose processes share a link: the time of the latest sample, and the moving average.
         self._slowness: dict[str, tuple[float, float]] = {}
-
-    @property
-    def byte_rate(self) -> float | None:
-        """The highest recent rate. A lower one shows only that the peers or the demand were the limit."""
-        return max(self._rates, default=None)
 
     def get_typical_seconds(self, byte_count: int) -> float:
         """Return the median duration of a transfer of `byte_count` bytes. Needs a sample."""
@@ -63,6 +62,7 @@ class LinkEstimates:
         self._interval_bytes += byte_count
         if self._interval_seconds >= RATE_INTERVAL_SECONDS:
             self._rates.append(self._interval_bytes / self._interval_seconds)
+            self.byte_rate = max(self._rates)
             self._interval_seconds, self._interval_bytes = 0.0, 0
 
     def record_failure(self, peer: Endpoint, now: float) -> None:

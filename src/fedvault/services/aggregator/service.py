@@ -20,6 +20,7 @@ from fedvault.network.server import Call, Server
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
+from fedvault.runtime.buffers import retain_freed_memory
 from fedvault.runtime.host_resources import count_usable_cores
 from fedvault.runtime.tasks import ConditionWaiters, open_task_group
 from fedvault.services.aggregator.absences import report_absences
@@ -191,6 +192,7 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
 
 async def run_aggregator(options: ServiceOptions) -> None:
     home = options.home
+    retain_freed_memory()
     with claim_directory(options, adopt=options.write_marker):
         pool = ConnectionPool(home.load_signing_key(options.key_name), load_keys=options.load_keys)
         ledger = LedgerClient(home.genesis, pool, home.name, options.data_directory / "head")
