@@ -13,7 +13,6 @@ from fedvault.network.connection import Connection, report_exception, run_callba
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
 from fedvault.network.limits import BODY_WINDOW_BYTES, DECODED_SIZE_FACTOR
 from fedvault.network.quotas import OrganizationUsage
-from fedvault.network.sockets import restart_rate_probing
 from fedvault.network.tls import RECORD_BYTES, ProtocolVersionError
 
 if TYPE_CHECKING:
@@ -22,8 +21,6 @@ if TYPE_CHECKING:
 _EMPTY_BODY = memoryview(b"")
 # The memory of one `bytes` object in the send queue, apart from its contents.
 _QUEUE_ENTRY_BYTES = 64
-# The requester's scheduler bounds the bytes in flight, so a reply of this size may start at a high rate.
-MIN_PROBING_BYTES = 2**16
 
 
 @dataclass(slots=True)
@@ -248,8 +245,6 @@ class ServerConnection(Connection):
             _discard_result(result)
             return
         self.send_frame(frames.REPLY, call_id, payload, len(body))
-        if len(body) >= MIN_PROBING_BYTES and not self.outgoing_bodies:
-            restart_rate_probing(self._socket)
         if reply is not None:
             self.outgoing_bodies[call_id] = OutgoingBody(body, is_accepted=True, on_sent=reply.on_sent)
             if not body:

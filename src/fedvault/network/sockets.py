@@ -84,18 +84,6 @@ def _request_bbr(stream: socket.socket) -> bool:
     return True
 
 
-def restart_rate_probing(stream: socket.socket) -> None:
-    """Make BBR search for the path's rate again, from the current congestion window (journal/177).
-
-    BBR keeps the share that a flow once had of a busy link, and raises it by only a quarter in 8 round trips.
-    """
-    if stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 4) == b"bbr\0":
-        # Linux initializes an algorithm only when it replaces another.
-        with suppress(OSError):
-            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-        _request_bbr(stream)
-
-
 def is_bbr_allowed() -> bool:
     with socket.socket() as stream:
         return _request_bbr(stream)
