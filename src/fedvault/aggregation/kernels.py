@@ -69,7 +69,8 @@ class _Scratch:
     def compute_delta(self, update: Elements) -> NDArray[np.float64]:
         """Return `update` minus the loaded parent."""
         delta = self.delta[: len(update)]
-        np.subtract(update, self.parent[: len(update)], delta, dtype=np.float64)
+        delta[:] = update
+        np.subtract(delta, self.parent[: len(update)], delta)
         return delta
 
     def sum_squares(self, delta: NDArray[np.float64]) -> list[float]:

@@ -269,7 +269,7 @@ class Coordinator:
         for partition in view.own_partitions:
             if self._decision:
                 yield self._create_compute_job(partition)
-            elif view.get_standby_rank(partition) is None and view.round_config.rule != "trimmed_mean":
+            elif view.round_config.rule != "trimmed_mean":
                 yield self._create_sum_job(partition.slices)
 
     def _list_decision_jobs(self) -> Iterator[jobs.Job]:

@@ -19,8 +19,8 @@ MIN_RELAYED_BYTES_PER_MACHINE = 8 * 10**6
 MIN_RELAY_CAPACITY_RATIO = 1.5
 # A relay keeps its share in memory, and also its predecessor's if that one fails.
 MAX_BYTES_PER_RELAY = 128 * 10**6
-# The models that the aggregators together send to the relays and to the holders.
-AGGREGATOR_MODEL_COUNT = 3
+# The aggregators send about 3 models to the relays and the holders, and must do so in half of the time.
+AGGREGATOR_MODEL_COUNT = 6
 # Each fallback uses a link that has a full share of its own.
 SECOND_RELAY_COST, COMMITTEE_COST, STANDBY_COST = 3.0, 8.0, 64.0
 

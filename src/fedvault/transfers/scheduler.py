@@ -17,7 +17,7 @@ from fedvault.transfers.estimates import SAMPLE_COUNT, LinkEstimates
 # A connection's rate adapts slowly, so fewer transfers leave the link idle, whatever their size.
 # Transfers with a lower priority do not count towards this minimum, because a lying sender can stall them.
 MIN_TRANSFER_COUNT = 6
-QUEUE_SECONDS = 0.05
+QUEUE_SECONDS = 0.07
 INITIAL_WINDOW_BYTES = 12 * 10**6
 LATE_FACTOR = 2.0
 # While no transfer completes, the own link may be the cause, and a duplicate would make that worse.

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from typing import Self
 
+from fedvault.adapters.payload import allocate_buffer
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.aggregator_requests import ForwardShard
 from fedvault.formats.config import Endpoint
@@ -60,7 +61,7 @@ class ForwardingReader(ShardReader):
 
     def __init__(self, context: AggregatorContext, peers: list[Endpoint]) -> None:
         super().__init__(context.downloads, context.home.genesis.consortium_id)
-        self._peers = peers
+        self._context, self._peers = context, peers
 
     @classmethod
     async def open(cls, context: AggregatorContext, source: BlobSource, is_retry: bool) -> Self:
@@ -79,6 +80,9 @@ class ForwardingReader(ShardReader):
             for peer in self._peers
             for item in holders
         ]
+
+    def allocate_buffer(self, size: int) -> memoryview:
+        return allocate_buffer(size)
 
     def wrap_request(self, source: Source, request: ReadShard) -> object:
         return ForwardShard(source.route, request) if isinstance(source.route, bytes) else request

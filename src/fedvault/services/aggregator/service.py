@@ -40,7 +40,7 @@ from fedvault.services.lifecycle import (
 
 RETRY_SECONDS = 1.0
 # More threads only contend for the interpreter lock. More machines, also on one host, use more cores.
-MAX_THREAD_COUNT = 4
+MAX_THREAD_COUNT = 2
 
 logger = logging.getLogger(__name__)
 

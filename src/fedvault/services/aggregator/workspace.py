@@ -19,6 +19,9 @@ from fedvault.shards.codec import decode_stripes, encode_stripe
 from fedvault.shards.fingerprints import hash_slice
 from fedvault.shards.hashes import VerifiedShard
 
+# Below the page size, because numpy keeps the interpreter lock for fewer than 500 elements.
+TOUCH_STRIDE_BYTES = 512
+
 
 @dataclass(frozen=True, slots=True)
 class ModelSlice:
@@ -39,10 +42,17 @@ class _RunningSum:
     multipliers: Mapping[Statement, float] = field(default_factory=dict)
 
 
+def _allocate_mapped_buffer(length: int) -> memoryview:
+    """AES-GCM holds the interpreter lock, so a page fault in its output would stop the other threads."""
+    buffer = allocate_buffer(length)
+    np.frombuffer(buffer, np.uint8)[::TOUCH_STRIDE_BYTES] = 0
+    return buffer
+
+
 def decode_slices(cipher: BlobCipher, shards: Sequence[VerifiedShard]) -> dict[int, list[memoryview]]:
     """Return the elements and the header's part of each slice of `shards`; raise InvalidBlobError."""
     slices = {
-        index: [allocate_buffer(len(part)) for part in cipher.geometry.locate_plaintext(index)]
+        index: [_allocate_mapped_buffer(len(part)) for part in cipher.geometry.locate_plaintext(index)]
         for index in shards[0].stripes
     }
     decode_stripes(cipher, shards, slices.__getitem__)
@@ -123,6 +133,9 @@ class Workspace:
             elements.view(np.uint8).data,
             *get_parts(self._model_header, geometry.locate_plaintext(index)[1:]),
         ]
-        chunks, slice_hash = allocate_buffer(geometry.shard_count * geometry.chunk_bytes), hash_slice(parts)
+        chunks, slice_hash = (
+            _allocate_mapped_buffer(geometry.shard_count * geometry.chunk_bytes),
+            hash_slice(parts),
+        )
         row = encode_stripe(cipher, index, parts, slice_hash, geometry.split_chunks(chunks))
         return ModelSlice(elements, slice_hash, chunks, row)
