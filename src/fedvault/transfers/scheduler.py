@@ -20,6 +20,8 @@ MIN_TRANSFER_COUNT = 6
 QUEUE_SECONDS = 0.07
 INITIAL_WINDOW_BYTES = 12 * 10**6
 LATE_FACTOR = 2.0
+# This many last transfers of a priority are late sooner, because their duplicates displace little.
+TAIL_TRANSFER_COUNT = 3
 # While no transfer completes, the own link may be the cause, and a duplicate would make that worse.
 STALL_FACTOR = 3.0
 INITIAL_STALL_SECONDS = 3.0
@@ -145,22 +147,27 @@ class Scheduler:
                 self.estimates.record_duration(other.peer, job.byte_count, now - transfer.start_time, now)
         return redundant
 
-    def _compute_deadline(self, job: Job, transfer: Transfer) -> float:
+    def _compute_deadline(self, job: Job, transfer: Transfer, is_tail: bool) -> float:
         if not job.byte_count:
             return transfer.start_time + job.hedge_seconds
         # The first transfers to complete are the nearest, and say little about the others.
         if len(self.estimates.samples) < min(len(self._in_flight), SAMPLE_COUNT):
             seconds = INITIAL_STALL_SECONDS + self._in_flight_bytes / INITIAL_STALL_BYTES_PER_SECOND
             return transfer.start_time + seconds
-        seconds = LATE_FACTOR * self.estimates.get_typical_seconds(job.byte_count) + self._slack_seconds
-        is_link_working = self._last_completion_time > transfer.start_time
-        return transfer.start_time + seconds * (1.0 if is_link_working else STALL_FACTOR)
+        seconds = LATE_FACTOR * self.estimates.get_typical_seconds(job.byte_count)
+        if self._last_completion_time <= transfer.start_time:
+            return transfer.start_time + STALL_FACTOR * (seconds + self._slack_seconds)
+        return transfer.start_time + (
+            max(seconds, self._slack_seconds) if is_tail else seconds + self._slack_seconds
+        )
 
     def _iterate_deadlines(self) -> Iterator[tuple[float, Job, Source]]:
+        counts = Counter(job.get_priority() for job, _ in self._in_flight)
         for job in self._jobs:
             for source, transfer in job.running.items():
                 if not transfer.is_late:
-                    yield self._compute_deadline(job, transfer), job, source
+                    is_tail = job.uses_link and counts[job.get_priority()] <= TAIL_TRANSFER_COUNT
+                    yield self._compute_deadline(job, transfer, is_tail), job, source
 
     def _has_window(self) -> bool:
         if self._preceding_count < MIN_TRANSFER_COUNT:

@@ -52,7 +52,7 @@ class RoundRunner:
         genesis, parent = context.home.genesis, head.state.round.parent
         self._context, self._progress = context, progress
         self.coordinator = Coordinator(genesis, context.key, context.machine, head)
-        self._workspace = Workspace(genesis, context.data_directory)
+        self._workspace = Workspace(genesis, self.coordinator.view.model_header, context.data_directory)
         self._parent = ParentLoader(
             context, parent.round_number if parent else None, known_slices, self._workspace.parents
         )
@@ -117,28 +117,25 @@ class RoundRunner:
         else:
             self.coordinator.inputs.add_measurement(job, measurement, time.monotonic())
 
-    def _select_rule(self, job: jobs.ComputePartition) -> Callable[[int], Array]:
-        """Return the function from a slice's index to its elements in the model."""
+    def _select_rule(self, job: jobs.ComputePartition) -> Callable[[int, Array], None]:
+        """Return the function that writes the model's elements of a slice."""
         workspace, inputs = self._workspace, job.decision.inputs
         if job.decision.parent is None:
-            return workspace.parents.__getitem__
+            return workspace.write_parent
         if job.decision.rule == "trimmed_mean":
-            return partial(workspace.compute_trimmed_mean, job.statements)
+            return partial(workspace.write_trimmed_mean, job.statements)
         unclipped = [get_multiplier(self.coordinator.view.round_config, item.member) for item in inputs]
         clipped = (value * item.clip_factor for value, item in zip(unclipped, inputs, strict=True))
         return partial(
-            workspace.compute_mean,
+            workspace.write_mean,
             dict(zip(job.statements, clipped, strict=True)),
             compute_divisor(unclipped),
         )
 
     async def _compute_partition(self, job: jobs.ComputePartition) -> None:
         await self._parent.load_slices(job.slices)
-        cipher, compute_elements = await self._wait_for_model_cipher(), self._select_rule(job)
-
-        def compute_slice(index: int) -> ModelSlice:
-            return self._workspace.encode_slice(cipher, index, compute_elements(index))
-
+        cipher = await self._wait_for_model_cipher()
+        compute_slice = partial(self._workspace.compute_slice, cipher, self._select_rule(job))
         results = await gather_all(
             self._context.run_in_thread(partial(compute_slice, index)) for index in job.slices
         )

@@ -1,7 +1,7 @@
 """The arithmetic of one round, a slice at a time. Every method may run on any thread."""
 
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -10,13 +10,14 @@ import numpy as np
 from fedvault.adapters.payload import Array, PayloadLayout, allocate_buffer
 from fedvault.aggregation import kernels
 from fedvault.formats.aggregator_requests import InputMeasurement
-from fedvault.formats.blobs import get_parts
+from fedvault.formats.blobs import BlobHeader, get_parts
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.statements import Statement
 from fedvault.services.aggregator.slice_store import SliceStore
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import decode_stripes, encode_stripe
 from fedvault.shards.fingerprints import hash_slice
+from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard
 
 # Below the page size, because numpy keeps the interpreter lock for fewer than 500 elements.
@@ -62,11 +63,15 @@ def decode_slices(cipher: BlobCipher, shards: Sequence[VerifiedShard]) -> dict[i
 class Workspace:
     """The slices of a round's updates and their running sums. The caller fills `parents` before their use."""
 
-    def __init__(self, genesis: Genesis, directory: Path) -> None:
+    def __init__(self, genesis: Genesis, model_header: BlobHeader, directory: Path) -> None:
         self._genesis, self._store = genesis, SliceStore(directory)
         self._update_layout = PayloadLayout(genesis.spec)
         self._model_header = PayloadLayout(genesis.spec, "float32").header
         self._sums = [_RunningSum() for _ in range(genesis.model_shape.slice_count)]
+        geometry = Geometry(model_header)
+        self._stripe_bytes = geometry.shard_count * geometry.chunk_bytes
+        # By slice: the memory of its next result, mapped before every trainer waits for it.
+        self._outputs: dict[int, memoryview] = {}
         self._bounds: dict[tuple[Statement, int], float] = {}
         self.parents: dict[int, Array] = {}
 
@@ -74,6 +79,7 @@ class Workspace:
         self._store.close()
         self._sums.clear()
         self._bounds.clear()
+        self._outputs.clear()
         self.parents.clear()
 
     def _get_elements(self, statement: Statement, index: int) -> Array:
@@ -111,31 +117,35 @@ class Workspace:
         state.multipliers = multipliers
         return state.values
 
+    def _take_output(self, index: int) -> memoryview:
+        size = self._stripe_bytes + self.parents[index].nbytes
+        return self._outputs.pop(index, None) or _allocate_mapped_buffer(size)
+
     def set_sum(self, multipliers: Mapping[Statement, float], index: int) -> None:
         with self._sums[index].lock:
             self._update_sum(index, multipliers)
+            self._outputs[index] = self._take_output(index)
 
-    def compute_mean(self, multipliers: Mapping[Statement, float], divisor: float, index: int) -> Array:
-        output = np.empty_like(self.parents[index])
+    def write_mean(
+        self, multipliers: Mapping[Statement, float], divisor: float, index: int, output: Array
+    ) -> None:
         with self._sums[index].lock:
             kernels.finalize_mean(self._update_sum(index, multipliers), self.parents[index], divisor, output)
-        return output
 
-    def compute_trimmed_mean(self, statements: Sequence[Statement], index: int) -> Array:
-        output = np.empty_like(self.parents[index])
+    def write_trimmed_mean(self, statements: Sequence[Statement], index: int, output: Array) -> None:
         updates = [self._get_elements(statement, index) for statement in statements]
         kernels.compute_trimmed_mean(self.parents[index], updates, output)
-        return output
 
-    def encode_slice(self, cipher: BlobCipher, index: int, elements: Array) -> ModelSlice:
-        geometry = cipher.geometry
-        parts = [
-            elements.view(np.uint8).data,
-            *get_parts(self._model_header, geometry.locate_plaintext(index)[1:]),
-        ]
-        chunks, slice_hash = (
-            _allocate_mapped_buffer(geometry.shard_count * geometry.chunk_bytes),
-            hash_slice(parts),
-        )
+    def write_parent(self, index: int, output: Array) -> None:
+        output[:] = self.parents[index]
+
+    def compute_slice(
+        self, cipher: BlobCipher, write_elements: Callable[[int, Array], None], index: int
+    ) -> ModelSlice:
+        geometry, output = cipher.geometry, self._take_output(index)
+        chunks, data = output[: self._stripe_bytes], output[self._stripe_bytes :]
+        write_elements(index, elements := np.frombuffer(data, "<f4"))
+        parts = [data, *get_parts(self._model_header, geometry.locate_plaintext(index)[1:])]
+        slice_hash = hash_slice(parts)
         row = encode_stripe(cipher, index, parts, slice_hash, geometry.split_chunks(chunks))
         return ModelSlice(elements, slice_hash, chunks, row)
