@@ -14,10 +14,13 @@ from tests.adversary.run import STRATEGIES, start_run
 @click.option("--seed", type=click.IntRange(0), default=0, show_default=True)
 @click.option("--cycles", "cycle_count", type=click.IntRange(1), default=10, show_default=True)
 @click.option("--plant", "planted_bug", type=click.Choice(list(PLANTED_BUGS)), help="A fix to revert.")
-def main(strategy, seed, cycle_count, planted_bug):
+@click.option("--members-aggregate", is_flag=True, help='Found the cluster with aggregators = "members".')
+def main(strategy, seed, cycle_count, planted_bug, members_aggregate):
     with (
         tempfile.TemporaryDirectory(prefix="fedvault-adversary-") as directory,
-        start_run(Path(directory) / "cluster", strategy, seed, cycle_count, planted_bug or "") as run,
+        start_run(
+            Path(directory) / "cluster", strategy, seed, cycle_count, planted_bug or "", members_aggregate
+        ) as run,
     ):
         try:
             for index in range(cycle_count):

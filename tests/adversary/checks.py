@@ -95,12 +95,14 @@ class Checker:
                     self._check_shard(entry.blob, index, self.view.config.nodes[node_id])
 
     def _check_shard(self, blob, index, node):
-        """The cluster's blobs have one stripe."""
         geometry, subject = (
             Geometry(blob.header),
             f"durability: shard {index} of {blob.header} on {node.name}",
         )
-        shard, request = memoryview(bytearray(geometry.shard_bytes)), ReadShard(blob, index, 0, 1, True)
+        shard, request = (
+            memoryview(bytearray(geometry.shard_bytes)),
+            ReadShard(blob, index, 0, geometry.stripe_count, True),
+        )
         try:
             table = self._auditor.run(
                 self._auditor.session.pool.call(node.endpoint, request, bytes, into=shard)
@@ -109,7 +111,10 @@ class Checker:
             raise ViolationError(f"{subject} is unreadable: {error}") from error
         require(
             compute_shard_root(self.view.consortium_id, blob.header, table) == blob.shard_root
-            and hash_chunk(shard) == geometry.get_chunk_hash(table, 0, index),
+            and all(
+                hash_chunk(chunk) == geometry.get_chunk_hash(table, stripe, index)
+                for stripe, chunk in enumerate(geometry.split_chunks(shard))
+            ),
             f"{subject} is corrupt",
         )
 

@@ -13,6 +13,7 @@ from fedvault.consensus.pool import ROUND_RECORD_TYPES, RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.formats.governance import ProposalRecord
 from fedvault.formats.records import Record, get_record_subject
+from fedvault.formats.round_records import CloseRecord, DecisionRecord, ModelRecord
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
 from tests.adversary.catalog import MESSAGE_TYPES
@@ -26,18 +27,34 @@ from tests.adversary.view import LedgerView
 from tests.support.faulty_servers import wrap_method
 
 REPORT_FILE_NAME = "liar-report.json"
-SEND_INTERVAL_SECONDS = 0.02
+# One iteration of a busy event loop takes far longer than the interval, so it sends several messages.
+SEND_INTERVAL_SECONDS, MESSAGES_PER_INTERVAL = 0.16, 8
 FORWARDED_FRACTION = 0.3
 FORWARD_INTERVAL_SECONDS = 1.0
 # An update needs several uploads within one round, and an edit has several kinds. The default weight is 1.
 WEIGHTS = {"storage.StoreShard": 12, "record.UpdateRecord": 4, "record.EditRecord": 3}
 # A repair or a rotation is due for only a moment, so these also follow each change of the config.
 DUE_WORK_LABELS = ("storage.StoreRepairedShard", "aggregator.ConfirmGroupKey") * 4
-# By request: the record that needs its reply, and that follows it at once.
+CLOSED_ROUND_LABELS = (
+    *("validator.ReportAbsence", "record.AbsenceRecord", "record.DecisionRecord", "aggregator.ForwardShard"),
+    *("aggregator.RoundReport", "aggregator.RoundReport", "aggregator.GetModelTable"),
+)
+# By the type of a committed record: the messages that follow it, because its phase of the round is short.
+PHASE_LABELS = {
+    CloseRecord: CLOSED_ROUND_LABELS,
+    DecisionRecord: CLOSED_ROUND_LABELS,
+    ModelRecord: ("storage.StoreShard",) * 12,
+}
+# By request: the messages that depend on its reply, and that follow it at once.
 DEPENDENT_LABELS = {
-    "storage.StoreShard": "record.UpdateRecord",
-    "storage.StoreRepairedShard": "record.RelocationRecord",
-    "aggregator.ConfirmGroupKey": "record.KeyGenerationRecord",
+    "storage.StoreShard": ("aggregator.AnnounceUpdate", "record.UpdateRecord"),
+    "storage.StoreRepairedShard": ("record.RelocationRecord",),
+    "validator.ReportAbsence": ("record.AbsenceRecord",),
+    "aggregator.ConfirmGroupKey": ("record.KeyGenerationRecord",),
+    "aggregator.GetModelTable": (
+        *("storage.PullModelShard", "aggregator.RoundReport"),
+        *("aggregator.ReadModelSlice", "aggregator.ReadModelShard"),
+    ),
 }
 
 
@@ -152,7 +169,7 @@ class RandomLiar(Liar):
     """A member that sends random messages, races with pending records, and rewrites its blocks."""
 
     def __init__(self, generator, home_directory):
-        super().__init__(generator, home_directory, self._send_dependent_record)
+        super().__init__(generator, home_directory, self._send_dependent_messages)
         self._config = generator.view.config
         # By another party's record.
         self._front_runners = {}
@@ -174,17 +191,18 @@ class RandomLiar(Liar):
             if self.generator.view.state.round.parent:
                 self._send_message(channel, self.generator.generate_message(message_type))
 
-    def _send_dependent_record(self, label):
-        if label in DEPENDENT_LABELS:
-            self._generate_and_send(DEPENDENT_LABELS[label])
+    def _send_dependent_messages(self, label):
+        for dependent_label in DEPENDENT_LABELS.get(label, ()):
+            self._generate_and_send(dependent_label)
 
     async def _send_continuously(self):
         """Send every type in each pass, in a random order, and then write the report."""
         labels = [label for label in MESSAGE_TYPES for _ in range(WEIGHTS.get(label, 1))]
         while True:
             self.generator.random.shuffle(labels)
-            for label in labels:
-                await asyncio.sleep(SEND_INTERVAL_SECONDS)
+            for index, label in enumerate(labels):
+                if index % MESSAGES_PER_INTERVAL == 0:
+                    await asyncio.sleep(SEND_INTERVAL_SECONDS)
                 self._generate_and_send(label)
             self._write_report()
 
@@ -208,6 +226,8 @@ class RandomLiar(Liar):
 
     def observe_commits(self, snapshots):
         for record in (record for snapshot in snapshots for record in snapshot.block.records):
+            for label in PHASE_LABELS.get(type(record), ()):
+                self._generate_and_send(label)
             if record in self.generator.valid_records and record not in self._front_runners:
                 self._sender.counts[f"record.{type(record).__name__}"]["committed"] += 1
         previous, self._config = self._config, self.generator.view.config
@@ -240,12 +260,16 @@ class RandomLiar(Liar):
         return [*front_runners, *kept]
 
 
+def load_member_secrets(home):
+    key_names = get_public_keys(home.genesis.config.members_by_name[home.name])
+    return {key_name: home.load_secrets(key_name) for key_name in key_names}
+
+
 def run_liar(home_directory, strategy, seed, round_count, planted_bug, *addresses):
     """The behavior of the member's validator, for `faulty_servers.spawn_faulty`."""
     plant_bug(planted_bug)
     home, liar = Home(Path(home_directory)), None
-    key_names = get_public_keys(home.genesis.config.members_by_name[home.name])
-    secrets = {key_name: home.load_secrets(key_name) for key_name in key_names}
+    secrets = load_member_secrets(home)
 
     @wrap_method(Replica, "__init__")
     def attach_ledger(original, replica, ledger, *arguments):

@@ -2,12 +2,16 @@
 
 import json
 import secrets
+from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
+from unittest import mock
 
+from fedvault.formats.records import get_record_kind
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.local_cluster.ports import HOST
+from fedvault.transfers import pacing
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.checks import KEY_GRACE_ROUNDS, Checker
 from tests.adversary.growth import GrowthChecker
@@ -15,16 +19,20 @@ from tests.adversary.holding import HOLD_DIRECTORY_NAME, hold_records
 from tests.adversary.liar import REPORT_FILE_NAME, run_liar
 from tests.adversary.planted_bugs import plant_bug
 from tests.adversary.workload import Workload
-from tests.cluster.harness import run_cluster, wait_until
+from tests.cluster.harness import run_cluster, wait_until, write_sliced_layout
 from tests.support.faulty_servers import spawn_faulty
 from tests.support.storage import set_node_states
 
 MEMBER_COUNT = 5
+# Each slice is a partition of its own.
+SLICE_COUNT = 3
 # Each blob has one shard at each of 4 members, and survives the liar's node and the lost node.
 SETTINGS = {
     "storage": {"data_shards": 2, "parity_shards": 2, "lost_after_seconds": 20},
     "rounds": {"deadline_seconds": 2.5, "key_rotation_rounds": 4},
 }
+# Rounds never stop, so with the product's shares each read of a shard by the checks would take 2 s.
+PACING_SHARES = {"audit": 100.0, "repair": 2.0}
 SPARE_SECRET_COUNT = 2
 ROUNDS_PER_CYCLE = 12
 OUTCOMES = ("accepted", "refused", "unavailable", "committed")
@@ -32,8 +40,9 @@ STRATEGIES = ("random", "sweep")
 
 
 def patch_process(planted_bug, hold_directory):
-    """Plant a bug and hold records, unless that argument is empty. Return an ExitStack that reverts both."""
+    """Apply PACING_SHARES and the patch of each argument that is not empty. Return their ExitStack."""
     stack = plant_bug(planted_bug)
+    stack.enter_context(mock.patch.dict(pacing.SHARES, PACING_SHARES))
     if hold_directory:
         stack.enter_context(hold_records(Path(hold_directory)))
     return stack
@@ -107,6 +116,9 @@ class Run:
             counts = report["counts"][label]
             lines.append(f"{label:36}" + "".join(f"{counts.get(outcome, 0):12}" for outcome in OUTCOMES))
         lines += [f"{label} before {held_type}: {refusal}" for held_type, label, refusal in report["attacks"]]
+        reasons = Counter(item.reason for _, model in self.checker.models for item in model.manifest.excluded)
+        lines.append(f"exclusions: {dict(reasons)}")
+        lines.append(f"records: {dict(Counter(map(get_record_kind, self.checker.records)))}")
         summary = (
             f"{len(self.checker.models)} models in {view.state.round.number} rounds, "
             f"{view.ledger.head.header.height} blocks"
@@ -115,9 +127,11 @@ class Run:
 
 
 @contextmanager
-def start_run(directory, strategy, seed, cycle_count=1, planted_bug=""):
+def start_run(directory, strategy, seed, cycle_count=1, planted_bug="", members_aggregate=False):
     """Yield a Run in `directory`, whose random liar spreads its budgets over `cycle_count` cycles."""
-    with run_cluster(directory, MEMBER_COUNT, start=False, **SETTINGS) as cluster:
+    layout = write_sliced_layout(directory.parent, SLICE_COUNT)
+    settings = SETTINGS | ({"aggregation": {"aggregators": "members"}} if members_aggregate else {})
+    with run_cluster(directory, MEMBER_COUNT, layout=layout, start=False, **settings) as cluster:
         config = cluster.genesis.config
         home = Home(cluster.get_home(config.aggregators[seed % len(config.aggregators)]))
         # The liar's real servers follow a rotation to any secret in its home.
@@ -136,7 +150,7 @@ def start_run(directory, strategy, seed, cycle_count=1, planted_bug=""):
             own_names = cluster.list_names(role, home.name)
             if planted_bug and role != "validator":
                 spawn_faulty(cluster, plant_bug, own_names, [planted_bug])
-            if planted_bug or hold_directory:
+            if planted_bug or hold_directory or role == "storage":
                 names = [name for name in cluster.list_names(role) if name not in own_names]
                 spawn_faulty(cluster, patch_process, names, [planted_bug, hold_directory])
         cluster.start()

@@ -9,7 +9,7 @@ from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.blobs import Blob
-from fedvault.formats.model_requests import PullModelShard, ReadModelShard, ReadModelSlice
+from fedvault.formats.model_requests import GetModelTable, PullModelShard, ReadModelShard, ReadModelSlice
 from fedvault.ledger.repair import select_new_holder
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.geometry import Geometry
@@ -26,15 +26,23 @@ NODE_REQUEST_TYPES = (
     storage.ReportNode,
     ReadModelShard,
 )
+MEMBER_REQUEST_TYPES = (requests.AnnounceUpdate, GetModelTable, ReadModelSlice)
+AGGREGATOR_REQUEST_TYPES = (PullModelShard, requests.ReportAbsence)
+# These take effect only if several servers get them.
+BROADCAST_TYPES = (requests.AnnounceUpdate, requests.ReportAbsence)
 CONNECTION_KEY_NAMES = ("client", "admin", "submit", "validator", "aggregator", "storage-0", "storage-1")
 
 
-def _allocate_reply_body(message):
+def _allocate_reply_body(message, model_geometry):
     """Return a buffer of the length that the reply to `message` has, if it has a body."""
     if reads := find_values(message, requests.ReadShard):
         byte_count = reads[0].stripe_count * Geometry(reads[0].blob.header).chunk_bytes
     elif isinstance(message, storage.RebuildShard):
         byte_count = Geometry(message.blob.header).shard_bytes
+    elif isinstance(message, ReadModelSlice):
+        byte_count = model_geometry.data_shards * model_geometry.chunk_bytes
+    elif isinstance(message, ReadModelShard):
+        byte_count = max(message.end_slice - message.first_slice, 0) * model_geometry.chunk_bytes
     else:
         return None
     return memoryview(bytearray(min(byte_count, MAX_BODY_BYTES)))
@@ -46,11 +54,15 @@ class Sender:
     `handle_acceptance` is called with the label of each accepted message.
     """
 
-    def __init__(self, generator, handle_acceptance):
+    def __init__(self, generator, handle_acceptance, timeout=CALL_TIMEOUT_SECONDS):
         self._generator, self._view, self._random = generator, generator.view, generator.random
-        self._pools, self._handle_acceptance = {}, handle_acceptance
+        self._pools, self._handle_acceptance, self._timeout = {}, handle_acceptance, timeout
         # By the label of `catalog.MESSAGE_TYPES`, then by outcome.
         self.counts = defaultdict(Counter)
+
+    async def close(self):
+        for pool in self._pools.values():
+            await pool.close()
 
     def _select_key(self, channel, message):
         signer = self._generator.signer
@@ -60,8 +72,8 @@ class Sender:
             holders = [self._view.find_holder(blob, is_own=True) for blob in find_values(message, Blob)]
             node = self._view.config.nodes.get(holders[0]) if holders else None
             return (node and signer.keys.get(node.endpoint.public_key)) or signer.get_key("storage-0")
-        is_client_request = isinstance(message, requests.AnnounceUpdate | ReadModelSlice)
-        if isinstance(message, PullModelShard) or (channel == "aggregator" and not is_client_request):
+        is_peer_request = channel == "aggregator" and not isinstance(message, MEMBER_REQUEST_TYPES)
+        if is_peer_request or isinstance(message, AGGREGATOR_REQUEST_TYPES):
             return signer.get_key("aggregator")
         return signer.get_key("validator" if channel == "consensus" else "client")
 
@@ -69,13 +81,15 @@ class Sender:
         view = self._view
         match getattr(message, "request", message):
             case requests.StoreShard(_, index):
-                return self._generator.templates.list_upload_nodes()[index : index + 1]
+                return view.plan_holders(view.name)[index : index + 1]
             case requests.ReadShard(blob, index) | storage.ChallengeShard(blob, index):
                 return view.list_holders(blob)[index : index + 1]
+            case PullModelShard():
+                return [view.select_pulling_node(message)]
             case storage.RebuildShard(blob) | storage.ChallengeParity(blob):
                 return [view.find_holder(blob, is_own=False)]
             case storage.StoreRepairedShard(claim) if claim.shard_index < len(view.list_holders(claim.blob)):
-                nodes = [node_id for node_id in view.config.nodes if not view.is_own_node(node_id)]
+                nodes = view.list_honest_nodes()
                 return [
                     select_new_holder(view.config, view.list_holders(claim.blob), claim.shard_index, nodes)
                 ]
@@ -85,7 +99,7 @@ class Sender:
         """Return (member name, endpoint) for each honest server that `message` may go to."""
         config = self._view.config
         if channel == "storage":
-            honest = [node_id for node_id in config.nodes if not self._view.is_own_node(node_id)]
+            honest = self._view.list_honest_nodes()
             suitable = [node_id for node_id in self._list_suitable_nodes(message) if node_id in honest]
             node_ids = suitable if suitable and self._random.random() < 0.9 else honest
             return [(config.node_owners[item].name, config.nodes[item].endpoint) for item in node_ids]
@@ -104,11 +118,12 @@ class Sender:
         return bytes(min(Geometry(blobs[0].header).shard_bytes, MAX_BODY_BYTES) if blobs else 1)
 
     def create_calls(self, channel, message):
-        """Return coroutines that send `message`: to every validator for consensus, or else to one server."""
+        """Return coroutines that send `message` to one server; to all for consensus and BROADCAST_TYPES."""
         key, servers = self._select_key(channel, message), self._list_servers(channel, message)
         if key.public_key not in self._pools:
             self._pools[key.public_key] = ConnectionPool(key)
-        servers = servers if channel == "consensus" else [self._random.choice(servers)]
+        if channel != "consensus" and not isinstance(message, BROADCAST_TYPES):
+            servers = [self._random.choice(servers)]
         return [
             self._call_server(self._pools[key.public_key], *server, channel, message) for server in servers
         ]
@@ -120,11 +135,10 @@ class Sender:
             request = requests.SubmitRecord(message, self._view.state.epoch)
         elif channel == "consensus":
             request = Envelope((message,))
-        body, into = self._create_body(message), _allocate_reply_body(message)
+        body = self._create_body(message)
+        into = _allocate_reply_body(message, Geometry(self._view.model_header))
         try:
-            reply = await pool.call(
-                endpoint, request, Raw, body=body, into=into, timeout=CALL_TIMEOUT_SECONDS
-            )
+            reply = await pool.call(endpoint, request, Raw, body=body, into=into, timeout=self._timeout)
         except FedvaultError as error:
             counts["unavailable" if isinstance(error, UnavailableError) else "refused"] += 1
         else:

@@ -1,21 +1,20 @@
 """The signatures that one member can put on any message."""
 
-from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from fedvault.consensus import messages
 from fedvault.formats import governance, key_records, repair, round_records, statements, storage_requests, v1
-from fedvault.formats.aggregator_requests import PartitionReport, SignedManifest
-from fedvault.formats.blobs import MODEL_MEMBER, ReceiptClaim, list_holders
+from fedvault.formats.aggregator_requests import RoundReport, SignedManifest
+from fedvault.formats.blobs import ReceiptClaim, list_holders
 from fedvault.formats.encoding import Tag
+from fedvault.formats.model_requests import PullModelShard, ReadModelShard
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.ledger.governance_checks import prove_possession
 from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.repair import create_move_claim
-from tests.adversary.mutation import UNSIGNED
-from tests.support.repair import get_entry
+from tests.adversary.mutation import UNSIGNED, HashableDict
 
 # For each type with one `signature`: the key name, the tag and the signed value.
 SIGNED_VALUES = {
@@ -125,9 +124,15 @@ class Signer:
                 )
                 witnesses = self._sign_as_aggregator(witnesses, Tag.PARTITION, claim)
                 return replace(value, witnesses=witnesses, attestation=attestation)
-            case PartitionReport(attestation=attestation) if attestation:
-                signature = self._sign_value("aggregator", Tag.PARTITION, self._create_partition_claim(value))
-                return replace(value, attestation=replace(attestation, signature=signature))
+            case RoundReport():
+                return self._sign_round_report(value)
+            case ReadModelShard(round_number):
+                return self._sign_permit(value, round_number, self.get_key("storage-0").public_key)
+            case PullModelShard(table):
+                node = view.config.nodes[view.select_pulling_node(value)]
+                return self._sign_permit(
+                    value, table.attested.manifest.round_number, node.endpoint.public_key
+                )
             case key_records.KeyGenerationRecord(key, items):
                 claim = build_confirmation(view.config, key)
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.KEY_GENERATION, claim))
@@ -154,21 +159,31 @@ class Signer:
                 return self._add_proof(value, "aggregator", aggregator.endpoint.public_key)
             case governance.RegisterValidator(endpoint):
                 return self._add_proof(value, "validator", endpoint.public_key)
-            case governance.RegisterValidator(endpoint):
-                return self._add_proof(value, "validator", endpoint.public_key)
         return value
 
-    def _create_partition_claim(self, report):
-        ledger, state = self._view.ledger, self._view.state
-        parent = get_entry(ledger, state.round.parent.round_number, MODEL_MEMBER)
-        return statements.PartitionClaim(
-            replace(parent.blob.header, round_number=state.round.number),
-            ledger.head.round_config.get_group_key("models").generation,
-            state.decision.digest if state.decision else bytes(32),
-            report.first_slice,
-            report.end_slice,
-            blake3(report.attestation.rows).digest(),
+    def _sign_permit(self, request, round_number, node_key):
+        claim = round_number, request.shard_index, node_key
+        return replace(request, permit=self._sign_as_aggregator([request.permit], Tag.SHARD_PERMIT, claim)[0])
+
+    def _sign_partition_report(self, round_number, report):
+        unreadable = HashableDict(
+            (member, signature and self._sign_value("aggregator", Tag.EXCLUSION, (round_number, member)))
+            for member, signature in report.unreadable.items()
         )
+        if attestation := report.attestation:
+            claim = self._view.create_partition_claim(report.first_slice, report.end_slice, attestation.rows)
+            attestation = replace(attestation, signature=self._sign_value("aggregator", Tag.PARTITION, claim))
+        return replace(report, unreadable=unreadable, attestation=attestation)
+
+    def _sign_round_report(self, report):
+        """The report does not contain its decision, so this signs that of `signed_manifest`."""
+        partitions = tuple(
+            self._sign_partition_report(report.round_number, item) for item in report.partitions
+        )
+        if (signature := report.decision_signature) and report.signed_manifest:
+            decision = replace(report.signed_manifest.manifest, model=None)
+            signature = self._sign_value("aggregator", Tag.DECISION, decision)
+        return replace(report, partitions=partitions, decision_signature=signature)
 
     def _add_proof(self, edit, key_name, public_key):
         key = self.keys.get(public_key) or self.get_key("admin")

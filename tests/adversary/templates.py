@@ -14,21 +14,25 @@ from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list
 from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint
 from fedvault.formats.encoding import decode, decode_typed
 from fedvault.ledger.governance_changes import get_endpoints
-from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
 from fedvault.ledger.restarts import create_restart_record
 from fedvault.shards import keys
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
-from fedvault.shards.fingerprints import combine_slice_hashes, hash_slices, read_payload_shape
+from fedvault.shards.fingerprints import combine_slice_hashes, hash_slices
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
+from tests.adversary.change_templates import ChangeTemplates
 from tests.adversary.mutation import UNSIGNED
+from tests.adversary.round_templates import RoundTemplates
+from tests.adversary.shapes import list_mismatched_shapes
 
 # A selected blob is at most one of these many rounds older than the latest model.
 ROUND_OFFSETS = (0, 10, 10)
 MAX_REPLIES_PER_TYPE = 32
+# Below 0.5, so a sweep's update always has the spec's shape.
+MISMATCHED_SHAPE_FRACTION = 0.4
 
 
 class Templates:
@@ -45,18 +49,28 @@ class Templates:
         self.encodings = {}
         # By request type: (the server's member, the request, the encoded reply).
         self._replies = defaultdict(lambda: deque(maxlen=MAX_REPLIES_PER_TYPE))
-        methods = [getattr(self, name) for name in dir(self) if name.startswith("create_")]
+        groups = self, RoundTemplates(view, mutator, self._replies), ChangeTemplates(view, mutator)
+        methods = [getattr(item, name) for item in groups for name in dir(item) if name.startswith("create_")]
         mutator.templates = {method.__annotations__["return"]: method for method in methods}
 
     def record_reply(self, member, request, reply):
         self._replies[type(request)].append((member, request, reply))
 
-    def _encode_update(self):
+    def _generate_payload(self):
+        """Return (payload, its shape)."""
+        genesis, generator = self._view.genesis, np.random.default_rng(self._generator.getrandbits(64))
+        if self._generator.random() < MISMATCHED_SHAPE_FRACTION:
+            shape = self._choice(list_mismatched_shapes(genesis))
+            return generator.bytes(shape.length), shape
+        tensors = {
+            item.name: generator.normal(0, 0.02, item.shape).astype("f4") for item in genesis.spec.tensors
+        }
+        return build_payload(tensors, genesis.spec), genesis.update_shape
+
+    def encode_update(self, payload, shape):
+        """Return the statement of `payload` for the open round, and add its shards to `encodings`."""
         view, config = self._view, self._view.ledger.head.round_config
-        spec, generator = view.genesis.spec, np.random.default_rng(self._generator.getrandbits(64))
-        tensors = {item.name: generator.normal(0, 0.02, item.shape).astype("f4") for item in spec.tensors}
-        payload, content_key = build_payload(tensors, spec), self._generator.randbytes(32)
-        shape = read_payload_shape(payload)
+        content_key = self._generator.randbytes(32)
         header = BlobHeader(view.state.round.number, view.name, shape, config.storage.code)
         geometry, group_key = Geometry(header), config.get_group_key("updates")
         shards = [memoryview(bytearray(geometry.shard_bytes)) for _ in range(geometry.shard_count)]
@@ -77,18 +91,14 @@ class Templates:
 
     def create_statement(self) -> statements.Statement:
         if self._statement is None or self._statement.round_number != self._view.state.round.number:
-            self._statement = self._encode_update()
+            self._statement = self.encode_update(*self._generate_payload())
         return self._statement
-
-    def list_upload_nodes(self):
-        view, parameters = self._view, self._view.config.storage
-        ranking = rank_nodes(view.config, view.consortium_id, view.state.round.number, view.name)
-        return select_nodes(view.config, parameters, (), ranking, parameters.code.shard_count)
 
     def _list_receipts(self):
         """Return a receipt for each shard of the open round's update; UNSIGNED if no node has sent it."""
         blob = self.create_statement().blob
-        receipts = {index: Receipt(item, UNSIGNED) for index, item in enumerate(self.list_upload_nodes())}
+        holders = self._view.plan_holders(self._view.name)
+        receipts = {index: Receipt(item, UNSIGNED) for index, item in enumerate(holders)}
         for _, request, reply in self._replies[requests.StoreShard]:
             receipt, planned = decode(reply, Receipt), receipts.get(request.shard_index)
             if request.table == self.encodings[blob][0] and planned and planned.node_id == receipt.node_id:
@@ -115,6 +125,14 @@ class Templates:
 
     def create_update(self) -> round_records.UpdateRecord:
         return round_records.UpdateRecord(self.create_certification_request(), self._list_receipts())
+
+    def create_announcement(self) -> requests.AnnounceUpdate:
+        """Omit some of the holders that have sent no receipt yet."""
+        holders = tuple(
+            self._choice((None, item.node_id)) if item.signature == UNSIGNED else item.node_id
+            for item in self._list_receipts()
+        )
+        return requests.AnnounceUpdate(self.create_statement(), holders)
 
     def create_evidence(self) -> round_records.EvidenceRecord:
         first = self._mutator.sample_corpus(statements.CertificationRequest)
@@ -182,10 +200,6 @@ class Templates:
         holder = view.find_holder(entry.blob, is_own=True)
         repairer_id = receipt.node_id if holder is None else holder
         return repair.RelocationRecord((repair.Relocation(entry, (move,)),), repairer_id, UNSIGNED)
-
-    def create_proposal(self) -> governance.ProposalRecord:
-        fields = {"nonce": self._generator.randbytes(32), "expiry_round": self._view.state.round.number + 2}
-        return governance.ProposalRecord(self._mutator.build_struct(governance.Proposal, **fields), UNSIGNED)
 
     def create_approval(self) -> governance.ApprovalRecord:
         return self._mutator.build_struct(governance.ApprovalRecord)
@@ -263,7 +277,9 @@ class Templates:
     def create_read(self) -> requests.ReadShard:
         member = self._choice((MODEL_MEMBER, self._view.name, None))
         entry = self._select_entry(lambda item: item.blob.header.member == member)
-        return requests.ReadShard(entry.blob, self._generator.randrange(len(entry.holders)), 0, 1, True)
+        shard_index = self._generator.randrange(len(entry.holders))
+        first, end = sorted(self._generator.sample(range(Geometry(entry.blob.header).stripe_count + 1), 2))
+        return requests.ReadShard(entry.blob, shard_index, first, end - first, True)
 
     def create_forwarded_read(self) -> ForwardShard:
         read = self.create_read()
@@ -272,7 +288,9 @@ class Templates:
 
     def create_challenge(self) -> storage.ChallengeShard:
         read = self.create_read()
-        return storage.ChallengeShard(read.blob, read.shard_index, 0, 1, self._generator.randbytes(32))
+        return storage.ChallengeShard(
+            read.blob, read.shard_index, read.first_stripe, read.stripe_count, self._generator.randbytes(32)
+        )
 
     def create_parity_challenge(self) -> storage.ChallengeParity:
         entry = self._select_entry()

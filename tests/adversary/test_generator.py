@@ -28,8 +28,8 @@ RECORDS_THAT_NEED_OTHERS = {
 }
 
 
-def create_generator(seed):
-    consortium = Consortium(5)
+def create_generator(seed, consortium=None):
+    consortium = consortium or Consortium(5)
     ledger = consortium.create_ledger()
     secrets = {name: [get_key(NAME, name).seed] for name in get_public_keys(ledger.head.config.members[0])}
     generator = MessageGenerator(LedgerView(ledger, NAME), secrets, ADDRESSES, seed, round_count=1)

@@ -1,7 +1,12 @@
 """Queries of a full ledger that the generator and the checks share."""
 
-from fedvault.formats.blobs import MODEL_MEMBER
+from blake3 import blake3
+
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.state import BlobEntry
+from fedvault.formats.statements import PartitionClaim
+from fedvault.ledger.placement import select_nodes
+from fedvault.remote.shard_writer import rank_upload_nodes
 from tests.support.repair import get_entry
 
 
@@ -23,6 +28,35 @@ class LedgerView:
     @property
     def member(self):
         return self.config.members_by_name[self.name]
+
+    @property
+    def model_header(self):
+        code = self.ledger.head.round_config.storage.code
+        return BlobHeader(self.state.round.number, MODEL_MEMBER, self.genesis.model_shape, code)
+
+    def create_partition_claim(self, first_slice, end_slice, rows):
+        generation = self.ledger.head.round_config.get_group_key("models").generation
+        digest = self.state.decision.digest if self.state.decision else bytes(32)
+        return PartitionClaim(
+            self.model_header, generation, digest, first_slice, end_slice, blake3(rows).digest()
+        )
+
+    def list_honest_nodes(self):
+        return [node_id for node_id in self.config.nodes if not self.is_own_node(node_id)]
+
+    def plan_holders(self, member):
+        """Return the default holders of the blob of `member` in the current round."""
+        parameters = self.config.storage
+        ranking = rank_upload_nodes(self.config, self.consortium_id, self.state.round.number, member)
+        return select_nodes(self.config, parameters, (), ranking, parameters.code.shard_count)
+
+    def select_pulling_node(self, pull):
+        """Return the honest node for the PullModelShard `pull`: the shard's holder, if it has such a one."""
+        model, index, honest = pull.table.attested.manifest.model, pull.shard_index, self.list_honest_nodes()
+        holders = (model and self.list_holders(model.blob)) or self.plan_holders(MODEL_MEMBER)
+        return next(
+            (item for item in holders[index : index + 1] if item in honest), honest[index % len(honest)]
+        )
 
     def is_own_node(self, node_id):
         return self.config.node_owners[node_id].name == self.name

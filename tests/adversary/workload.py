@@ -8,7 +8,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.governance import MAX_CHANGE_COUNT, AddAuditor, SetAggregators, SetWeight
+from fedvault.formats.governance import (
+    MAX_CHANGE_COUNT,
+    AddAuditor,
+    ReplaceAggregators,
+    SetAggregators,
+    SetLinkRate,
+    SetWeight,
+)
 from fedvault.governance.proposals import approve_proposal, submit_proposal
 from fedvault.home.identity import create_auditor_home
 from fedvault.runtime.tasks import start_tasks
@@ -21,6 +28,7 @@ ROUND_PAUSE_SECONDS = 1.0
 POLL_SECONDS = 0.3
 # A limit in rounds holds on a slow machine too.
 MAX_ROUNDS_PER_RECORD = 10
+LIAR_LINK_MBIT = 100_000
 
 
 class Workload:
@@ -119,17 +127,28 @@ class Workload:
         self._checker.fetch_blocks()
 
     def add_auditor(self, name):
-        """The proposal also sets weights, so it exceeds a block's budget for background records."""
+        """The proposal also sets weights, so it exceeds a block's budget for background records.
+
+        Its link rate makes the liar active in every partition, from the middle of a round.
+        """
         home = self._cluster.directory / "auditors" / name
         auditor = create_auditor_home(home, name)
         shutil.copy(self._cluster.genesis_path, home)
         member = self._view.config.members_by_name[self._members[0]]
         self._execute_proposal(
-            AddAuditor(auditor), *[SetWeight(member.name, member.weight)] * (MAX_CHANGE_COUNT - 8)
+            AddAuditor(auditor),
+            SetLinkRate(self._view.name, LIAR_LINK_MBIT),
+            *[SetWeight(member.name, member.weight)] * (MAX_CHANGE_COUNT - 8),
         )
 
     def remove_aggregator(self):
-        self._execute_proposal(SetAggregators(removed=(self._view.name,)))
+        if self._view.config.members_aggregate:
+            self._execute_proposal(ReplaceAggregators(tuple(self._members)))
+        else:
+            self._execute_proposal(SetAggregators(removed=(self._view.name,)))
 
     def restore_aggregator(self):
-        self._execute_proposal(SetAggregators(added=(self._view.name,)))
+        if self._view.genesis.config.members_aggregate:
+            self._execute_proposal(ReplaceAggregators(None))
+        else:
+            self._execute_proposal(SetAggregators(added=(self._view.name,)))

@@ -1,0 +1,59 @@
+"""Plausible changes of roles, link rates and aggregators, and the proposals that carry changes."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedvault.errors import FedvaultError
+from fedvault.formats import governance
+from fedvault.formats.config import DEFAULT_LINK_MBIT, MAX_AGGREGATOR_MACHINES, MEMBER_ROLES
+from fedvault.governance.consequences import add_accepted_risks
+from fedvault.governance.proposals import add_threshold_changes
+from fedvault.ledger.config_rules import list_endpoints
+from tests.adversary.mutation import UNSIGNED
+
+# Below 0.5, so a sweep does not spend time on it.
+COMPLETED_PROPOSAL_FRACTION = 0.45
+
+
+class ChangeTemplates:
+    """More `Templates`. A change applies to the config in force."""
+
+    def __init__(self, view, mutator):
+        self._view, self._mutator = view, mutator
+        self._generator, self._choice = mutator.generator, mutator.generator.choice
+
+    def _select_member(self):
+        """`sample` is not enumerated: a sweep would only repeat each change for every member."""
+        return self._generator.sample(self._view.config.members, 1)[0]
+
+    def create_proposal(self) -> governance.ProposalRecord:
+        """Some proposals get the thresholds and the accepted risks that the command would add."""
+        head, nonce = self._view.ledger.head, self._generator.randbytes(32)
+        proposal = self._mutator.build_struct(
+            governance.Proposal, nonce=nonce, expiry_round=head.state.round.number + 2
+        )
+        if self._generator.random() < COMPLETED_PROPOSAL_FRACTION:
+            with suppress(FedvaultError):
+                changes = add_threshold_changes(head.config, proposal.changes)
+                changes = add_accepted_risks(head.config, head.round_config, changes, accepts_risks=True)
+                proposal = replace(proposal, changes=tuple(changes))
+        return governance.ProposalRecord(proposal, UNSIGNED)
+
+    def create_role_change(self) -> governance.SetRoles:
+        member, role = self._select_member(), self._choice(MEMBER_ROLES)
+        return governance.SetRoles(member.name, **{"removed" if role in member.roles else "added": (role,)})
+
+    def create_link_rate_change(self) -> governance.SetLinkRate:
+        return governance.SetLinkRate(self._select_member().name, self._choice((DEFAULT_LINK_MBIT, 1, 2**40)))
+
+    def create_machine_change(self) -> governance.SetAggregatorMachines:
+        member = self._select_member()
+        used = {endpoint.address for _, endpoint in list_endpoints(member)}
+        unused = [address for address in self._mutator.addresses if address not in used]
+        added = unused[: self._choice((1, 0, MAX_AGGREGATOR_MACHINES - 1))]
+        return governance.SetAggregatorMachines(member.name, 1, tuple(added))
+
+    def create_aggregator_replacement(self) -> governance.ReplaceAggregators:
+        names = tuple(name for name, member in self._view.config.active_members.items() if member.aggregator)
+        return governance.ReplaceAggregators(self._choice((None, names, names[1:], (self._view.name,))))
