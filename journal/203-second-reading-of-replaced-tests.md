@@ -1,6 +1,6 @@
 # A second reading of the replaced tests
 
-A model that had written none of the changes read every modified and deleted test from `aa20d69` to `85d34b4`, and compared each
+A model that had written none of the changes read every modified and deleted test from `aa20d69` to `8a7b3fd`, and compared each
 with its replacement. Entries [167](167-sweep-of-held-records.md), [193](193-tests-of-the-replaced-aggregator.md) and
 [194](194-tests-of-removed-transfer-mechanisms.md) have the authors' lists. Tests that are not below were at least as strict.
 
@@ -30,12 +30,13 @@ factors are now multiplied.
 | The test of an announced update's stalling holders no longer paused the third aggregator | A second case |
 | An upload could send 2 to 7 shards at a time, instead of exactly the product's constant | The constant, which went from 5 to 6 |
 | The distributed benchmark no longer set a member's region | It does |
+| The lying member's runs raised the share of repair from 8% to 200%, although they check its timeout | The product's share. All six tests passed in one run, in 323 s together |
 
 ## Weaker, and open
 
 | Subject | Before | Now |
 | --- | --- | --- |
-| The hedge, with 12 of 14 uploads done at 2 s | 2.9 s | 4.5 s |
+| The hedge, with 12 of 14 uploads done at 2 s | 2.9 s | 4.0 s |
 | A new client's 1 MB model, if every mirror or relay is silent | One hedge, at 5.5 s by the old constants | Two hedges, and 7.1 s on the virtual clock |
 
 ## Changed by design, and accepted
@@ -49,3 +50,4 @@ factors are now multiplied.
 | Only the sweep must find the planted bugs, and the random run continues until it has its coverage | The sweep gets one cycle instead of eight. The checks of the product are the same |
 | Seven short timeouts start at the stage that must time out | The errors are the same, and `test_quorum_loss.py` keeps undeferred timeouts |
 | The test of a full store closes its round itself, instead of at a deadline of 3 s | Validators do not read the nodes' capacity, and another test covers the deadline |
+| The lying member's runs raise the share of audits, and the history checker reads all nodes at once | These reads inspect the store. So no such test bounds an auditor's sequential reads under continuous rounds, which pacing made much slower |

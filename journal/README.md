@@ -243,5 +243,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |
 | [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
 | [199 Review of the partitioned round](199-review-of-the-partitioned-round.md) | Seven faults were fixed, of which two halted rounds. A rollback after a decision can reveal an update. | Holds |
-| [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Holds |
-| [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Nine weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
+| [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
+| [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |

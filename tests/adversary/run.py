@@ -32,7 +32,7 @@ SETTINGS = {
     "rounds": {"deadline_seconds": 2.5, "key_rotation_rounds": 4},
 }
 # Rounds never stop, so with the product's shares each read of a shard by the checks would take 2 s.
-PACING_SHARES = {"audit": 100.0, "repair": 2.0}
+PACING_SHARES = {"audit": 100.0}
 SPARE_SECRET_COUNT = 2
 ROUNDS_PER_CYCLE = 12
 OUTCOMES = ("accepted", "refused", "unavailable", "committed")
