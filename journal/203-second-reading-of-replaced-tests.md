@@ -23,7 +23,7 @@ factors are now multiplied.
 
 | Weakened | Restored |
 | --- | --- |
-| A standby took over after 0.5 s. The replacement allowed 60 s, and its machines were down from the start | `test_standbys_replace_a_stopped_machine_within_half_a_second`, which adds 0.02 s for its polls |
+| A standby took over after 0.5 s. The replacement allowed 60 s, and its machines were down from the start | `test_standbys_replace_a_stopped_machine_within_half_a_second`, which adds 0.02 s for its polls. Its first version allowed no delay for a machine that never reported. Standbys then got a delay of 0.4 s, so that case has the old limit too |
 | An aggregator that had finished was not replaced after that timeout. The replacement ended sooner | `test_machine_that_has_attested_is_not_replaced_after_half_a_second` |
 | A paused worker left an aggregator that answers and computes nothing, and later rejoins. The replacement pauses the whole process | Two more cases of `test_paused_aggregator_delays_no_model_and_rejoins` |
 | Four cluster tests of aggregators went from updates of 8.4 MB to 0.9 MB | 8.5 MB |
