@@ -252,8 +252,10 @@ class _Submission:
 
         def announce_shard(node_id: int, index: int) -> None:
             # The aggregators read the shard from the node's memory while the others are still being sent.
-            holders[index] = node_id
-            announcement = encode(requests.AnnounceUpdate(statement, tuple(holders)))
+            is_first, holders[index] = set(holders) == {None}, node_id
+            announcement = encode(
+                requests.AnnounceUpdate(statement, tuple(holders), table if is_first else b"")
+            )
             for endpoint in active_aggregators:
                 session.pool.notify(endpoint, announcement)
 

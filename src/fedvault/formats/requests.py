@@ -263,7 +263,9 @@ class AnnounceUpdate(Struct, frozen=True, tag="announce_update"):
     """From the sender to an aggregator, without a reply: the nodes to which it has sent shards so far.
 
     It is a hint to start reading. The update counts only if the ledger certifies this very statement.
+    The first announcement has the blob's hash `table`, which saves the aggregator a round trip.
     """
 
     statement: Statement
     holders: Annotated[tuple[Unsigned | None, ...], Meta(max_length=64)]
+    table: bytes = b""

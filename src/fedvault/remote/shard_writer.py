@@ -20,6 +20,7 @@ from fedvault.transfers.scheduler import Job, Source
 MAX_ADDED_SHARE = 0.15
 # Faster links are preferred among this many ranked nodes for each shard, which bounds their disk use.
 CANDIDATES_PER_SHARD = 2
+NEAREST_FIRST_COUNT = 4
 # With this many silent nodes and no receipt, later uploads avoid the whole region.
 MIN_SILENT_NODES = 2
 
@@ -97,8 +98,10 @@ class Upload:
     ) -> int:
         """Return the node of `node_ids` that gets the next shard."""
         if self.uses_own_link:
-            # A distant node that started last would finish alone on an idle link (journal/38).
-            return max(
+            # The nearest nodes give the aggregators something to read early. A distant node that started
+            # last would finish alone on an idle link (journal/38).
+            select = min if shard_index < NEAREST_FIRST_COUNT else max
+            return select(
                 node_ids, key=lambda item: self.transfers.pool.get_round_trip(config.nodes[item].endpoint)
             )
         # Several aggregators ask at once, and a node would pull one shard for each index that they name.

@@ -22,6 +22,7 @@ INITIAL_WINDOW_BYTES = 12 * 10**6
 LATE_FACTOR = 2.0
 # This many last transfers of a priority are late sooner, because their duplicates displace little.
 TAIL_TRANSFER_COUNT = 3
+BUSY_SLACK_FACTOR = 2.0
 # While no transfer completes, the own link may be the cause, and a duplicate would make that worse.
 STALL_FACTOR = 3.0
 INITIAL_STALL_SECONDS = 3.0
@@ -158,7 +159,9 @@ class Scheduler:
         if self._last_completion_time <= transfer.start_time:
             return transfer.start_time + STALL_FACTOR * (seconds + self._slack_seconds)
         return transfer.start_time + (
-            max(seconds, self._slack_seconds) if is_tail else seconds + self._slack_seconds
+            max(seconds, self._slack_seconds)
+            if is_tail
+            else seconds + BUSY_SLACK_FACTOR * self._slack_seconds
         )
 
     def _iterate_deadlines(self) -> Iterator[tuple[float, Job, Source]]:

@@ -1,6 +1,7 @@
 """The reads of a round's updates."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 from fedvault.aggregation.measurements import combine_measurements
@@ -12,8 +13,8 @@ from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.forwarding import ForwardingReader
 from fedvault.services.aggregator.workspace import Workspace
 from fedvault.shards.cipher import BlobCipher
-from fedvault.shards.errors import InvalidBlobError
-from fedvault.shards.hashes import VerifiedShard
+from fedvault.shards.errors import InvalidBlobError, ShardHashError
+from fedvault.shards.hashes import VerifiedShard, verify_table
 
 
 class InputReader:
@@ -32,6 +33,11 @@ class InputReader:
             is_uploading,
         )
         self._context.downloads.request_poll()
+
+    def offer_table(self, statement: Statement, table: bytes) -> None:
+        if table and (source := self._sources[statement]).table is None:
+            with suppress(ShardHashError):
+                source.table = verify_table(self._context.home.genesis.consortium_id, statement.blob, table)
 
     def set_priority(self, job: ReadInput) -> None:
         if reader := self._readers.get(job):

@@ -76,6 +76,7 @@ class RoundRunner:
         check_statement(view.genesis, view.round, view.round_config, statement)
         if self.coordinator.inputs.add_announced(statement):
             self._inputs.set_holders(statement, announcement.holders, is_uploading=True)
+            self._inputs.offer_table(statement, announcement.table)
             self._is_changed.set()
 
     def list_published_slices(self) -> dict[int, ModelSlice]:
