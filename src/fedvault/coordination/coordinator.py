@@ -42,8 +42,6 @@ from fedvault.ledger.executor import ChainHead
 RESEND_SECONDS = 1.0
 # An attestation is overdue this long after twice the time that this machine needed for its own.
 ATTESTATION_SLACK_SECONDS = 0.5
-# With final inputs, a standby's reads would slow the active machines that finish up to this much later.
-STANDBY_DELAY_SECONDS = 0.4
 # A closed round's partition is stalled this long, plus the model's transfer time, after its first agreement.
 STALL_SECONDS, STALL_BYTES_PER_SECOND = 2.0, 12_500_000
 
@@ -67,7 +65,6 @@ class Coordinator:
         self._decision_digest = b""
         self._decision_time: float | None = None
         self._last_result_time = 0.0
-        self._measured_time: float | None = None
         self._summed: dict[range, tuple[Statement, ...]] = {}
         self._rows: dict[tuple[bytes, range], bytes] = {}
         self._overdue: set[range] = set()
@@ -190,18 +187,9 @@ class Coordinator:
             return True
         return tally.rows is None and (tally.measurements is None or partition.slices in self._overdue)
 
-    def _may_read_as_standby(self, now: float) -> bool:
-        view = self.view
-        if not view.is_final:
-            return True
-        if self._measured_time is None and not self.inputs.has_first_reads:
-            self._measured_time = now
-        return self._measured_time is not None and now >= self._measured_time + STANDBY_DELAY_SECONDS
-
     def _list_read_jobs(self, now: float) -> Iterator[jobs.Job]:
         view, members = self.view, self._list_needed_members()
         yield from (jobs.LocateInput(member) for member in members if not self.inputs.is_certified(member))
-        is_standby_due = self._may_read_as_standby(now)
         demands = [
             Demand(
                 item.slices,
@@ -209,7 +197,7 @@ class Coordinator:
                 self.board.get_tally(item).disputed_inputs if view.is_closed else (),
             )
             for item in view.own_partitions
-            if self._needs_measurements(item) and (is_standby_due or view.get_standby_rank(item) is None)
+            if self._needs_measurements(item)
         ]
         yield from self.inputs.select_reads(demands, set(members), not view.is_closed, now)
 

@@ -67,8 +67,6 @@ class InputTable:
         self._slice_bytes = slice_bytes
         self._inputs: dict[str, _Input] = {}
         self._running: set[tuple[str, range]] = set()
-        # Whether the last selection had a first attempt for an active partition.
-        self.has_first_reads = False
 
     def is_certified(self, member: str) -> bool:
         return member in self._inputs and self._inputs[member].is_certified
@@ -163,10 +161,6 @@ class InputTable:
                 for demand in demands:
                     if (priority := self._get_priority(demand, member, now)) is not None:
                         due.append(((member, demand.slices), item, item.reads[demand.slices], priority))
-        self.has_first_reads = any(
-            priority < FIRST_STANDBY_PRIORITY and read.first_failure_time is None
-            for *_, read, priority in due
-        )
         running, self._running = self._running, set()
         due.sort(key=lambda entry: (entry[0] not in running, entry[2].next_time))
         reading_bytes: Counter[int] = Counter()

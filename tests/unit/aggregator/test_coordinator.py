@@ -108,14 +108,16 @@ def test_only_as_many_standbys_compute_as_machines_are_down(current, down_count)
 
 
 @pytest.mark.parametrize("stopped_indexes", [[0], [2], [0, 1]], ids=str)
-@pytest.mark.parametrize("has_reported", [False, True])
-def test_standbys_replace_a_stopped_machine_within_half_a_second(current, stopped_indexes, has_reported):
+@pytest.mark.parametrize(("has_reported", "max_delay_seconds"), [(False, 0.0), (True, 0.5)])
+def test_standbys_replace_a_stopped_machine_within_half_a_second(
+    current, stopped_indexes, has_reported, max_delay_seconds
+):
     if has_reported:
         current.run(1)
     for index in stopped_indexes:
         del current.coordinators[current.committee[index]]
     current.close()
-    assert current.run(0.52, step_seconds=0.002)
+    assert current.run(max_delay_seconds + 0.02, step_seconds=0.002)
 
 
 def test_machine_that_has_attested_is_not_replaced_after_half_a_second(current):
