@@ -48,11 +48,13 @@ def _replace_in_partitions(report, **changes):
 def attest_wrong_model():
     """Flip a bit in every slice, and attest and serve the result. Sign no other model's manifest."""
 
-    @wrap_method(Workspace, "encode_slice")
-    def encode_slice(original, workspace, cipher, index, elements):
-        elements = elements.copy()
-        elements.view("<u4")[-1] ^= 1
-        return original(workspace, cipher, index, elements)
+    @wrap_method(Workspace, "compute_slice")
+    def compute_slice(original, workspace, cipher, write_elements, index):
+        def write_wrong_elements(index, output):
+            write_elements(index, output)
+            output.view("<u4")[-1] ^= 1
+
+        return original(workspace, cipher, write_wrong_elements, index)
 
     @wrap_method(RoundRunner, "run_job")
     def run_job(original, runner, job):
