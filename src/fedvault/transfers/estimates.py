@@ -63,7 +63,10 @@ class LinkEstimates:
         if self._interval_seconds >= RATE_INTERVAL_SECONDS:
             self._rates.append(self._interval_bytes / self._interval_seconds)
             self.byte_rate = max(self._rates)
-            self._interval_seconds, self._interval_bytes = 0.0, 0
+            self.restart_interval()
+
+    def restart_interval(self) -> None:
+        self._interval_seconds, self._interval_bytes = 0.0, 0
 
     def record_failure(self, peer: Endpoint, now: float) -> None:
         self._failure_times[peer] = now

@@ -216,6 +216,8 @@ class Scheduler:
             if now >= deadline:
                 job.running[source].is_late = True
                 self._release_window(job, source)
+                # The wait for a stalled peer says nothing about the own link's rate.
+                self.estimates.restart_interval()
         decisions = Decisions(
             [], [job for job in self._jobs if len(job.completed) >= job.required_count], 0.0
         )

@@ -95,12 +95,13 @@ def test_retry_avoids_the_nodes_that_refused():
     assert run_in_virtual_time(upload_twice())[0].keys().isdisjoint(refusing)
 
 
-def test_few_shards_are_sent_at_a_time_and_the_most_distant_first():
+def test_few_shards_are_sent_at_a_time_the_nearest_four_and_then_the_most_distant():
     uploader = Uploader()
     start_times, _ = run_in_virtual_time(
         uploader.upload_blob(create_transfer(seconds=0.3), length=60 * 10**6)
     )
-    assert list(start_times) == sorted(uploader.select_holders(), reverse=True)
+    by_distance = sorted(uploader.select_holders())
+    assert list(start_times) == [*by_distance[:4], *reversed(by_distance[4:])]
     assert max(Counter(start_times.values()).values()) == MIN_TRANSFER_COUNT <= 7
 
 
