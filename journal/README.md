@@ -68,15 +68,19 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 
 | Entry | Decision or result | Status |
 | --- | --- | --- |
-| [03 Aggregator](03-aggregator.md) | Workers share payloads through memory, and each owns the sums of one range. | Revised by [136](136-invalid-receipts-and-false-reports.md) (reports of unreadable inputs) |
-| [05 Standby aggregators](05-standby-aggregators.md) | A standby does all the work, but yields while every active aggregator is busy. | Revised by [08](08-paused-aggregator.md) |
-| [08 Paused aggregator](08-paused-aggregator.md) | A standby replaces an aggregator whose busy reports stop without an idle report. | Holds |
+| [03 Aggregator](03-aggregator.md) | Workers share payloads through memory, and each owns the sums of one range. | Superseded by [176](176-round-state-machine.md) |
+| [05 Standby aggregators](05-standby-aggregators.md) | A standby does all the work, but yields while every active aggregator is busy. | Superseded by [176](176-round-state-machine.md) |
+| [08 Paused aggregator](08-paused-aggregator.md) | A standby replaces an aggregator whose busy reports stop without an idle report. | Superseded by [176](176-round-state-machine.md) |
 | [40 Segmented arithmetic](40-segmented-arithmetic.md) | Norms per segment and int64 sums give equal bits for any division into ranges. | Holds |
 | [42 Scaled update](42-scaled-update.md) | `clipped_mean` stays the default. Governance handles a member that negates its update. | Holds |
 | [88 Scaled update at 10 members](88-scaled-update-at-ten-members.md) | A negated update still misses the 5% target; the docs state that limit. | Holds |
-| [44 Splitting an aggregator](44-splitting-an-aggregator.md) | An aggregator stays on one machine. Splitting gains only in bursts and very large rounds. | Holds |
-| [45 Threads and chunk size](45-threads-and-chunk-size.md) | Workers are processes, and chunks have at most 256 KiB. | Holds |
-| [75 Stale attestation](75-stale-attestation.md) | The step that handles a new head cancels the outdated publication. | Holds |
+| [44 Splitting an aggregator](44-splitting-an-aggregator.md) | An aggregator stays on one machine. Splitting gains only in bursts and very large rounds. | Superseded by [174](174-slices.md) |
+| [45 Threads and chunk size](45-threads-and-chunk-size.md) | Workers are processes, and chunks have at most 256 KiB. | Revised by [179](179-aggregator-threads.md) |
+| [75 Stale attestation](75-stale-attestation.md) | The step that handles a new head cancels the outdated publication. | Superseded by [176](176-round-state-machine.md) |
+| [174 Slices](174-slices.md) | A payload is hashed, encrypted and coded in about 80 slices, and the fingerprint covers their hashes. | Holds |
+| [175 Committees](175-committees.md) | Committees are consecutive aggregators of a ring, and the first one signs for the round. | Holds |
+| [176 Round state machine](176-round-state-machine.md) | A pure coordinator lists the jobs that must run. Standbys read at a lower priority, without heartbeats. | Holds |
+| [179 Aggregator threads](179-aggregator-threads.md) | An aggregator machine is one process with two threads, and keeps its freed memory. | Holds |
 | [192 Faults of the partitioned round](192-faults-of-the-partitioned-round.md) | A standby's complete tally only postpones its work. Seven smaller faults were fixed. | Revised by [199](199-review-of-the-partitioned-round.md) (start of the timeout) |
 
 ## Transport
@@ -99,14 +103,16 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | Entry | Decision or result | Status |
 | --- | --- | --- |
 | [06 Overlapping phases](06-burst-round.md) | Aggregators read an announced update before it is certified. | Revised by [08](08-paused-aggregator.md), [14](14-bursts-on-the-ledger.md), [44](44-splitting-an-aggregator.md), [47](47-lagging-servers-after-a-rotation.md) (its guesses) |
-| [07 Hedging](07-hedging.md) | A transfer is duplicated when it is late relative to the others of its blob. | Revised by [37](37-silent-region.md) |
+| [07 Hedging](07-hedging.md) | A transfer is duplicated when it is late relative to the others of its blob. | Superseded by [177](177-transfer-scheduler.md) |
 | [76 Refusals and stalls](76-refusals-and-stalls.md) | A refusal marks a node as suspect, and the subtraction of an uncertified update has a timeout. | Holds |
-| [81 Sharing a link](81-sharing-a-link.md) | An aggregator limits its reads in flight, and the signers share the model's upload. | Revised by [36](36-model-mirrors.md) (relays), [38](38-uploads-between-hosts.md) (host avoidance), [151](151-one-code-path.md) (no loopback case) |
-| [36 Model mirrors](36-model-mirrors.md) | The storage nodes of a region mirror the certified model in pieces. | Holds |
-| [37 Silent region](37-silent-region.md) | Replacement uploads go to regions that have answered, and a silent region is avoided for 30 s. | Holds |
-| [38 Uploads between hosts](38-uploads-between-hosts.md) | A client sends five shards at a time, and avoids the active aggregators' hosts. | Holds |
+| [81 Sharing a link](81-sharing-a-link.md) | An aggregator limits its reads in flight, and the signers share the model's upload. | Superseded by [177](177-transfer-scheduler.md) |
+| [36 Model mirrors](36-model-mirrors.md) | The storage nodes of a region mirror the certified model in pieces. | Superseded by [178](178-model-distribution.md) |
+| [37 Silent region](37-silent-region.md) | Replacement uploads go to regions that have answered, and a silent region is avoided for 30 s. | Revised by [177](177-transfer-scheduler.md) |
+| [38 Uploads between hosts](38-uploads-between-hosts.md) | A client sends five shards at a time, and avoids the active aggregators' hosts. | Revised by [177](177-transfer-scheduler.md) |
 | [136 Invalid receipts and false reports](136-invalid-receipts-and-false-reports.md) | A sender follows heads while its record is pending, and reads after a report back off. | Holds |
 | [151 One code path](151-one-code-path.md) | No transfer decision depends on whether an address is loopback. | Holds |
+| [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Holds |
+| [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Holds |
 | [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
 
 ## Storage and disks
