@@ -46,8 +46,9 @@ Rounds 2 to 4 have the same arrivals in every row. These are single runs, and eq
 | The median member has every slice; the last | 1.43; 1.70 |
 
 Arrivals that bunch up exceed the aggregators' links. In round 4 the last ten updates start within 1.7 s, and need 2.9 s of each link, so even a
-reader without any latency would finish 0.53 s after the last `saved`. Ours finishes 0.85 s after that reader, because a holder serves a shard only once it
-has all of it. Serving a shard while it arrives should save about 0.3 s of that; it is not built.
+reader without any latency would finish 0.53 s after the last `saved`. Ours finishes 0.85 s after that reader. By the trace, the links are full
+about 0.35 s after the first of those calls and carry 117 MB/s instead of 123, and the last transfers add about 0.2 s. A holder serves a shard once it has
+all of it, before its write to the disk. Serving a part of a shard could shorten only the first 0.35 s, so it is not built.
 
 ## Uneven links
 
