@@ -149,6 +149,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Holds |
 | [166 Review of the repair rules](166-review-of-repair-rules.md) | Five faults were fixed. A member may take more moves of a blob while no other has a slot. | Holds |
 | [195 Shares for background work](195-shares-for-background-work.md) | While a round is active, repair, audits and maintenance each get a share of a node's rate. | Holds |
+| [211 Repair reserve and pushed updates](211-repair-reserve-and-pushed-updates.md) | The repair reserve grows as spare nodes get fewer. Senders that push are a reverted commit. | Holds |
 
 ## Audit
 

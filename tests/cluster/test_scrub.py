@@ -140,3 +140,4 @@ def test_full_store_refuses_updates_but_finishes_rounds_and_repairs(create_clust
     lost = locate_shards(cluster, 1)[0]
     set_node_states(cluster, [lost], "lost")
     wait_until(lambda: lost not in locate_shards(cluster, 1), interval=0.2)
+    wait_for_full_redundancy(cluster)

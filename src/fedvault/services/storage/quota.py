@@ -18,6 +18,18 @@ DATABASE_RESERVE_BYTES = 16 * 2**20
 UNKNOWN_FREE_BYTES = 2**50
 
 
+def compute_reserve_fraction(node_count: int, shard_count: int) -> float:
+    """Return the fraction of each node's capacity that holds one lost node's shards in any order of repair.
+
+    A shard can move only to the `spare_count` nodes that lack its blob. It suffices that their reserves
+    together hold a whole node's shards, or that each of them can hold a shard of every blob (journal/211).
+    """
+    spare_count = node_count - shard_count
+    if spare_count <= 0:
+        return REPAIR_RESERVE_FRACTION
+    return max(REPAIR_RESERVE_FRACTION, min(1 / (spare_count + 1), spare_count / node_count))
+
+
 class DiskQuota:
     """A shard counts as used from the moment that it is admitted."""
 
@@ -41,11 +53,20 @@ class DiskQuota:
             free_bytes = min(free_bytes, capacity - used_bytes)
         return used_bytes, max(free_bytes, 0)
 
+    def _get_reserve_fraction(self) -> float:
+        """Inactive nodes may also count, so that a loss never releases to updates what its repair needs."""
+        config = self._replica.config
+        active_count = sum(node.state == "active" for node in config.nodes.values())
+        return max(
+            compute_reserve_fraction(node_count, config.storage.code.shard_count)
+            for node_count in range(active_count, len(config.nodes) + 1)
+        )
+
     def has_capacity(self, size: int, purpose: Purpose) -> bool:
         used_bytes, free_bytes = self.get_usage()
         reserve = 0.0 if purpose == "model" else MODEL_RESERVE_SHARDS * self.max_file_bytes
         if purpose == "update":
-            reserve += REPAIR_RESERVE_FRACTION * (used_bytes + free_bytes)
+            reserve += self._get_reserve_fraction() * (used_bytes + free_bytes)
         return size + reserve <= free_bytes
 
     async def purge_trash(self, min_age_seconds: float) -> None:
