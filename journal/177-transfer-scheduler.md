@@ -13,7 +13,8 @@ stops counting, and another source is asked. Reads, uploads, slices of the model
 ## Tuning
 
 40 separate machines with 4 cores, 1 Gbit/s, six regions and realistic traffic. Each row is one new consortium, with a trace of every transfer.
-Rounds 2 to 4 have the same arrivals in every row. These are single runs, and equal code differed by up to 1 s.
+Rounds 2 to 4 have the same arrivals in every row. These are single runs, and equal code differed by up to 1 s. The storage nodes' pacing then
+held back most of the auditor's one read a second, so that part of the traffic was lighter than intended.
 
 | Change, added to the row above | Close-to-model in rounds 2, 3, 4, s | Burst, s (cold; warm) |
 | --- | --- | --- |

@@ -1,1 +1,1 @@
-"""The aggregator: one coordinating process, and worker processes that share its buffers."""
+"""The aggregator: the process that drives `coordination` on one machine."""
