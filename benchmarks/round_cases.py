@@ -7,6 +7,8 @@ A CASE is a name or a shell pattern, such as 'kill-*@close':
     kill-aggregator, pause-aggregator   every process on the host of the first aggregator's machine 0
     kill-2-aggregators                  every aggregator process of the first two aggregators
     cut-region                          the first aggregator's region loses its route to the others
+    stall-holder                        a member's nodes store updates, but serve and relay nothing
+  stall-sender   that member's nodes stall, and the last sender announces them as all of its holders
   audit     20 audit reads a second
   repair    the repair of the 8 nodes of a region that hurt most
   start     the first round after every server and member has restarted
@@ -25,10 +27,12 @@ from collections import defaultdict
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from fnmatch import fnmatch
+from functools import partial
 from pathlib import Path
 from statistics import median
 
 from benchmarks.repair import Operator, run_repairing_round
+from benchmarks.stalling import create_stalling_group, stall_holder
 from fedvault.errors import FedvaultError
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.figures import summarize_times
@@ -38,6 +42,7 @@ from fedvault.local_cluster.bench.traffic import Traffic
 from fedvault.local_cluster.creation import create_default_settings
 from fedvault.local_cluster.directory import AUDITOR_NAME
 from fedvault.local_cluster.emulation.profile import load_profile
+from tests.support.faulty_servers import FAULT_MESSAGE, spawn_faulty
 
 FAULT_NAMES = (
     "kill-member",
@@ -46,10 +51,12 @@ FAULT_NAMES = (
     "pause-aggregator",
     "kill-2-aggregators",
     "cut-region",
+    "stall-holder",
 )
 SAVED_FRACTIONS = {"peak": 0.75, "close": 1.0}
 CASES = [
     *(f"{name}@{moment}" for name in FAULT_NAMES for moment in SAVED_FRACTIONS),
+    "stall-sender",
     "audit",
     "repair",
     "start",
@@ -61,12 +68,17 @@ POLL_SECONDS = 0.005
 
 @dataclass(frozen=True)
 class Fault:
-    """A signal to the servers in `process_names`, or a partition of `hosts`. `members` lose their clients."""
+    """A signal to the servers in `process_names`, or a partition of `hosts`. `members` lose their clients.
+
+    The nodes of `stalling_member` stall, and `stalling_sender` announces them as its holders.
+    """
 
     members: frozenset[str] = frozenset()
     process_names: tuple[str, ...] = ()
     signal_number: int = signal.SIGKILL
     hosts: frozenset[str] = frozenset()
+    stalling_member: str = ""
+    stalling_sender: str = ""
 
 
 def plan_faults(benchmark):
@@ -85,6 +97,7 @@ def plan_faults(benchmark):
     faults["kill-2-aggregators"] = Fault(process_names=tuple(name for item in machines for name in item))
     hosts = {host for host, link in topology.links.items() if link.region == first.region} - {AUDITOR_NAME}
     faults["cut-region"] = Fault(members & hosts, hosts=frozenset(hosts))
+    faults["stall-holder"] = Fault(stalling_member=member)
     return faults
 
 
@@ -103,6 +116,7 @@ class CaseRunner:
         self._benchmark, self._cluster, self._arguments = benchmark, benchmark.cluster, arguments
         self._faults = plan_faults(benchmark)
         self._names = list(benchmark.genesis.config.trainers)
+        self._trigger_path = self._cluster.directory / "stall"
         # Round 1 has plain traffic, so the first healthy round would be the only one with cold auditors.
         self.select_arrivals(0)
         self._warm_up()
@@ -125,6 +139,28 @@ class CaseRunner:
         self._benchmark.run_round(0.0)
         time.sleep(SETTLE_SECONDS)
 
+    def _find_last_sender(self):
+        benchmark = self._benchmark
+        schedules = benchmark.traffic.draw_schedules(len(self._names), 1.0, benchmark.next_round)
+        return max(zip((item.submit_seconds for item in schedules), self._names, strict=True))[1]
+
+    def _run_stall(self, fault, saved_fraction):
+        """The restarted nodes and members are correct again once the trigger file is deleted."""
+        cluster = self._cluster
+        nodes = self._benchmark.genesis.config.members_by_name[fault.stalling_member].storage_nodes
+        names, node_ids = [node.name for node in nodes], [node.node_id for node in nodes]
+
+        def count_stalls():
+            return sum(cluster.get_log_path(name).read_text().count(FAULT_MESSAGE) for name in names)
+
+        control.stop_processes(cluster, names)
+        spawn_faulty(cluster, stall_holder, names, [self._trigger_path])
+        control.start_processes(cluster, timeout=self._arguments.timeout)
+        self._benchmark.start_members(partial(create_stalling_group, self._trigger_path, node_ids))
+        self._warm_up()
+        previous_count = count_stalls()
+        return self._run_fault(fault, saved_fraction), {"stalls": count_stalls() - previous_count}
+
     def _run_fault(self, fault, saved_fraction):
         benchmark, timeout = self._benchmark, self._arguments.timeout
 
@@ -140,6 +176,9 @@ class CaseRunner:
             with ExitStack() as stack:
                 stack.callback(control.signal_processes, self._cluster, fault.process_names, signal.SIGCONT)
                 control.signal_processes(self._cluster, fault.process_names, fault.signal_number)
+                if fault.stalling_member:
+                    self._trigger_path.write_text(fault.stalling_sender)
+                    stack.callback(self._trigger_path.unlink)
                 if fault.hosts:
                     stack.enter_context(benchmark.network.partition_hosts(fault.hosts))
                 # A client is only paused, so that its copy of the model is checked afterwards.
@@ -158,6 +197,11 @@ class CaseRunner:
         """Return the round's times by name, and counts that show the progress of its other load."""
         benchmark, arguments, counts = self._benchmark, self._arguments, {}
         fault_name, _, moment = case.partition("@")
+        if case == "stall-sender":
+            fault = replace(self._faults["stall-holder"], stalling_sender=self._find_last_sender())
+            return self._run_stall(fault, 0.0)
+        if fault_name == "stall-holder":
+            return self._run_stall(self._faults[fault_name], SAVED_FRACTIONS[moment])
         if moment:
             return self._run_fault(self._faults[fault_name], SAVED_FRACTIONS[moment]), counts
         if case == "repair":

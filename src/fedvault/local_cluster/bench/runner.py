@@ -75,7 +75,9 @@ class Benchmark:
         self.start_members()
         self._auditors.receive_results()
 
-    def start_members(self) -> None:
+    def start_members(
+        self, create_group: Callable[[Sequence[MemberLocation], float], MemberGroup] = MemberGroup
+    ) -> None:
         """Start new client processes for the trainers, in place of any earlier ones."""
         self._member_stack.close()
         self._members = WorkerGroup(self._member_stack)
@@ -89,7 +91,7 @@ class Benchmark:
             for index, name in enumerate(self._names)
         ]
         for group in _split_by_process(locations):
-            self._members.start_worker(partial(MemberGroup, group, self._timeout))
+            self._members.start_worker(partial(create_group, group, self._timeout))
         self._members.receive_results()
         self._check_members()
 
