@@ -1,4 +1,4 @@
-"""How long a storage node's background work waits for a round (journal/195)."""
+"""How long a storage node's background work waits for a round (journal/195, journal/206)."""
 
 import math
 from typing import Literal, TypeAlias
@@ -7,7 +7,9 @@ from typing import Literal, TypeAlias
 WorkClass: TypeAlias = Literal["repair", "audit", "maintenance"]
 
 # The part of the node's rate that each class gets while a round is active.
-SHARES: dict[WorkClass, float] = {"repair": 0.08, "audit": 0.02, "maintenance": 0.02}
+SHARES: dict[WorkClass, float] = {"repair": 0.08, "audit": 0.1, "maintenance": 0.02}
+# A class may use this much of its unused share at once. For audits it is two shards, so one read never waits.
+BURST_SECONDS: dict[WorkClass, float] = {"repair": 0.0, "audit": 4.0, "maintenance": 0.0}
 # A link can be slower than the config says, so the node's rate is also at most one update in this time.
 MIN_UPDATE_SECONDS = 2.0
 MIN_UPDATE_BYTES = 10**7
@@ -29,6 +31,8 @@ class PacingPolicy:
 
     def __init__(self) -> None:
         self._traffic_time = -math.inf
+        # The time up to which each class has used its share.
+        self._used_times: dict[WorkClass, float] = dict.fromkeys(SHARES, -math.inf)
         # The end of each class's last wait, and its credit at that time.
         self._credits: dict[WorkClass, tuple[float, float]] = {}
 
@@ -47,11 +51,14 @@ class PacingPolicy:
         end_time, credit = self._credits.get(work_class, (-math.inf, 0.0))
         return credit < MIN_CREDIT_SECONDS and now < end_time + MAX_CREDIT_SECONDS / CREDIT_PER_SECOND
 
-    def compute_delay(self, work_class: WorkClass, byte_count: int, node_rate: float, now: float) -> float:
+    def reserve_share(self, work_class: WorkClass, byte_count: int, node_rate: float, now: float) -> float:
         """Return the seconds until work on `byte_count` bytes may start, if the round stays active."""
         seconds = max(byte_count, MIN_COST_BYTES) / (SHARES[work_class] * node_rate)
-        return min(seconds, self._get_credit(work_class, now))
+        used_time = max(self._used_times[work_class], now - BURST_SECONDS[work_class]) + seconds
+        self._used_times[work_class] = used_time
+        return min(max(0.0, used_time - now), self._get_credit(work_class, now))
 
     def record_wait(self, work_class: WorkClass, start_time: float, now: float) -> None:
+        self._used_times[work_class] = min(self._used_times[work_class], now)
         credit = self._get_credit(work_class, start_time) - (now - start_time)
         self._credits[work_class] = now, max(0.0, credit)

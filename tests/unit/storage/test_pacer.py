@@ -52,8 +52,22 @@ def count_steps(node, work_classes, seconds):
 
 def test_each_class_gets_its_share_however_many_requests_wait(node):
     counts = count_steps(node, ["audit"] * 50 + [*pacing.SHARES] * 2, 30)
-    expected = {name: 30 * share * NODE_RATE / STEP_BYTES for name, share in pacing.SHARES.items()}
+    expected = {
+        name: (30 + pacing.BURST_SECONDS[name]) * share * NODE_RATE / STEP_BYTES
+        for name, share in pacing.SHARES.items()
+    }
     assert counts == pytest.approx(expected, abs=1)
+
+
+def test_occasional_audit_read_of_a_shard_does_not_wait(node):
+    async def read_shards():
+        for _ in range(5):
+            for _ in range(10):
+                await node.pacer.wait_for_budget("audit", pacing.MIN_UPDATE_BYTES // 100)
+            await asyncio.sleep(5)
+
+    set_phase(node, "closed")
+    assert run_in_virtual_time(read_shards())[1] == pytest.approx(25)
 
 
 def test_continuous_round_traffic_leaves_repair_a_share(node):

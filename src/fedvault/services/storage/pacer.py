@@ -43,7 +43,7 @@ class Pacer:
             if not self.is_pacing(work_class):
                 return
             start_time = self._read_clock()
-            delay = self._policy.compute_delay(work_class, byte_count, self._get_node_rate(), start_time)
+            delay = self._policy.reserve_share(work_class, byte_count, self._get_node_rate(), start_time)
             try:
                 while (
                     self.is_pacing(work_class) and (remaining := start_time + delay - self._read_clock()) > 0
