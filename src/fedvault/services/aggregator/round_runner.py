@@ -14,14 +14,16 @@ from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.aggregator_requests import RoundReport
-from fedvault.formats.blobs import Blob
+from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import DecisionRecord, UpdateRecord
 from fedvault.formats.statements import StoredModel
 from fedvault.ledger.authorization import check_statement
 from fedvault.remote.ledger_client import Head
+from fedvault.remote.shard_writer import CANDIDATES_PER_SHARD, rank_upload_nodes
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, open_task_group, wait_at_most
 from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.holder_probes import HolderProbes
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.parents import ParentLoader
 from fedvault.services.aggregator.publication import certify_model
@@ -57,6 +59,7 @@ class RoundRunner:
             context, parent.round_number if parent else None, known_slices, self._workspace.parents
         )
         self._inputs = InputReader(context, self._workspace)
+        self._holder_probes = HolderProbes(context.pool)
         # By decision digest and partition.
         self._results: dict[tuple[bytes, range], list[ModelSlice]] = {}
         self._tasks: dict[jobs.Job, asyncio.Task[None]] = {}
@@ -177,6 +180,8 @@ class RoundRunner:
             case jobs.CertifyModel(table):
                 for item in table.attested.manifest.excluded:
                     self._log_once(f"the model excludes {item.member}: {item.reason}")
+                for endpoint in self._holder_probes.list_silent_nodes():
+                    self._context.uploads.record_failure(endpoint)
                 await certify_model(self._context, view.round_config.storage, table)
                 await asyncio.sleep(RETRY_SECONDS)
             case jobs.SubmitRecord():
@@ -206,10 +211,19 @@ class RoundRunner:
         for task in previous.values():
             task.cancel()
 
+    async def _probe_model_holders(self) -> None:
+        await self._progress.wait_until(lambda: self.coordinator.view.is_closed, None)
+        view = self.coordinator.view
+        if view.machine in view.first_committee:
+            config, count = view.config, CANDIDATES_PER_SHARD * view.model_header.code.shard_count
+            ranking = rank_upload_nodes(config, view.genesis.consortium_id, view.round.number, MODEL_MEMBER)
+            await self._holder_probes.probe_nodes(config.nodes[item].endpoint for item in ranking[:count])
+
     async def run(self) -> None:
         """Work until cancelled."""
         try:
             async with open_task_group() as group:
+                group.create_task(self._probe_model_holders())
                 while True:
                     self._is_changed.clear()
                     self._poll_coordinator(group)
