@@ -8,7 +8,7 @@ from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.state import BlobEntry
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.rebuilder import PACED_WINDOW_STRIPES, Rebuilder
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
@@ -83,3 +83,25 @@ def test_slow_repair_reads_do_not_block_the_round(tmp_path):
 
     node.pool.call = call
     assert asyncio.run(is_round_transfer_complete()) and reads
+
+
+def test_round_traffic_replaces_the_running_reads_with_paced_ones(tmp_path):
+    header = BlobHeader(1, "member-00", PayloadShape(96, 100_000, 2), Code(2, 2, 4096))
+    blob, table, shards = encode_blob(GENESIS.consortium_id, header, blake3().digest(header.length))
+    assignment = Assignment(BlobEntry(0, bytes(32), blob, (0, 2, 4, 6), (0,) * 4), 3, True, 1)
+    node, stripe_counts = create_node(tmp_path), []
+
+    async def call(endpoint, request, response_type, into, timeout):
+        if request.stripe_count == len(STRIPES):
+            node.pacer.record_round_traffic()
+            for _ in range(50):
+                await asyncio.sleep(0)
+        stripe_counts.append(request.stripe_count)
+        into[:] = shards[request.shard_index][request.first_stripe * Geometry(header).chunk_bytes :][
+            : len(into)
+        ]
+        return table
+
+    node.pool.call = call
+    assert asyncio.run(Rebuilder(node).obtain_shards(assignment, [3]))[3].data == shards[3]
+    assert max(stripe_counts) == PACED_WINDOW_STRIPES

@@ -3,11 +3,14 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
 
-from fedvault.runtime.tasks import wait_at_most
+from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.transfers.pacing import PacingPolicy, WorkClass, compute_node_rate
+
+T = TypeVar("T")
 
 POLL_SECONDS = 0.1
 
@@ -19,17 +22,25 @@ class Pacer:
         self, replica: LedgerReplica, organization: str, read_clock: Callable[[], float] = time.monotonic
     ) -> None:
         self._replica, self._organization, self._read_clock = replica, organization, read_clock
-        self._policy = PacingPolicy()
+        self._policy, self._traffic_waiters = PacingPolicy(), ConditionWaiters()
         self._queues: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def record_round_traffic(self) -> None:
         self._policy.record_round_traffic(self._read_clock())
+        self._traffic_waiters.notify()
 
     def is_pacing(self, work_class: WorkClass) -> bool:
         """A closed round uses the member's link, also if none of its traffic reaches this node."""
         now = self._read_clock()
         is_active = self._replica.state.round.phase == "closed" or self._policy.is_round_active(now)
         return is_active and not self._policy.is_exempt(work_class, now)
+
+    async def run_until_pacing(self, work_class: WorkClass, work: Coroutine[Any, Any, T]) -> T | None:
+        """Return the result of `work`, or cancel it and return None once round traffic starts the pacing."""
+        pacing = self._traffic_waiters.wait_until(lambda: self.is_pacing(work_class), None)
+        async with start_tasks(work) as (task,), start_tasks(pacing) as (wait,):
+            await asyncio.wait([task, wait], return_when=asyncio.FIRST_COMPLETED)
+            return task.result() if task.done() else None
 
     def _get_node_rate(self) -> float:
         config, name = self._replica.config, self._organization

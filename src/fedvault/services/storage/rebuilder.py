@@ -97,19 +97,23 @@ class Rebuilder:
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
             return {index: image.data[start:end] for index, image in images.items()}
 
-        async def try_rebuild_window(stripes: range) -> bool:
-            sources = await reader.read_unverified_stripes(source, stripes)
-            return await asyncio.to_thread(try_rebuild_stripes, table, stripes, sources, get_outputs(stripes))
-
-        async def rebuild_window(remaining: range, stripe_count: int) -> range:
-            """Rebuild the first `stripe_count` stripes of `remaining`, and return the others."""
-            stripes = remaining[:stripe_count]
-            reader.is_source_wrong = reader.is_source_wrong or not await try_rebuild_window(stripes)
+        async def rebuild_window(remaining: range, *, is_paced: bool) -> range:
+            """Rebuild the first window of `remaining`, and return the stripes that are still missing."""
+            stripes = remaining[: PACED_WINDOW_STRIPES if is_paced else max(map(len, windows))]
+            if not reader.is_source_wrong:
+                # A round cancels only the read, because a cancelled thread would keep writing to `images`.
+                read = reader.read_unverified_stripes(source, stripes)
+                sources = await (read if is_paced else node.pacer.run_until_pacing("repair", read))
+                if sources is None:
+                    return remaining
+                reader.is_source_wrong = not await asyncio.to_thread(
+                    try_rebuild_stripes, table, stripes, sources, get_outputs(stripes)
+                )
             if reader.is_source_wrong:
                 await asyncio.to_thread(
                     rebuild_stripes, await reader.read_stripes(source, stripes), get_outputs(stripes)
                 )
-            return remaining[stripe_count:]
+            return remaining[len(stripes) :]
 
         # Every rebuilt chunk is compared with the table, so sources are hashed only to find the one at fault.
         table, remaining = await reader.read_table(source), geometry.stripes
@@ -117,13 +121,13 @@ class Rebuilder:
         windows = geometry.split_stripes(remaining, MAX_READ_BYTES * geometry.data_shards)
         while remaining:
             if not node.pacer.is_pacing("repair"):
-                remaining = await rebuild_window(remaining, max(map(len, windows)))
+                remaining = await rebuild_window(remaining, is_paced=False)
                 continue
             async with self._pacing_lock:
                 while remaining and node.pacer.is_pacing("repair"):
                     byte_count = len(remaining[:PACED_WINDOW_STRIPES]) * geometry.plaintext_stripe_bytes
                     await node.pacer.wait_for_budget("repair", byte_count)
-                    remaining = await rebuild_window(remaining, PACED_WINDOW_STRIPES)
+                    remaining = await rebuild_window(remaining, is_paced=True)
         return images
 
     async def obtain_shards(
