@@ -117,7 +117,7 @@ def test_each_aggregator_machine_has_its_own_link(require_namespaces, arguments,
 
 
 def test_round_cases_compare_each_fault_with_a_healthy_round(require_namespaces, pytestconfig, tmp_path):
-    cases = ["kill-aggregator@peak", "cut-region@close"]
+    cases = ["kill-aggregator@peak", "cut-region@close", "stall-sender"]
     command = [
         sys.executable,
         "-m",
