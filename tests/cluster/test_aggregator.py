@@ -208,11 +208,7 @@ def test_decided_round_waits_for_its_inputs_until_a_rollback(create_cluster, tmp
         current.check_model()
 
 
-def test_unreadable_input_is_excluded_by_a_ledger_record(cluster, monkeypatch):
-    async def omit_pushes(*arguments):
-        """A pushed update is an input even if no holder has it."""
-
-    monkeypatch.setattr("fedvault.client.submission.push_update", omit_pushes)
+def test_unreadable_input_is_excluded_by_a_ledger_record(cluster):
     with run_faulty(cluster, discard_shards, cluster.list_names("storage"), "member-00"):
         current = ControlledRound(cluster)
         current.submit_updates()

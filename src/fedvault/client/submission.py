@@ -7,16 +7,16 @@ from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any
 
+from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client import results
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
 from fedvault.client.lineage import Origin, check_lineage
-from fedvault.client.pushes import push_update
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import Endpoint, StorageNode, compute_quorum
-from fedvault.formats.encoding import Tag
+from fedvault.formats.encoding import Tag, encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_records import EvidenceRecord, Revocation, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
@@ -32,7 +32,7 @@ from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import compute_transfer_timeout
-from fedvault.runtime.tasks import set_stage, start_background_task, start_tasks
+from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
 from fedvault.shards.fingerprints import (
@@ -243,17 +243,29 @@ class _Submission:
             )
         self.signed = signed = sign_statement(self._key, consortium_id, statement)
 
-        push: asyncio.Task[None] | None = None
+        holders: list[int | None] = [None] * geometry.shard_count
+        active_aggregators = {
+            machine.get_endpoint(head.config)
+            for partition in plan_partitions(session.genesis, head.config)
+            for machine in partition.committee[: head.config.aggregator_threshold]
+        }
+
+        def announce_shard(node_id: int, index: int) -> None:
+            # The aggregators read the shard from the node's memory while the others are still being sent.
+            is_first, holders[index] = set(holders) == {None}, node_id
+            announcement = encode(
+                requests.AnnounceUpdate(statement, tuple(holders), table if is_first else b"")
+            )
+            for endpoint in active_aggregators:
+                session.pool.notify(endpoint, announcement)
 
         async def send_shard(node: StorageNode, index: int) -> Receipt:
-            nonlocal push
-            # The scheduler has the shards' job by now. The pushes continue after the update is saved.
-            push = push or start_background_task(push_update(session, head.config, statement, table, shards))
             return await session.pool.call(
                 node.endpoint,
                 requests.StoreShard(signed, index, table),
                 Receipt,
                 body=shards[index],
+                on_sent=partial(announce_shard, node.node_id, index),
                 timeout=compute_transfer_timeout(size),
             )
 

@@ -56,7 +56,6 @@ class _Read:
 @dataclass(slots=True)
 class _Input:
     statement: Statement
-    is_announced: bool = False
     is_certified: bool = False
     reads: defaultdict[range, _Read] = field(default_factory=lambda: defaultdict(_Read))
 
@@ -77,7 +76,7 @@ class InputTable:
 
     def add_announced(self, statement: Statement) -> bool:
         """Return whether `statement` is the member's first announcement, and none is certified yet."""
-        item = self._inputs.setdefault(statement.member, _Input(statement, is_announced=True))
+        item = self._inputs.setdefault(statement.member, _Input(statement))
         return item.statement == statement and not item.is_certified
 
     def add_certified(self, statement: Statement) -> None:
@@ -166,9 +165,7 @@ class InputTable:
         due.sort(key=lambda entry: (entry[0] not in running, entry[2].next_time))
         reading_bytes: Counter[int] = Counter()
         for key, item, read, priority in due:
-            # The senders choose the order of their pushes, so each must be decoded when it arrives.
-            is_pushed = item.is_announced and priority < FIRST_STANDBY_PRIORITY
-            if key in running or is_pushed or reading_bytes[priority] < MAX_READING_BYTES:
+            if key in running or reading_bytes[priority] < MAX_READING_BYTES:
                 self._running.add(key)
                 if key not in running:
                     read.start_time = now

@@ -7,7 +7,7 @@ from msgspec import Meta
 from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, GroupKey
 from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
-from fedvault.formats.requests import AnnounceUpdate, GetStatus, PushChunks, ReadShard
+from fedvault.formats.requests import AnnounceUpdate, GetStatus, ReadShard
 from fedvault.formats.statements import MAX_MEMBER_COUNT, ExclusionReason, Manifest
 
 # An exact sum of float64 values spans at most 2,098 bits, and each term takes 53 of them.
@@ -76,7 +76,6 @@ class ConfirmGroupKey(Struct, frozen=True, tag="confirm_group_key"):
 AggregatorRequest: TypeAlias = (
     GetStatus
     | AnnounceUpdate
-    | PushChunks
     | GetModelTable
     | ReadModelSlice
     | ReadModelShard

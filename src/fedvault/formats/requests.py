@@ -259,21 +259,11 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
     include_table: bool
 
 
-class PushChunks(Struct, frozen=True, tag="push_chunks"):
-    """From the sender of an announced update to an aggregator. The body is one window of a data shard."""
-
-    blob: Blob
-    shard_index: Unsigned
-    first_stripe: Unsigned
-    stripe_count: Unsigned
-
-
 class AnnounceUpdate(Struct, frozen=True, tag="announce_update"):
     """From the sender to an aggregator, without a reply: the nodes to which it has sent shards so far.
 
     It is a hint to start reading. The update counts only if the ledger certifies this very statement.
     The first announcement has the blob's hash `table`, which saves the aggregator a round trip.
-    Empty `holders` mean that the sender pushes the chunks.
     """
 
     statement: Statement

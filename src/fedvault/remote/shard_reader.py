@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
-from fedvault.formats.blobs import Blob, BlobHeader, get_parts
+from fedvault.formats.blobs import Blob, get_parts
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
@@ -31,11 +31,6 @@ WINDOWS_IN_FLIGHT = 4
 def get_endpoints(config: Config, holders: Sequence[int | None]) -> tuple[Endpoint | None, ...]:
     """Return the endpoint of each holder, or None for a node that `config` lacks."""
     return tuple(config.nodes[node_id].endpoint if node_id in config.nodes else None for node_id in holders)
-
-
-def split_windows(header: BlobHeader, stripes: range) -> list[range]:
-    window_bytes = min(max(header.length // WINDOWS_PER_BLOB, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
-    return Geometry(header).split_stripes(stripes, window_bytes)
 
 
 @dataclass(slots=True)
@@ -144,7 +139,9 @@ class ShardReader:
         consume: Callable[[list[VerifiedShard]], Awaitable[None]],
     ) -> None:
         """Pass the shards of each window of `stripes` to `consume`, a few windows at a time."""
-        windows = split_windows(blob_source.blob.header, stripes)
+        header = blob_source.blob.header
+        window_bytes = min(max(header.length // WINDOWS_PER_BLOB, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
+        windows = Geometry(header).split_stripes(stripes, window_bytes)
         remaining = iter(windows)
 
         async def read_remaining() -> None:

@@ -19,10 +19,7 @@ def create_head(round_number):
     state = SimpleNamespace(round=SimpleNamespace(number=round_number))
     round_config = SimpleNamespace(awaits_keys=False)
     return SimpleNamespace(
-        state=state,
-        config=SimpleNamespace(active_aggregators={}),
-        round_config=round_config,
-        header=SimpleNamespace(height=round_number),
+        state=state, round_config=round_config, header=SimpleNamespace(height=round_number)
     )
 
 
@@ -37,7 +34,7 @@ async def test_cancellation_at_the_end_of_a_round_is_not_lost(monkeypatch):
 
     monkeypatch.setattr(service, "RoundRunner", create_runner)
     ledger = SimpleNamespace(head=create_head(1), wait_for_head=fetch_head)
-    aggregator = service.AggregatorService(SimpleNamespace(ledger=ledger, inbox=service.PushInbox()))
+    aggregator = service.AggregatorService(SimpleNamespace(ledger=ledger))
     task = asyncio.create_task(aggregator.run_round())
     await aggregator.wait_for_change()
     assert task.cancel()

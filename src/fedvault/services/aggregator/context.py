@@ -1,10 +1,9 @@
 """What the parts of an aggregator share."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Executor
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,7 +17,6 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.transfers import Transfers
-from fedvault.services.aggregator.pushes import PushInbox
 
 T = TypeVar("T")
 
@@ -35,8 +33,6 @@ class AggregatorContext:
     threads: Executor
     machine: Machine
     data_directory: Path
-    inbox: PushInbox = field(default_factory=PushInbox)
-    counters: Counter[str] = field(default_factory=Counter)
 
     def get_peers(self) -> list[Endpoint]:
         aggregators = self.ledger.head.config.active_aggregators

@@ -14,24 +14,7 @@ from fedvault.services.aggregator.forwarding import ForwardingReader
 from fedvault.services.aggregator.workspace import Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
-from fedvault.shards.hashes import VerifiedShard, verify_shard, verify_table
-
-
-class PushedReader(ForwardingReader):
-    """A reader that pulls only the windows whose pushes are missing or wrong."""
-
-    async def read_stripes(self, blob_source: BlobSource, stripes: range) -> list[VerifiedShard]:
-        counters = self._context.counters
-        pushed = await self._context.inbox.take_window(blob_source.blob, stripes)
-        if len(pushed) == blob_source.blob.header.code.data_shards:
-            table = await self.read_table(blob_source)
-            with suppress(ShardHashError):
-                shards = [verify_shard(table, index, stripes, data) for index, data in pushed.items()]
-                counters["pushed_slices_total"] += len(stripes)
-                return shards
-        shards = await super().read_stripes(blob_source, stripes)
-        counters["pulled_slices_total"] += len(stripes)
-        return shards
+from fedvault.shards.hashes import VerifiedShard, verify_table
 
 
 class InputReader:
@@ -49,8 +32,6 @@ class InputReader:
             get_endpoints(self._context.ledger.head.config, holders),
             is_uploading,
         )
-        if not is_uploading:
-            self._context.inbox.record_certification(statement.blob)
         self._context.downloads.request_poll()
 
     def offer_table(self, statement: Statement, table: bytes) -> None:
@@ -86,11 +67,7 @@ class InputReader:
             )
 
         source = self._sources[statement]
-        reader = self._readers[job] = (
-            await ForwardingReader.open(context, source, is_retry=True)
-            if job.is_retry
-            else PushedReader(context, [])
-        )
+        reader = self._readers[job] = await ForwardingReader.open(context, source, job.is_retry)
         reader.priority = job.priority
         try:
             cipher = await self._open_update(statement, reader)

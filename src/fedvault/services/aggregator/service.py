@@ -9,12 +9,12 @@ from contextlib import suppress
 from functools import partial
 
 from fedvault.aggregation.partitions import Machine
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.aggregator_requests import AggregatorRequest, ConfirmGroupKey, ForwardShard, RoundReport
 from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
 from fedvault.formats.records import get_record_subject
-from fedvault.formats.requests import AnnounceUpdate, GetStatus, PushChunks, Status
+from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
 from fedvault.remote.keyring import Keyring
@@ -29,7 +29,6 @@ from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.forwarding import ShardForwarder
 from fedvault.services.aggregator.key_maintenance import maintain_group_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
-from fedvault.services.aggregator.pushes import PushInbox
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.lifecycle import (
     ServerIdentity,
@@ -72,27 +71,6 @@ class AggregatorService:
     def find_identity(self, peer_key: bytes) -> Identity | None:
         return self._context.ledger.head.config.identities.get(peer_key)
 
-    def _get_inbox(self, peer_key: bytes, request: PushChunks) -> PushInbox:
-        identity, header = self.find_identity(peer_key), request.blob.header
-        if identity is None or (identity.role, identity.name) != ("member", header.member):
-            raise RefusedError(f"only {header.member!r} may push its update")
-        return self._context.inbox
-
-    def _expect_pushes(self, runner: RoundRunner, announcement: AnnounceUpdate) -> None:
-        view, statement = runner.coordinator.view, announcement.statement
-        is_pushed = not announcement.holders and statement.blob.header.size == view.genesis.update_shape
-        if is_pushed and runner.coordinator.inputs.add_announced(statement):
-            active = (item.slices for item in view.own_partitions if view.get_standby_rank(item) is None)
-            self._context.inbox.expect_update(statement.blob, active)
-
-    def allocate_body(self, peer_key: bytes, request: object, length: int) -> memoryview:
-        if not isinstance(request, PushChunks):
-            raise InvalidInputError(f"{type(request).__name__} takes no body")
-        return self._get_inbox(peer_key, request).admit_push(request, length)
-
-    def abandon_body(self, peer_key: bytes, request: PushChunks, body: memoryview) -> None:
-        self._context.inbox.abandon_update(request.blob)
-
     def handle_call(self, call: Call) -> object:
         head, request = self._context.ledger.head, call.request
         if isinstance(request, GetStatus):
@@ -101,16 +79,12 @@ class AggregatorService:
                 head.header.height,
                 head.state.round.number,
                 time.time(),
-                gauges={name: float(count) for name, count in self._context.counters.items()},
             )
         identity = head.config.identities[call.peer_key]
         match request:
             case AnnounceUpdate(statement) if (identity.role, identity.name) == ("member", statement.member):
                 if runner := self._runners.get(head.state.round.number):
                     runner.add_announcement(request)
-                    self._expect_pushes(runner, request)
-            case PushChunks():
-                self._get_inbox(call.peer_key, request).add_push(request, call.body)
             case GetModelTable():
                 return self._models.read_table(identity, request)
             case ReadModelSlice():
@@ -150,9 +124,6 @@ class AggregatorService:
             item for runner in self._runners.values() for item in runner.list_published_slices().values()
         )
         known_slices = {item.slice_hash: item.elements for item in results}
-        # A sender divides its link among all machines, so half as many senders fill half of this link.
-        machine_count = sum(len(item.endpoints) for item in head.config.active_aggregators.values())
-        context.inbox.busy_sender_count = machine_count // 2 + 1
         runner = self._runners[round_number] = RoundRunner(context, head, known_slices, self._progress)
         async with open_task_group() as tasks:
             task = tasks.create_task(runner.run())
@@ -160,11 +131,7 @@ class AggregatorService:
                 head := await self.wait_for_head(head.header.height + 1)
             ).state.round.number == round_number:
                 runner.set_head(head)
-                if head.state.decision:
-                    # The threshold has every input, and further pushes would delay the model's relays.
-                    context.inbox.clear()
             task.cancel()
-            context.inbox.clear()
         logger.info("round %d has ended", round_number)
 
     async def _submit_evidence(self, runner: RoundRunner) -> None:
@@ -214,14 +181,7 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
         )
         aggregator = AggregatorService(context, identity.notify_commit)
         await run_server(
-            Server(
-                key,
-                aggregator.handle_call,
-                AggregatorRequest,
-                find_identity=aggregator.find_identity,
-                allocate_body=aggregator.allocate_body,
-                on_body_abandoned=aggregator.abandon_body,
-            ),
+            Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity),
             identity,
             identity.wait_for_replacement,
             partial(maintain_group_keys, context, aggregator.wait_for_change),
