@@ -12,8 +12,8 @@ from fedvault.formats.encoding import Tag, encode
 from fedvault.ledger.authorization import check_statement
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_shard, verify_table
+from tests.adversary.offline import NAME, create_generator
 from tests.adversary.shapes import list_mismatched_shapes
-from tests.adversary.test_generator import NAME, create_generator
 from tests.support.consortium import Consortium
 
 SAMPLE_COUNT = 20
