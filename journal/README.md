@@ -81,6 +81,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [175 Committees](175-committees.md) | Committees are consecutive aggregators of a ring, and the first one signs for the round. | Holds |
 | [176 Round state machine](176-round-state-machine.md) | A pure coordinator lists the jobs that must run. Standbys read at a lower priority, without heartbeats. | Holds |
 | [179 Aggregator threads](179-aggregator-threads.md) | An aggregator machine is one process with two threads, and keeps its freed memory. | Holds |
+| [204 Loopback and the interpreter lock](204-loopback-and-the-interpreter-lock.md) | One aggregator process doubles a burst on loopback, and both goals against MinIO are missed. Its threads cost more than they gain. | Holds |
 | [192 Faults of the partitioned round](192-faults-of-the-partitioned-round.md) | A standby's complete tally only postpones its work. Seven smaller faults were fixed. | Revised by [199](199-review-of-the-partitioned-round.md) (start of the timeout) |
 
 ## Transport
@@ -128,6 +129,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [123 Unreadable files](123-nothing-is-discarded-on-a-doubt.md) | A server discards only bytes that it has read and found wrong. | Holds |
 | [126 File owners](126-file-owners-and-unreadable-keys.md) | A new file gets its directory's owner, and a server outlives an unreadable key file. | Holds |
 | [196 Cost of a disk read](196-cost-of-a-disk-read.md) | A node caches tables and repeated reads, and reads into pooled buffers. | Holds |
+| [205 Concurrent repairs](205-concurrent-repairs.md) | Steady rates on the test network project to 1.4 to 1.6 hours with three blobs at a time, and 1.3 to 1.4 with six. | Holds |
 
 ## Repair
 
