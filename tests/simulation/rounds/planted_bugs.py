@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from fedvault.aggregation.measurements import assess_input
-from fedvault.aggregation.partitions import plan_partitions
+from fedvault.aggregation.partitions import Partition, plan_partitions
 from fedvault.coordination import board, inputs, view
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.coordination.tally import Tally
@@ -83,6 +83,14 @@ SMALL_THRESHOLD = (
     "Tally",
     lambda partition, threshold, *others: Tally(partition, threshold - 1, *others),
 )
+# With the standbys in the tally, the order of the reports would decide whether a correct pair agrees first.
+MAJORITY_OF_ACTIVE = (
+    board,
+    "Tally",
+    lambda partition, threshold, *others: Tally(
+        Partition(partition.slices, partition.committee[:threshold]), threshold - 1, *others
+    ),
+)
 LATE_EXCLUSION_RULES = rules.RULES_BY_VERSION | {
     2: rules.RULES_BY_VERSION[2] | {ExclusionRecord: accept_late_exclusion}
 }
@@ -110,7 +118,7 @@ PLANTED_BUGS = {
         "sends a wrong manifest", create_lie_scenario(attestation="wrong_rows"), SMALL_THRESHOLD
     ),
     "two_measurements_suffice": create_bug(
-        "wrong decision", create_lie_scenario(measurements="wrong_norm"), SMALL_THRESHOLD
+        "wrong decision", create_lie_scenario(measurements="wrong_norm"), MAJORITY_OF_ACTIVE
     ),
     "verdict_needs_all_partitions": create_bug(
         "wrong decision",
