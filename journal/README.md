@@ -150,7 +150,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [130 Admitting repaired shards](130-admitting-repaired-shards.md) | A new holder confirms the move with a validator, and quotas count organizations. | Holds |
 | [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Holds |
 | [166 Review of the repair rules](166-review-of-repair-rules.md) | Five faults were fixed. A member may take more moves of a blob while no other has a slot. | Holds |
-| [195 Shares for background work](195-shares-for-background-work.md) | While a round is active, repair, audits and maintenance each get a share of a node's rate. | Holds |
+| [195 Shares for background work](195-shares-for-background-work.md) | While a round is active, repair, audits and maintenance each get a share of a node's rate. | Revised by [206](206-audits-and-repair-during-a-round.md) (the share of audits) |
+| [206 Audits and repair during a round](206-audits-and-repair-during-a-round.md) | Audits get 10% and a burst of two shards. A round cancels a repair's unpaced reads. | Holds |
 | [211 Repair reserve and pushed updates](211-repair-reserve-and-pushed-updates.md) | The repair reserve grows as spare nodes get fewer. Senders that push are a reverted commit. | Holds |
 
 ## Audit
@@ -201,6 +202,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [149 Benchmark traffic](149-benchmark-traffic-and-floors.md) | The default traffic has unequal norms, late arrivals, a revocation and readers. Each figure has a floor. | Holds |
 | [172 Links, machines and members](172-links-machines-and-members.md) | Only proposals change link rates, machine counts and who aggregates. One formula predicts a burst. | Holds |
 | [173 Comparing faulty rounds](173-comparing-faulty-rounds.md) | Each fault or load is timed against a healthy round with the same arrivals and inputs. | Holds |
+| [207 Cost of each fault](207-cost-of-each-fault.md) | Aggregators probe a model's candidate holders. Only a region that is cut off at the close still misses the goal. | Holds |
+| [208 Cold rounds and four machines](208-cold-rounds-and-four-machines.md) | A cold round is nearly as fast as a warm one. With 20 aggregator machines, one machine's CPU limits the burst. | Holds |
 | [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
 | [168 One driver on separate machines](168-one-driver-on-separate-machines.md) | An auditor's host starts and checks the benchmark's rounds, for this version and for 0.1. | Holds |
 | [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
