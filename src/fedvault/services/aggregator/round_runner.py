@@ -33,9 +33,18 @@ from fedvault.shards.errors import describe_blob
 from fedvault.shards.hashes import compute_shard_root
 
 POLL_SECONDS = 0.1
+UNDELAYED_POLL_CPU_SECONDS, POLL_DELAY_FACTOR = 0.002, 16
 RETRY_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
+
+
+def compute_poll_delay(cpu_seconds: float) -> float:
+    """Return the minimum delay after a poll that took `cpu_seconds`, so that the next one batches events.
+
+    Both a poll's CPU time and the number of events grow with the number of inputs (journal/210).
+    """
+    return min(POLL_DELAY_FACTOR * max(cpu_seconds - UNDELAYED_POLL_CPU_SECONDS, 0.0), POLL_SECONDS)
 
 
 class RoundRunner:
@@ -226,8 +235,12 @@ class RoundRunner:
                 group.create_task(self._probe_model_holders())
                 while True:
                     self._is_changed.clear()
+                    start_time = time.thread_time()
                     self._poll_coordinator(group)
+                    delay = compute_poll_delay(time.thread_time() - start_time)
                     self._progress.notify()
+                    if delay:
+                        await asyncio.sleep(delay)
                     await wait_at_most(self._is_changed.wait(), POLL_SECONDS)
         finally:
             self._context.threads.submit(self._workspace.close)
