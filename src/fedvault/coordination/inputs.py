@@ -15,8 +15,10 @@ CERTIFIED_PRIORITY, ANNOUNCED_PRIORITY, FIRST_STANDBY_PRIORITY, PROBE_PRIORITY =
 # The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext.
 MAX_READING_BYTES = 128 * 10**6
 MAX_READ_COUNT = 64
-# An older read of a certified update no longer counts, so that silent holders do not leave the link idle.
+# The older reads of one certified update count as at most MAX_STALLED_BYTES, so that its silent holders do
+# not leave the link idle. If they did not count, each STALLED_READ_SECONDS could add MAX_READING_BYTES.
 STALLED_READ_SECONDS = 5.0
+MAX_STALLED_BYTES = MAX_READING_BYTES // 2
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
@@ -164,13 +166,15 @@ class InputTable:
         running, self._running = self._running, set()
         due.sort(key=lambda entry: (entry[0] not in running, entry[2].next_time))
         reading_bytes: Counter[int] = Counter()
+        stalled_bytes: Counter[tuple[str, int]] = Counter()
         for key, item, read, priority in due:
             if key in running or reading_bytes[priority] < MAX_READING_BYTES:
                 self._running.add(key)
                 if key not in running:
                     read.start_time = now
-                if not item.is_certified or now < read.start_time + STALLED_READ_SECONDS:
-                    reading_bytes[priority] += max(
-                        len(key[1]) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT
-                    )
+                byte_count = max(len(key[1]) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT)
+                if item.is_certified and now >= read.start_time + STALLED_READ_SECONDS:
+                    byte_count = min(byte_count, MAX_STALLED_BYTES - stalled_bytes[key[0], priority])
+                    stalled_bytes[key[0], priority] += byte_count
+                reading_bytes[priority] += byte_count
                 yield ReadInput(item.statement, key[1], priority, read.first_failure_time is not None)

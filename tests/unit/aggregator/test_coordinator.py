@@ -314,3 +314,11 @@ def test_stalled_read_lets_one_more_start(current):
     assert counts == [1, 1, 2, 2]
     table.add_measurement(select_reads(table, current.updates, 11)[0], MEASUREMENT, 11)
     assert len(select_reads(table, current.updates, 11)) == 1
+
+
+@pytest.mark.parametrize(("reads_per_limit", "expected"), [(1, 2), (2, 2), (4, 4)])
+def test_stalled_reads_do_not_accumulate(current, reads_per_limit, expected):
+    table = inputs.InputTable(inputs.MAX_READING_BYTES // reads_per_limit)
+    for update in current.updates.values():
+        table.add_certified(update.signed.statement)
+    assert max(len(select_reads(table, current.updates, now)) for now in range(60)) == expected
