@@ -4,6 +4,8 @@ import multiprocessing
 import os
 import signal
 import threading
+from concurrent.futures import ProcessPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 
@@ -56,9 +58,17 @@ def test_workers_replay_what_a_bundle_verifies_and_find_a_wrong_model(cluster, r
     assert caught.value.check == Check.MODEL
 
 
+def test_worker_that_cannot_start_leaves_no_output(cluster, readers, tmp_path, monkeypatch):
+    monkeypatch.setattr(ProcessPoolExecutor, "submit", Mock(side_effect=OSError("handle is closed")))
+    with pytest.raises(UnavailableError, match="could not start"):
+        export_rounds(LiveCluster(cluster.get_client()), readers, 1, 1, tmp_path / "bundle")
+    assert (multiprocessing.active_children(), list(tmp_path.iterdir())) == ([], [])
+
+
 def test_killed_worker_ends_the_others_and_leaves_no_output(cluster, readers, tmp_path):
     def kill_worker():
         wait_until(lambda: list(tmp_path.glob(".*/proof.bin")))
+        wait_until(lambda: len(multiprocessing.active_children()) == readers.worker_count)
         os.kill(multiprocessing.active_children()[0].pid, signal.SIGKILL)
 
     storage_nodes, killer = cluster.list_names("storage"), threading.Thread(target=kill_worker)

@@ -197,7 +197,7 @@ def start_processes(
 
 
 def create_lost_worker_error() -> UnavailableError:
-    return UnavailableError("a worker process was killed; retry with fewer workers")
+    return UnavailableError("a worker process was killed or could not start; retry with fewer workers")
 
 
 class Workers:

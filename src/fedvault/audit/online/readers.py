@@ -119,7 +119,11 @@ class Readers:
             return results
         task = partial(_consume_in_worker, self._home_directory, cluster.get_timeout, consume)
         try:
-            futures = {self._processes.submit(task, key): key for key in keys}
+            try:
+                futures = {self._processes.submit(task, key): key for key in keys}
+            except (OSError, ValueError) as error:
+                # `submit` starts workers, and the death of another one closes the queues that they inherit.
+                raise BrokenExecutor from error
             for future in as_completed(futures):
                 results[futures[future]] = future.result()
                 cluster.report_progress(len(results), len(keys))
