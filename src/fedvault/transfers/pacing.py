@@ -3,13 +3,14 @@
 import math
 from typing import Literal, TypeAlias
 
-# `audit` is any read by a member or an auditor that the round does not need.
-WorkClass: TypeAlias = Literal["repair", "audit", "maintenance"]
+# `audit` is any read by a member or an auditor that the round does not need. `restoration` is the repair of
+# a shard that stays with its holder.
+WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance"]
 
 # The part of the node's rate that each class gets while a round is active.
-SHARES: dict[WorkClass, float] = {"repair": 0.08, "audit": 0.1, "maintenance": 0.02}
+SHARES: dict[WorkClass, float] = {"repair": 0.08, "restoration": 0.08, "audit": 0.1, "maintenance": 0.02}
 # A class may use this much of its unused share at once. For audits it is two shards, so one read never waits.
-BURST_SECONDS: dict[WorkClass, float] = {"repair": 0.0, "audit": 4.0, "maintenance": 0.0}
+BURST_SECONDS: dict[WorkClass, float] = dict.fromkeys(SHARES, 0.0) | {"audit": 4.0}
 # A link can be slower than the config says, so the node's rate is also at most one update in this time.
 MIN_UPDATE_SECONDS = 2.0
 MIN_UPDATE_BYTES = 10**7
@@ -19,6 +20,9 @@ IDLE_TIMEOUT_SECONDS = 2.0
 # Round traffic that never stops must not starve a class, so each second of waiting costs one of credit.
 MIN_CREDIT_SECONDS, MAX_CREDIT_SECONDS = 0.1, 40.0
 CREDIT_PER_SECOND = 3.0
+# A holder rotates its restorations among nodes, so none uses up its credit, and the holder is declared lost
+# if they take too long. They are exempt for the end of each period of continuous round traffic.
+RESTORATION_PACED_SECONDS, RESTORATION_PERIOD_SECONDS = 30.0, 40.0
 
 
 def compute_node_rate(link_mbit: int, node_count: int, update_length: int) -> float:
@@ -30,13 +34,15 @@ class PacingPolicy:
     """Whether a round is active, and each class's credit. A class has one waiting request at a time."""
 
     def __init__(self) -> None:
-        self._traffic_time = -math.inf
+        self._first_traffic_time = self._traffic_time = -math.inf
         # The time up to which each class has used its share.
         self._used_times: dict[WorkClass, float] = dict.fromkeys(SHARES, -math.inf)
         # The end of each class's last wait, and its credit at that time.
         self._credits: dict[WorkClass, tuple[float, float]] = {}
 
     def record_round_traffic(self, now: float) -> None:
+        if not self.is_round_active(now):
+            self._first_traffic_time = now
         self._traffic_time = now
 
     def is_round_active(self, now: float) -> bool:
@@ -48,6 +54,12 @@ class PacingPolicy:
 
     def is_exempt(self, work_class: WorkClass, now: float) -> bool:
         """A class that has used up its credit runs at full speed until it has all of it again."""
+        if (
+            work_class == "restoration"
+            and self.is_round_active(now)
+            and (now - self._first_traffic_time) % RESTORATION_PERIOD_SECONDS >= RESTORATION_PACED_SECONDS
+        ):
+            return True
         end_time, credit = self._credits.get(work_class, (-math.inf, 0.0))
         return credit < MIN_CREDIT_SECONDS and now < end_time + MAX_CREDIT_SECONDS / CREDIT_PER_SECOND
 

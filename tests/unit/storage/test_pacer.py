@@ -52,7 +52,7 @@ def count_steps(node, work_classes, seconds):
 
 def test_each_class_gets_its_share_however_many_requests_wait(node):
     counts = count_steps(node, ["audit"] * 50 + [*pacing.SHARES] * 2, 30)
-    burst_seconds = {"repair": 0, "audit": 4, "maintenance": 0}
+    burst_seconds = {"repair": 0, "restoration": 0, "audit": 4, "maintenance": 0}
     expected = {
         name: (30 + burst_seconds[name]) * share * NODE_RATE / STEP_BYTES
         for name, share in pacing.SHARES.items()
@@ -74,6 +74,15 @@ def test_occasional_audit_read_of_a_shard_does_not_wait(node):
 def test_continuous_round_traffic_leaves_repair_a_share(node):
     steps_per_task = count_steps(node, ["repair"] * 3, 160)["repair"] / 3
     assert 0.25 <= steps_per_task * STEP_SECONDS / 160 <= 0.3
+
+
+def test_occasional_restorations_share_the_exempt_period_of_continuous_traffic():
+    policy, exempt_seconds = pacing.PacingPolicy(), []
+    for second in [*range(80), *range(100, 135)]:
+        policy.record_round_traffic(second)
+        assert not policy.is_exempt("repair", second)
+        exempt_seconds += [second] * policy.is_exempt("restoration", second)
+    assert exempt_seconds == [*range(30, 40), *range(70, 80), *range(130, 135)]
 
 
 def test_work_waits_for_a_closed_round_and_resumes_after_its_traffic(node):

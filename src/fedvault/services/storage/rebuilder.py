@@ -1,6 +1,7 @@
 """Obtains a blob's missing shards, checked against its shard root. It needs no key."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 
@@ -20,6 +21,7 @@ from fedvault.services.storage.shard_files import BLOCK_BYTES, ShardImage
 from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_table
+from fedvault.transfers.pacing import WorkClass
 from fedvault.transfers.scheduler import Source
 
 # From each source. With its alignment to blocks, a read fits one huge page there.
@@ -62,7 +64,7 @@ class Rebuilder:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
         # At the paced rate, concurrent blobs would all finish as late as the last one.
-        self._pacing_lock = asyncio.Lock()
+        self._pacing_locks: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
@@ -92,6 +94,7 @@ class Rebuilder:
             )
         source = BlobSource(blob, holders, first_shard=assignment.shard_index)
         reader = _SourceReader(node, report)
+        work_class: WorkClass = "restoration" if report else "repair"
 
         def get_outputs(stripes: range) -> dict[int, memoryview]:
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
@@ -103,7 +106,7 @@ class Rebuilder:
             if not reader.is_source_wrong:
                 # A round cancels only the read, because a cancelled thread would keep writing to `images`.
                 read = reader.read_unverified_stripes(source, stripes)
-                sources = await (read if is_paced else node.pacer.run_until_pacing("repair", read))
+                sources = await (read if is_paced else node.pacer.run_until_pacing(work_class, read))
                 if sources is None:
                     return remaining
                 reader.is_source_wrong = not await asyncio.to_thread(
@@ -120,13 +123,13 @@ class Rebuilder:
         images = {index: node.files.create_image(table, index) for index in indexes}
         windows = geometry.split_stripes(remaining, MAX_READ_BYTES * geometry.data_shards)
         while remaining:
-            if not node.pacer.is_pacing("repair"):
+            if not node.pacer.is_pacing(work_class):
                 remaining = await rebuild_window(remaining, is_paced=False)
                 continue
-            async with self._pacing_lock:
-                while remaining and node.pacer.is_pacing("repair"):
+            async with self._pacing_locks[work_class]:
+                while remaining and node.pacer.is_pacing(work_class):
                     byte_count = len(remaining[:PACED_WINDOW_STRIPES]) * geometry.plaintext_stripe_bytes
-                    await node.pacer.wait_for_budget("repair", byte_count)
+                    await node.pacer.wait_for_budget(work_class, byte_count)
                     remaining = await rebuild_window(remaining, is_paced=True)
         return images
 
