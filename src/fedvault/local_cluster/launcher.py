@@ -22,7 +22,7 @@ from fedvault.services.serving import import_service, run_service
 logger = logging.getLogger(__name__)
 
 
-def _run_child(cluster: ClusterDirectory, process: Process, launching_lock: int) -> int:
+def _run_child(cluster: ClusterDirectory, process: Process, process_count: int, launching_lock: int) -> int:
     os.setsid()
     if not cluster.acquire_process_lock(process.name):
         return 0
@@ -39,7 +39,9 @@ def _run_child(cluster: ClusterDirectory, process: Process, launching_lock: int)
         home = Home(cluster.get_member_home(process.member))
         data_directory = cluster.get_data_directory(process.name)
         run_service(
-            ServiceOptions(home, process.key_name, data_directory, process.address, process.machine_index)
+            ServiceOptions(
+                home, process.key_name, data_directory, process.address, process.machine_index, process_count
+            )
         )
     except (FedvaultError, OSError) as error:
         logger.critical("%s", error)
@@ -59,7 +61,7 @@ def main() -> int:
     for process in processes:
         cluster.get_log_path(process.name).parent.mkdir(exist_ok=True)
         if os.fork() == 0:
-            return _run_child(cluster, process, int(sys.argv[3]))
+            return _run_child(cluster, process, len(processes), int(sys.argv[3]))
     return 0
 
 

@@ -30,7 +30,7 @@ def estimate_aggregator_bytes(genesis: Genesis) -> tuple[float, float]:
         for _ in item.slices
     )
     shares = [count / shape.slice_count for count in slice_counts.values()]
-    round_bytes, limit = len(config.trainers) * shape.length, compute_slice_memory_limit()
+    round_bytes, limit = len(config.trainers) * shape.length, compute_slice_memory_limit(len(shares))
     disk_bytes = sum(max(share * round_bytes - limit, 0) for share in shares)
     # A machine keeps the chunks of two rounds' models.
     model_count = AGGREGATOR_MEMORY_MODELS + 2 * code.shard_count / code.data_shards

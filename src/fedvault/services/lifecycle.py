@@ -36,6 +36,8 @@ class ServiceOptions:
     data_directory: Path
     listen_address: str | None = None
     machine_index: int = 0
+    # The processes of this role that share the host.
+    process_count: int = 1
 
     @property
     def directory_owner(self) -> DirectoryOwner:

@@ -17,7 +17,7 @@ SLICES = [bytes([index + 1]) * SLICE_BYTES for index in range(5)]
 @pytest.fixture
 def store(tmp_path, monkeypatch):
     monkeypatch.setattr(slice_store, "MAX_MEMORY_BYTES", 2 * SLICE_BYTES)
-    with closing(slice_store.SliceStore(tmp_path)) as store:
+    with closing(slice_store.SliceStore(tmp_path, slice_store.compute_slice_memory_limit(1))) as store:
         yield store
 
 
@@ -70,3 +70,9 @@ def test_local_cluster_counts_the_slices_beyond_the_limit_as_disk(monkeypatch, a
     monkeypatch.setattr(slice_store, "MAX_MEMORY_BYTES", genesis.update_length)
     expected = (5 * 10 - aggregator_count) * genesis.update_length
     assert estimate_aggregator_bytes(genesis) == pytest.approx((memory_bytes - expected, expected))
+
+
+def test_aggregators_on_one_host_divide_a_quarter_of_its_memory(monkeypatch):
+    monkeypatch.setattr(slice_store, "read_memory_limit", lambda: 24 * 10**9)
+    limits = [slice_store.compute_slice_memory_limit(count) for count in (1, 5)]
+    assert limits == [2500 * 10**6, 1200 * 10**6]

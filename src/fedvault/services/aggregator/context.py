@@ -33,6 +33,7 @@ class AggregatorContext:
     threads: Executor
     machine: Machine
     data_directory: Path
+    slice_memory_bytes: int
 
     def get_peers(self) -> list[Endpoint]:
         aggregators = self.ledger.head.config.active_aggregators

@@ -27,6 +27,7 @@ from fedvault.services.aggregator.holder_probes import HolderProbes
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.parents import ParentLoader
 from fedvault.services.aggregator.publication import certify_model
+from fedvault.services.aggregator.slice_store import SliceStore
 from fedvault.services.aggregator.workspace import ModelSlice, Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
@@ -63,7 +64,8 @@ class RoundRunner:
         genesis, parent = context.home.genesis, head.state.round.parent
         self._context, self._progress = context, progress
         self.coordinator = Coordinator(genesis, context.key, context.machine, head)
-        self._workspace = Workspace(genesis, self.coordinator.view.model_header, context.data_directory)
+        store = SliceStore(context.data_directory, context.slice_memory_bytes)
+        self._workspace = Workspace(genesis, self.coordinator.view.model_header, store)
         self._parent = ParentLoader(
             context, parent.round_number if parent else None, known_slices, self._workspace.parents
         )

@@ -30,6 +30,7 @@ from fedvault.services.aggregator.forwarding import ShardForwarder
 from fedvault.services.aggregator.key_maintenance import maintain_group_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
 from fedvault.services.aggregator.round_runner import RoundRunner
+from fedvault.services.aggregator.slice_store import compute_slice_memory_limit
 from fedvault.services.lifecycle import (
     ServerIdentity,
     ServiceOptions,
@@ -178,6 +179,7 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
             threads,
             Machine(home.name, options.machine_index),
             options.data_directory,
+            compute_slice_memory_limit(options.process_count),
         )
         aggregator = AggregatorService(context, identity.notify_commit)
         await run_server(

@@ -16,16 +16,17 @@ MAX_MEMORY_BYTES = 2500 * 10**6
 MAX_MEMORY_FRACTION = 0.25
 
 
-def compute_slice_memory_limit() -> int:
-    return min(MAX_MEMORY_BYTES, int(MAX_MEMORY_FRACTION * read_memory_limit()))
+def compute_slice_memory_limit(process_count: int) -> int:
+    """Return the bytes for each of the `process_count` aggregator processes on this host."""
+    return min(MAX_MEMORY_BYTES, int(MAX_MEMORY_FRACTION * read_memory_limit() / process_count))
 
 
 class SliceStore:
     """A thread-safe map to slices. Beyond its memory limit they go, encrypted, to an unnamed file."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, max_memory_bytes: int) -> None:
         self._directory, self._lock = directory, threading.Lock()
-        self._free_bytes = compute_slice_memory_limit()
+        self._free_bytes = max_memory_bytes
         # A range is the slice's offsets in the file.
         self._slices: dict[Hashable, memoryview | range] = {}
         self._cipher, self._file_bytes = AESGCM(AESGCM.generate_key(256)), 0

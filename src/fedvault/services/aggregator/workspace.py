@@ -3,7 +3,6 @@
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 
 import numpy as np
 
@@ -63,8 +62,8 @@ def decode_slices(cipher: BlobCipher, shards: Sequence[VerifiedShard]) -> dict[i
 class Workspace:
     """The slices of a round's updates and their running sums. The caller fills `parents` before their use."""
 
-    def __init__(self, genesis: Genesis, model_header: BlobHeader, directory: Path) -> None:
-        self._genesis, self._store = genesis, SliceStore(directory)
+    def __init__(self, genesis: Genesis, model_header: BlobHeader, store: SliceStore) -> None:
+        self._genesis, self._store = genesis, store
         self._update_layout = PayloadLayout(genesis.spec)
         self._model_header = PayloadLayout(genesis.spec, "float32").header
         self._sums = [_RunningSum() for _ in range(genesis.model_shape.slice_count)]
