@@ -246,6 +246,13 @@ def check_losses(reference):
     for event in reference.select("node_loss"):
         loss = event.arguments
         seconds = _measure_longest_outage(reference, loss["name"])
+        for kill in reference.select("final_kill"):
+            if (
+                loss["name"] in kill.arguments["names"]
+                and loss["ledger_index"] >= kill.arguments["record_count"]
+            ):
+                # This outage has no end, and the declaration precedes the event that records it.
+                seconds = max(seconds, event.start - kill.start)
         if loss["member"] not in reference.lying_members and seconds < loss["lost_after_seconds"]:
             yield f"the node's longest outage took {seconds:.1f} s: {event}"
 

@@ -44,6 +44,7 @@ def _record_losses(client, writer, log):
             details = {
                 "name": config.nodes[claim.node_id].name,
                 "member": config.node_owners[claim.node_id].name,
+                "ledger_index": entry.index,
                 "lost_after_seconds": config.storage.lost_after_seconds,
             }
             writer.record_event("node_loss", details)

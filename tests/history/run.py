@@ -119,7 +119,10 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             # The final reads must succeed with as many further nodes down as the code tolerates.
             nodes = sorted(name for name in system.running if system.processes[name].role == "storage")
             nodes = [name for name in nodes if not system.is_lying(name)]
-            system.kill_processes(generator.sample(nodes, injector.damage_limits["storage"]))
+            killed, client = generator.sample(nodes, injector.damage_limits["storage"]), cluster.get_client()
+            record_count = len(client.list_records())
+            system.writer.record_event("final_kill", {"names": killed, "record_count": record_count})
+            system.kill_processes(killed)
             read_back(cluster.auditor_home, history_directory, system.lying_members)
             audit_rounds(cluster.auditor_home, history_directory)
             names = [name for name, process in system.processes.items() if process.role != "aggregator"]

@@ -226,6 +226,21 @@ def declare_honest_node_lost(history):
         history.events.append(Event("injector", "fault", {"names": [name]}, start, start + 20))
 
 
+def declare_killed_node_lost(history, ledger_index, seconds):
+    name = "member-01-storage-0"
+    loss = {"name": name, "member": "member-01", "lost_after_seconds": 30, "ledger_index": ledger_index}
+    history.events.append(Event("injector", "final_kill", {"names": [name], "record_count": 5}, 0, 0))
+    history.events.append(Event("readback", "node_loss", loss, seconds, seconds))
+
+
+def declare_node_lost_before_its_final_kill(history):
+    declare_killed_node_lost(history, 4, 60)
+
+
+def declare_node_lost_too_soon_after_its_final_kill(history):
+    declare_killed_node_lost(history, 5, 20)
+
+
 def block_proposal(history):
     history.events.append(Event("injector", "change", {}, 0, 240, error="timeout"))
 
@@ -261,7 +276,11 @@ CORRUPTIONS = {
         hang_until_killed,
         lock_out_honest_member,
     ],
-    "losses": [declare_honest_node_lost],
+    "losses": [
+        declare_honest_node_lost,
+        declare_node_lost_before_its_final_kill,
+        declare_node_lost_too_soon_after_its_final_kill,
+    ],
     "changes": [block_proposal],
 }
 # These fail on a real observation instead of a corrupted history.
@@ -286,6 +305,9 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
             history = History(copy.deepcopy(events), dict(store))
             corrupt(history)
             assert check_history(history.events, history.payloads)[check_name], corrupt.__name__
+    history = History(events, store)
+    declare_killed_node_lost(history, 5, 60)
+    assert not check_history(history.events, store)["losses"]
 
     # The scan must find even one data shard of an unencrypted update.
     payload = store[History(events, store).find("submit", round=2).result["fingerprint"]]
