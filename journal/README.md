@@ -204,6 +204,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [173 Comparing faulty rounds](173-comparing-faulty-rounds.md) | Each fault or load is timed against a healthy round with the same arrivals and inputs. | Holds |
 | [207 Cost of each fault](207-cost-of-each-fault.md) | Aggregators probe a model's candidate holders. Only a region that is cut off at the close still misses the goal. | Holds |
 | [208 Cold rounds and four machines](208-cold-rounds-and-four-machines.md) | A cold round is nearly as fast as a warm one. With 20 aggregator machines, one machine's CPU limits the burst. | Holds |
+| [209 Alternatives and final figures](209-alternatives-and-figures-on-separate-machines.md) | Pulls, relays, 3 active aggregators and the slice size stay. Close-to-model takes 2.3 s, and a burst 15.6 s. | Holds |
+| [210 Headroom on separate machines](210-headroom-on-separate-machines.md) | 100 x 600 MB takes 48 s. Batched polls shorten a burst of 300 trainers from 47 to 37 s, which still misses its target. | Holds |
 | [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
 | [168 One driver on separate machines](168-one-driver-on-separate-machines.md) | An auditor's host starts and checks the benchmark's rounds, for this version and for 0.1. | Holds |
 | [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
