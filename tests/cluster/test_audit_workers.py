@@ -68,7 +68,6 @@ def test_worker_that_cannot_start_leaves_no_output(cluster, readers, tmp_path, m
 def test_killed_worker_ends_the_others_and_leaves_no_output(cluster, readers, tmp_path):
     def kill_worker():
         wait_until(lambda: list(tmp_path.glob(".*/proof.bin")))
-        wait_until(lambda: len(multiprocessing.active_children()) == readers.worker_count)
         os.kill(multiprocessing.active_children()[0].pid, signal.SIGKILL)
 
     storage_nodes, killer = cluster.list_names("storage"), threading.Thread(target=kill_worker)
