@@ -12,7 +12,7 @@
 | One for each slice in the consortium | 29 MB | With 77 slices on 40 links, or 58, some relays send up to a third more than the mean |
 | A part of the line of (slice, receiver) pairs for each relay | About 35 MB | Chosen (56f3253): exact shares for any slice count and link rates |
 
-These sizes are calculated. [Entry 209](README.md) has the measurement without relays.
+These sizes are calculated. [Entry 209](209-alternatives-and-figures-on-separate-machines.md) has the measurement without relays.
 
 **Members start from the attested table.** They could request slices at the decision and verify later. But relays fetch from the decision on, and have
 their first slice at about the time that a member's request arrives after the table. Starting earlier would also make every request late whenever the
