@@ -34,7 +34,18 @@ _ALERT_FATAL = 2
 
 _ffi: Any = Binding.ffi
 _lib: Any = Binding.lib
-_ssl_read, _ssl_write, _bio_read = _lib.SSL_read, _lib.SSL_write, _lib.BIO_read
+_ssl_write, _bio_read = _lib.SSL_write, _lib.BIO_read
+
+
+def _get_address(pointer: Any) -> int:
+    return int(_ffi.cast("uintptr_t", pointer))
+
+
+# CFFI releases the interpreter lock in each call, and PYFUNCTYPE does not. Beside busy threads, acquiring the
+# lock again takes longer than decrypting a record (journal/204).
+_ssl_read = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int)(
+    _get_address(_lib.SSL_read)
+)
 
 # The callbacks use ctypes, because CFFI's need memory that is both writable and executable, which SELinux and
 # systemd's MemoryDenyWriteExecute deny. A ctypes callback that raises returns an undefined value.
@@ -144,11 +155,12 @@ class TlsContext:
 class TlsSession:
     """One connection's TLS state. Every method raises FedvaultError on a TLS failure."""
 
-    __slots__ = ("_context", "_output_bio", "_ssl")
+    __slots__ = ("_context", "_output_bio", "_ssl", "_ssl_address")
 
     def __init__(self, context: TlsContext) -> None:
         self._context = context
         self._ssl = _ffi.gc(_check(_lib.SSL_new(context.handle)), _lib.SSL_free)
+        self._ssl_address = _get_address(self._ssl)
         # The SSL object owns its BIOs, and frees an input BIO when it is replaced.
         self._output_bio = _check(_lib.BIO_new(_lib.BIO_s_mem()))
         _lib.SSL_set_bio(self._ssl, _check(_lib.BIO_new(_lib.BIO_s_mem())), self._output_bio)
@@ -205,7 +217,7 @@ class TlsSession:
     def decrypt_record(self) -> bytes:
         """Return the plaintext of the next record, or b"" if the input is exhausted."""
         pointer = self._context.record_pointer
-        length = _ssl_read(self._ssl, pointer, RECORD_BYTES)
+        length = _lib.SSL_read(self._ssl, pointer, RECORD_BYTES)
         if length <= 0:
             self._check_needs_input(length)
             return b""
@@ -214,12 +226,12 @@ class TlsSession:
 
     def decrypt_into(self, destination: memoryview) -> int:
         """Decrypt until `destination` is full or the input is exhausted; return the byte count."""
-        ssl = self._ssl
+        ssl = self._ssl_address
         offset = 0
         with _ffi.from_buffer(destination, require_writable=True) as pointer:
-            end = len(pointer)
+            address, end = _get_address(pointer), len(pointer)
             while offset < end:
-                length = _ssl_read(ssl, pointer + offset, end - offset)
+                length = _ssl_read(ssl, address + offset, end - offset)
                 if length <= 0:
                     self._check_needs_input(length)
                     break
