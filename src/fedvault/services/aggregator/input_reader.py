@@ -22,6 +22,7 @@ class InputReader:
 
     def __init__(self, context: AggregatorContext, workspace: Workspace) -> None:
         self._context, self._workspace = context, workspace
+        __import__("fedvault.variants").variants.apply(context)
         self._sources: dict[Statement, BlobSource] = {}
         self._ciphers: dict[Statement, BlobCipher] = {}
         self._readers: dict[ReadInput, ShardReader] = {}
@@ -71,6 +72,20 @@ class InputReader:
         reader.priority = job.priority
         try:
             cipher = await self._open_update(statement, reader)
+            if "v" in __import__("fedvault.variants").variants.flags:
+                from fedvault.shards.hashes import verify_shard
+
+                async def read(source, stripes):
+                    return stripes, await reader.read_unverified_stripes(source, stripes)
+
+                def work(stripes, data):
+                    shards = [verify_shard(source.table, i, stripes, d) for i, d in data.items()]
+                    return self._workspace.add_window(statement, cipher, shards)
+
+                async def add_window(item):
+                    measurements.extend(await context.run_in_thread(partial(work, *item)))
+
+                reader.read_stripes = read
             await reader.read_windows(source, job.slices, add_window)
         except InvalidBlobError:
             return InputMeasurement("corrupt_payload")

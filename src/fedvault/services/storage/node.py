@@ -33,7 +33,7 @@ T = TypeVar("T")
 
 QUERY_TIMEOUT_SECONDS = 30.0
 # Three repairs' windows of ten sources, and the replies to other repairers.
-MAX_IDLE_WINDOW_BYTES = 80 * 2**20
+MAX_IDLE_WINDOW_BYTES = (20 + 20 * int(__import__("os").environ.get("X_REPAIRS", 3))) * 2**20
 
 logger = logging.getLogger(__name__)
 

@@ -22,7 +22,7 @@ from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.errors import InvalidBlobError
 
 # So the scheduler has reads to start while one blob is decoded and another one is uploaded.
-CONCURRENT_REPAIRS = 3
+CONCURRENT_REPAIRS = int(__import__("os").environ.get("X_REPAIRS", 3))
 # A pass starts again after this long, because this node may have been elected for a more urgent blob.
 MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
