@@ -18,4 +18,14 @@ def apply(context):
     if "X_FILE" in os.environ:
         flags = open(os.environ["X_FILE"]).read()
         tls.TlsSession.decrypt_into = new if "h" in flags else old
-        object.__setattr__(context, "threads", pools.setdefault(flags[0], ThreadPoolExecutor(int(flags[0]))))
+        count, pinned, indexes = int(flags[0]), "p" in flags, itertools.count(os.getpid())
+        def pin():
+            os.sched_setaffinity(0, (pinned and CPUS[next(indexes) % (count + 1) :: count + 1]) or CPUS)
+        pin()
+        object.__setattr__(context, "threads", pools.setdefault(len(pools), ThreadPoolExecutor(count, initializer=pin) if count else Inline()))
+import itertools
+from concurrent.futures import Future
+CPUS = sorted(os.sched_getaffinity(0))
+class Inline:
+    def submit(self, function):
+        future = Future(); future.set_result(function()); return future
