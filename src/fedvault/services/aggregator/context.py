@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
@@ -33,6 +33,7 @@ class AggregatorContext:
     threads: Executor
     machine: Machine
     data_directory: Path
+    _step_lock: asyncio.Lock = field(default_factory=asyncio.Lock, init=False)
 
     def get_peers(self) -> list[Endpoint]:
         aggregators = self.ledger.head.config.active_aggregators
@@ -40,6 +41,15 @@ class AggregatorContext:
 
     async def run_in_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self.threads, function)
+
+    async def run_on_event_loop(self, function: Callable[[], T]) -> T:
+        """Run `function`, after the event loop has polled its sockets since the previous one.
+
+        Beside the reads, a thread costs more in handoffs of the interpreter lock than it gains (journal/204).
+        """
+        async with self._step_lock:
+            await asyncio.sleep(0)
+            return function()
 
     def sign(self, tag: Tag, value: object) -> bytes:
         return self.key.sign(tag, self.home.genesis.consortium_id, value)

@@ -63,7 +63,9 @@ class InputReader:
 
         async def add_window(shards: list[VerifiedShard]) -> None:
             measurements.extend(
-                await context.run_in_thread(partial(self._workspace.add_window, statement, cipher, shards))
+                await context.run_on_event_loop(
+                    partial(self._workspace.add_window, statement, cipher, shards)
+                )
             )
 
         source = self._sources[statement]

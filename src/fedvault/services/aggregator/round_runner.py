@@ -159,7 +159,9 @@ class RoundRunner:
             case jobs.SumInputs(slices, statements):
                 multipliers = {item: get_multiplier(view.round_config, item.member) for item in statements}
                 for index in slices:
-                    await self._context.run_in_thread(partial(self._workspace.set_sum, multipliers, index))
+                    await self._context.run_on_event_loop(
+                        partial(self._workspace.set_sum, multipliers, index)
+                    )
                 coordinator.add_sum(job)
             case jobs.FetchDecision(ledger_index):
                 record = (await ledger.get_record(ledger_index)).record
