@@ -16,7 +16,7 @@ encoded. A payload has three slices. Two tests send the unmutated requests, and 
 | Require an accepted request of each type in the random run | Rejected: one run had 1 accepted `PullModelShard` of 36 |
 | Keep the product's pacing shares | Each read by the checks took 2 to 3.5 s, and a cycle was unfinished after 500 s. I first suspected a starved record. Below 10 MB an update, audits get 100 kB/s of a node while rounds are active. The run now raises the shares. |
 | Add a random run with `aggregators = "members"` to the suite | It passed twice in 51 to 54 s on two shared cores, but was unfinished after 170 s on one. Beside the default run on one core, neither had finished after 200 s. It stays an option of the command. |
-| Stop the front-runners while the test waits for coverage | Chosen. Two runs on one core were both in that wait after 115 s, and front-runners took 77% of the liar's time. Two default runs on one core now passed in 81 s. |
+| Stop the front-runners while the test waits for coverage | Tried and undone, because it lightens a fault test. Two runs on one core were both in that wait after 115 s, and front-runners took 77% of the liar's time. Without them, both passed in 81 s. With them again, one run on two cores passed in 45 s, and two that shared two cores were unfinished after 115 s. |
 
 ## Results
 

@@ -27,8 +27,6 @@ from tests.adversary.view import LedgerView
 from tests.support.faulty_servers import wrap_method
 
 REPORT_FILE_NAME = "liar-report.json"
-# While the home has this file, the liar generates no front-runners, which take most of its CPU time.
-COVERAGE_FILE_NAME = "awaiting-coverage"
 # One iteration of a busy event loop takes far longer than the interval, so it sends several messages.
 SEND_INTERVAL_SECONDS, MESSAGES_PER_INTERVAL = 0.16, 8
 FORWARDED_FRACTION = 0.3
@@ -209,8 +207,6 @@ class RandomLiar(Liar):
             self._write_report()
 
     def _react_to_record(self, record):
-        if self._report_path.with_name(COVERAGE_FILE_NAME).exists():
-            return
         generator = self.generator
         is_own = record in generator.valid_records or get_record_subject(record)[1] == generator.view.name
         if not is_own and record not in self._front_runners and generator.view.state.round.parent:

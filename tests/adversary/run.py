@@ -16,7 +16,7 @@ from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.checks import KEY_GRACE_ROUNDS, Checker
 from tests.adversary.growth import GrowthChecker
 from tests.adversary.holding import HOLD_DIRECTORY_NAME, hold_records
-from tests.adversary.liar import COVERAGE_FILE_NAME, REPORT_FILE_NAME, run_liar
+from tests.adversary.liar import REPORT_FILE_NAME, run_liar
 from tests.adversary.planted_bugs import plant_bug
 from tests.adversary.workload import Workload
 from tests.cluster.harness import run_cluster, wait_until, write_sliced_layout
@@ -62,14 +62,6 @@ class Run:
         self.cluster.start(name)
         set_node_states(self.cluster, [name], "active")
 
-    def _wait_for_coverage(self, has_coverage):
-        path = self.cluster.get_home(self.checker.view.name) / COVERAGE_FILE_NAME
-        path.touch()
-        self._workload.wait_until(
-            "coverage", "the liar's traffic", lambda: has_coverage(self.read_report()["counts"])
-        )
-        path.unlink()
-
     def run_cycle(self, has_coverage=lambda counts: True):
         """Repair a node, add an auditor and remove the liar as aggregator. Raise ViolationError.
 
@@ -94,7 +86,9 @@ class Run:
             workload.remove_aggregator()
             removal_round = checker.view.state.round.number
             workload.wait_for_models(KEY_GRACE_ROUNDS + 1)
-            self._wait_for_coverage(has_coverage)
+            workload.wait_until(
+                "coverage", "the liar's traffic", lambda: has_coverage(self.read_report()["counts"])
+            )
             checker.check_confidentiality(removal_round)
             checker.check_rotations()
             checker.check_reader(auditor)
