@@ -191,6 +191,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [51 Monitoring](51-monitoring.md) | One monitor per member queries the servers, and renders its page without scripts. | Holds |
 | [52 Command start-up](52-command-start-up.md) | Commands import their dependencies late, and use no huge pages. | Revised by [97](97-command-times.md) (the figures) |
 | [97 Command times](97-command-times.md) | A thread touches a submission's buffers before they are needed. | Holds |
+| [214 Crash at exit](214-crash-at-exit.md) | An exit handler closes open clients, because their event loops crashed some processes. | Holds |
 | [53 Checking arguments](53-checking-arguments.md) | One decorator checks the API's arguments against their annotations. | Holds |
 | [121 Versions and containers](121-versions-and-containers.md) | CI tests the lowest declared versions, and pools follow the cgroup's limits. | Holds |
 

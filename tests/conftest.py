@@ -1,5 +1,6 @@
 """Fixtures for tests with real processes. The harness is imported on use, so unit tests do not load it."""
 
+import os
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -8,6 +9,9 @@ from tests.support.clock import ManualClock
 
 WORKER_MEMORY_BYTES = 3 * 2**30
 MAX_WORKER_COUNT = 16
+
+# A subprocess that crashes prints its threads' stacks.
+os.environ["PYTHONFAULTHANDLER"] = "1"
 
 
 @pytest.hookimpl(optionalhook=True)

@@ -1,8 +1,9 @@
-"""A client in a process that forks, as a trainer with DataLoader workers does."""
+"""A client in a process that exits, or that forks, as a trainer with DataLoader workers does."""
 
 import multiprocessing
 import os
 import socket
+import subprocess
 import sys
 from contextlib import suppress
 
@@ -46,6 +47,19 @@ def test_forked_child_gets_an_error_and_keeps_no_connection(cluster):
     child.kill()
     assert child.exitcode == 0
     assert client.get_model().fingerprint == expected
+
+
+def test_no_event_loop_of_an_unclosed_client_outlives_the_interpreter(cluster):
+    # Exit handlers run in reverse order, so this one is the last code before finalization.
+    script = """
+import atexit, sys, threading
+atexit.register(lambda: print(*(thread.name for thread in threading.enumerate())))
+from fedvault import Client
+Client(sys.argv[1]).get_model()
+"""
+    command = [sys.executable, "-c", script, cluster.get_home()]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT)
+    assert (result.returncode, result.stdout, result.stderr) == (0, "MainThread\n", "")
 
 
 def test_exit_in_the_progress_callback_reaches_the_caller(cluster):

@@ -1,6 +1,7 @@
 """The blocking Python API."""
 
 import asyncio
+import atexit
 import os
 import threading
 from collections.abc import Callable, Coroutine
@@ -27,6 +28,15 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 300.0
 MAX_NAME_BYTES = 96
 MAX_REASON_BYTES = 1000
+
+_open_clients: set["Client"] = set()
+
+
+@atexit.register
+def _close_open_clients() -> None:
+    """An event loop that wakes after the interpreter has finalized crashes the process (journal/214)."""
+    for client in list(_open_clients):
+        client.close()
 
 
 def check_text(name: str, text: str, max_bytes: int) -> None:
@@ -61,6 +71,7 @@ class Client:
         except BaseException:
             self._stop_loop()
             raise
+        _open_clients.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -96,6 +107,7 @@ class Client:
             await self.session.close()
             await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
 
+        _open_clients.discard(self)
         if os.getpid() == self._process_id and not self._loop.is_closed():
             self.run(close_session(), None)
             self._stop_loop()
