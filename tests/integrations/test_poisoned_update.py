@@ -66,4 +66,4 @@ def test_scaled_update_is_clipped_revoked_traced_and_rolled_back(pretrained_clus
     )
     assert recovered_loss < min(other_losses)
     rounds = cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["rounds"]
-    assert [item["outcome"] for item in rounds] == ["model", "model", "model", "rolled_back", "model"]
+    assert [item["outcome"] for item in rounds] == ["model", "model", "model", "cancelled", "model"]

@@ -51,7 +51,7 @@ class RoundReport(msgspec.Struct, frozen=True):
     """`fingerprint` is that of the recomputed model, or None if the round has no model."""
 
     round: int
-    outcome: Literal["initial_model", "model", "no_model", "rolled_back"]
+    outcome: Literal["initial_model", "model", "no_model", "cancelled"]
     fingerprint: str | None
     parent: str | None
     parent_round: int | None

@@ -173,7 +173,7 @@ def verify_round(
         outcome=(
             ("model" if state.parent else "initial_model")
             if fingerprint
-            else ("no_model" if manifest else "rolled_back")
+            else ("no_model" if manifest else "cancelled")
         ),
         fingerprint=fingerprint,
         parent=state.parent.fingerprint.hex() if state.parent else None,

@@ -19,7 +19,7 @@ def _format_round(report: RoundReport) -> Iterator[str]:
         "initial_model": "the model matches the genesis file",
         "model": f"the {report.rule} of {len(report.inputs)} inputs reproduces the certified model",
         "no_model": f"no model, as {len(report.inputs)} usable inputs are too few",
-        "rolled_back": "no model, as a proposal or the upgrade ended the round",
+        "cancelled": "no model, as a proposal or the upgrade ended the round",
     }
     yield f"Round {report.round}: {summary[report.outcome]}"
     if report.fingerprint:

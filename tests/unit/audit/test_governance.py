@@ -55,7 +55,7 @@ def test_each_round_verifies_alone_as_it_does_in_a_range(consortium, tmp_path):
         ("model", 0, "clipped_mean", 4),
         ("model", 1, "clipped_mean", 4),
         ("model", 2, "trimmed_mean", 5),
-        ("rolled_back", 3, "trimmed_mean", 0),
+        ("cancelled", 3, "trimmed_mean", 0),
         ("model", 1, "trimmed_mean", 5),
     ]
     assert [(item.member, item.before_close) for item in reports[2].revoked] == [("member-01", True)]
