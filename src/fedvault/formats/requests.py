@@ -11,7 +11,7 @@ from msgspec import Meta
 from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId
-from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
+from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
 from fedvault.formats.records import Record
 from fedvault.formats.state import RevocationLink, State
 from fedvault.formats.statements import SignedStatement, Statement
@@ -23,7 +23,9 @@ WaitTime: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
 
 
 class GetStatus(Struct, frozen=True, tag="get_status"):
-    """To any server, also while it recovers. Reply: Status."""
+    """To any server, also while it recovers. Reply: Status, which has `disk_fault` only on `checks_disk`."""
+
+    checks_disk: bool = False
 
 
 class Status(Struct, frozen=True):
@@ -36,6 +38,11 @@ class Status(Struct, frozen=True):
     deadline_at: float | None = None
     gauges: dict[str, float] = {}  # noqa: RUF012 (msgspec copies an empty default)
     awaits_keys: bool = False
+    disk_fault: Text | None = None
+
+
+class ProbeOwnServers(Struct, frozen=True, tag="probe_own_servers"):
+    """To a validator. Reply: the names of the servers of the caller's organization that do not answer it."""
 
 
 class GetHead(Struct, frozen=True, tag="get_head"):

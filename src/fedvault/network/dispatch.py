@@ -96,7 +96,7 @@ class ServerConnection(Connection):
         return False
 
     def _refuse_key(self) -> None:
-        cause = "it is replaced or not on the ledger, or its owner is suspended, removed or lacks the role"
+        cause = self._server.explain_refusal(self.peer_key)
         self.refuse(RefusedError(f"public_key={self.peer_key.hex()} is not authorized: {cause}"))
 
     def refuse(self, error: FedvaultError) -> None:

@@ -22,6 +22,10 @@ ACCEPTS_PER_EVENT = 32
 ACCEPT_RETRY_DELAY = 0.5
 _IPV4_MAPPED_PREFIX = bytes(10) + b"\xff\xff"
 
+UNSPECIFIED_REFUSAL_CAUSE = (
+    "it is replaced or not on the ledger, or its owner is suspended, removed or lacks the role"
+)
+
 logger = logging.getLogger(__name__)
 
 
@@ -34,8 +38,8 @@ class Server:
     and answered as `unavailable`.
 
     `find_identity(peer_key)` is asked after the handshake, before each request and before a deferred reply.
-    A key without an identity loses the connection with code `unauthorized`. The keys of one organization
-    share its limits.
+    A key without an identity loses the connection with code `unauthorized`, and the cause that
+    `explain_refusal(peer_key)` returns. The keys of one organization share its limits.
 
     `allocate_body(peer_key, request, length)` returns, or resolves to, a writable buffer of exactly `length`
     bytes for a request's body, or raises FedvaultError. The peer chooses `length`, so it must be checked.
@@ -50,6 +54,7 @@ class Server:
         request_type: Any,
         *,
         find_identity: Callable[[bytes], Identity | None],
+        explain_refusal: Callable[[bytes], str] = lambda peer_key: UNSPECIFIED_REFUSAL_CAUSE,
         allocate_body: Callable[[bytes, Any, int], memoryview | Awaitable[memoryview]] | None = None,
         on_body_abandoned: Callable[[bytes, Any, memoryview], object] | None = None,
         limits: Limits = DEFAULT_LIMITS,
@@ -59,6 +64,7 @@ class Server:
         self.handler = handler
         self.request_type = request_type
         self.find_identity = find_identity
+        self.explain_refusal = explain_refusal
         self.allocate_body = allocate_body
         self.on_body_abandoned = on_body_abandoned
         self.limits = fit_to_descriptor_limit(limits)

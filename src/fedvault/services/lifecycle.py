@@ -14,6 +14,7 @@ from fedvault.home.directory import Home
 from fedvault.network.server import Server
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks
+from fedvault.services.disk_check import DiskCheck
 from fedvault.services.owner_marker import DirectoryOwner, check_marker, write_marker
 
 # A server whose key the ledger has replaced reads its key file again at this interval.
@@ -73,13 +74,13 @@ class ServerIdentity:
     """
 
     def __init__(self, options: ServiceOptions, get_endpoint: Callable[[], Endpoint | None]) -> None:
-        self._options, self._get_endpoint = options, get_endpoint
+        self.options, self._get_endpoint = options, get_endpoint
         self._endpoint = get_endpoint()
         self._waiters = ConditionWaiters()
         self.key, self.address = self._select_key_and_address(self._endpoint)
 
     def _select_key_and_address(self, endpoint: Endpoint | None) -> tuple[SigningKey, str | None]:
-        options = self._options
+        options = self.options
         key = options.home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
         return key, options.listen_address or (endpoint.address if endpoint else None)
 
@@ -125,11 +126,15 @@ async def run_server(
     identity: ServerIdentity,
     *task_functions: Callable[[], Awaitable[None]],
     is_address_outdated: Callable[[FedvaultError], Awaitable[bool]] | None = None,
+    check_writes: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
     """Listen, and run `task_functions` until the first one ends. Then cancel the others and close `server`.
 
-    A failure to listen is raised, unless `is_address_outdated` returns True for it.
+    A failure to listen is raised, unless `is_address_outdated` returns True for it. `check_writes` is
+    that of DiskCheck.
     """
+    disk_check = DiskCheck(identity.options.data_directory, identity.options.directory_owner, check_writes)
+    server.handler = disk_check.wrap_handler(server.handler)
     logger.info("using public_key=%s, address=%s", identity.key.public_key.hex(), identity.address)
     try:
         try:

@@ -195,3 +195,21 @@ def test_buffers_that_only_cycles_reference_are_reclaimed():
             assert 0 < pool.used_bytes <= MIN_COLLECTION_BYTES
     finally:
         gc.enable()
+
+
+def test_check_repeats_a_failed_write_with_its_size_until_it_succeeds(files, monkeypatch):
+    write = os.write
+
+    def write_small_file(descriptor, data):
+        return write(descriptor, data) if len(data) <= 4096 else raise_error(errno.EFBIG)
+
+    monkeypatch.setattr(os, "write", write_small_file)
+    files.check_writes(300)
+    with pytest.raises(UnavailableError):
+        write_shard(files)
+    with pytest.raises(UnavailableError, match="cannot write a shard file: File too large"):
+        files.check_writes(300)
+    for function in (write, write_small_file):
+        monkeypatch.setattr(os, "write", function)
+        files.check_writes(300)
+    assert list_files(files) == []

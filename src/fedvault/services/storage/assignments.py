@@ -132,6 +132,9 @@ class AssignmentDatabase:
             self.close()
             raise
 
+    def check_writes(self) -> None:
+        self._execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+
     def close(self) -> None:
         self._connection.close()
 

@@ -7,7 +7,7 @@ import sqlite3
 from contextlib import closing
 from functools import partial
 
-from fedvault.errors import FedvaultError, InvalidInputError
+from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.files import create_empty_file
@@ -77,6 +77,14 @@ async def _adopt_unmarked_directory(options: ServiceOptions, node: NodeContext) 
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
+async def _check_writes(node: NodeContext) -> None:
+    await asyncio.to_thread(node.files.check_writes, node.replica.state.round.number)
+    try:
+        node.database.check_writes()
+    except sqlite3.Error as error:
+        raise UnavailableError(f"cannot write {DATABASE_FILE_NAME}: {error}") from error
+
+
 async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeContext) -> None:
     storage_server = StorageServer(node)
 
@@ -101,7 +109,11 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
     node.start_task(repeat_step(node.follower.follow_ledger))
     try:
         await run_server(
-            storage_server.server, identity, serve_shards, is_address_outdated=is_address_outdated
+            storage_server.server,
+            identity,
+            serve_shards,
+            is_address_outdated=is_address_outdated,
+            check_writes=partial(_check_writes, node),
         )
     finally:
         await node.pool.close()

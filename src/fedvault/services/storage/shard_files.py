@@ -8,6 +8,7 @@ next multiple of 4096, the chunks. Zero bytes pad every part.
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import re
 import secrets
@@ -115,6 +116,7 @@ class ShardFiles:
         self._direct_flag = os.O_DIRECT
         self._temporary_suffix = f".{secrets.token_hex(8)}.tmp"
         self._durable_directories: set[Path] = set()
+        self._failed_write_bytes = 0
         for directory in (self.directory, self.trash_directory):
             self._create_directory(directory)
 
@@ -171,6 +173,23 @@ class ShardFiles:
         """
         shard = image.verify_data()
         path = self.get_path(ShardKey.from_blob(image.blob, image.shard_index, generation))
+        self._write_file(path, image.contents, path.name)
+        return shard
+
+    def check_writes(self, round_number: int) -> None:
+        """Write and delete a file as for a shard of that round. Raise like `write`.
+
+        A failure can depend on the size, so the file is as large as the last one that failed.
+        """
+        path = self.get_path(ShardKey(round_number, b"", 0, 0)).with_name(f"check{self._temporary_suffix}")
+        size = max(self._failed_write_bytes, BLOCK_BYTES)
+        # A mapping has the alignment that O_DIRECT needs.
+        self._write_file(path, memoryview(mmap.mmap(-1, size)), "a shard file")
+        path.unlink()
+        if self._failed_write_bytes <= size:
+            self._failed_write_bytes = 0
+
+    def _write_file(self, path: Path, contents: memoryview, description: str) -> None:
         temporary = path.with_name(secrets.token_hex(8) + self._temporary_suffix)
         try:
             self._create_directory(path.parent)
@@ -178,8 +197,8 @@ class ShardFiles:
             try:
                 inherit_owner(descriptor, temporary)
                 offset = 0
-                while offset < len(image.contents):
-                    offset += self._transfer(descriptor, os.write, image.contents[offset:])
+                while offset < len(contents):
+                    offset += self._transfer(descriptor, os.write, contents[offset:])
                 sync_descriptor(descriptor, path)
             finally:
                 os.close(descriptor)
@@ -189,8 +208,8 @@ class ShardFiles:
             with contextlib.suppress(OSError):
                 temporary.unlink()
             code = "no_capacity" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unavailable"
-            raise UnavailableError(f"cannot write {path.name}: {error.strerror}", code) from None
-        return shard
+            self._failed_write_bytes = len(contents)
+            raise UnavailableError(f"cannot write {description}: {error.strerror}", code) from None
 
     def _read_ranges(
         self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int]

@@ -21,6 +21,7 @@ from fedvault.formats.storage_requests import ReportNode, ScanBlobs, StorageLedg
 from fedvault.home.directory import Home
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.refusals import explain_refusal
 from fedvault.network.server import Call, Server
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import stop_process
@@ -38,6 +39,7 @@ from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.queries import LedgerQueries
+from fedvault.services.validator.reachability import ReachabilityProber
 from fedvault.services.validator.reservations import Reservations
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from fedvault.services.validator.vote_log import VoteLog
@@ -50,6 +52,7 @@ ClientRequest = (
     requests.SubmitRecord
     | requests.ReserveRound
     | requests.ReportAbsence
+    | requests.ProbeOwnServers
     | requests.ReadBarrier
     | requests.LedgerRead
     | StorageLedgerRequest
@@ -140,6 +143,7 @@ class Validator:
         self._queries = LedgerQueries(ledger)
         self._reservations = Reservations(ledger)
         self._absences = AbsenceVoter(ledger, self.identity.key)
+        self._prober = ReachabilityProber(ledger, self.identity.key)
         self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
         self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
         self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -155,11 +159,13 @@ class Validator:
             self._handle_call,
             Envelope | requests.GetStatus | ClientRequest,
             find_identity=lambda key: self._ledger.head.config.identities.get(key),
+            explain_refusal=lambda key: explain_refusal(self._ledger.head.config, key),
         )
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
             stack.push_async_callback(self._storage.close)
             stack.push_async_callback(self._absences.close)
+            stack.push_async_callback(self._prober.close)
             await run_server(
                 server,
                 self.identity,
@@ -223,6 +229,8 @@ class Validator:
                     return self._reservations.reserve_round(sender, signed)
                 case requests.ReportAbsence():
                     return await self._absences.answer_report(sender, request)
+                case requests.ProbeOwnServers():
+                    return await self._prober.list_unreachable_servers(sender)
                 case requests.ReadBarrier(epoch):
                     await self._driver.wait_for_barrier()
                     return prover.create_head_proof(ledger, epoch)
