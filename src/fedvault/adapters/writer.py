@@ -1,6 +1,7 @@
 """Output of a payload as a PEFT adapter directory."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -11,38 +12,57 @@ from fedvault.formats.encoding import Buffer
 from fedvault.formats.spec import AdapterSpec
 from fedvault.runtime.files import stage_directory, sync_directory, write_file
 
+CARD_FILE = "README.md"
+CARD_MARKER = b"<!-- Written by fedvault, and replaced together with the model. -->"
 
-def _replace_adapter(directory: Path, payload: Buffer, config: bytes) -> None:
-    """Replace only the adapter's two files. The weights never appear beside another adapter's config."""
-    config_path, weights_path = directory / CONFIG_FILE, directory / WEIGHTS_FILE
-    if config_path.is_file() and config_path.read_bytes() == config:
-        write_file(weights_path, payload)
-        return
-    # Both new files are durable before an old one is removed, so a full disk loses nothing.
+
+def _is_written_card(path: Path) -> bool:
+    with suppress(OSError):
+        return path.is_file() and CARD_MARKER in path.read_bytes()
+    return False
+
+
+def _replace_adapter(directory: Path, files: dict[str, Buffer]) -> None:
+    """The weights never appear beside another adapter's config, nor a card beside another's weights."""
+    config_path, card_path = directory / CONFIG_FILE, directory / CARD_FILE
+    if config_path.is_file() and config_path.read_bytes() == files[CONFIG_FILE]:
+        del files[CONFIG_FILE]
+    has_earlier_card = _is_written_card(card_path)
+    if os.path.lexists(card_path) and not has_earlier_card:
+        files.pop(CARD_FILE, None)
+    # Every new file is durable before an old one is removed, so a full disk loses nothing.
     with TemporaryDirectory(prefix=".adapter.", suffix=".tmp", dir=directory) as temporary:
-        write_file(Path(temporary, CONFIG_FILE), config)
-        write_file(Path(temporary, WEIGHTS_FILE), payload)
-        weights_path.unlink(missing_ok=True)
-        Path(temporary, CONFIG_FILE).replace(config_path)
-        sync_directory(directory)
-        Path(temporary, WEIGHTS_FILE).replace(weights_path)
+        for name, data in files.items():
+            write_file(Path(temporary, name), data)
+        if has_earlier_card:
+            card_path.unlink(missing_ok=True)
+        if CONFIG_FILE in files:
+            (directory / WEIGHTS_FILE).unlink(missing_ok=True)
+        for name in files:
+            sync_directory(directory)
+            Path(temporary, name).replace(directory / name)
     sync_directory(directory)
 
 
-def save_adapter(directory: str | os.PathLike[str], payload: Buffer, spec: AdapterSpec) -> None:
+def save_adapter(
+    directory: str | os.PathLike[str], payload: Buffer, spec: AdapterSpec, card: str | None = None
+) -> None:
     """Write `payload` as an adapter that PeftModel.from_pretrained loads, whole or not at all.
 
-    The weights file is the payload, and has its fingerprint. In an existing directory, an earlier
-    adapter is replaced and every other file is kept. Raises InvalidInputError if the path is not writable.
+    The weights file is the payload, and has its fingerprint. In an existing directory, an earlier adapter
+    and its `card` are replaced. Every other file is kept, including a README.md from another source.
+    Raises InvalidInputError if the path is not writable.
     """
     path = Path(directory)
-    config = spec.adapter_config.encode()
+    files: dict[str, Buffer] = {CONFIG_FILE: spec.adapter_config.encode(), WEIGHTS_FILE: payload}
+    if card is not None:
+        files[CARD_FILE] = b"%s\n%s\n" % (card.encode(), CARD_MARKER)
     with prefix_errors(path):
         if path.is_dir():
-            _replace_adapter(path, payload, config)
+            _replace_adapter(path, files)
         elif os.path.lexists(path):
             raise InvalidInputError("the path exists and is not a directory")
         else:
             with stage_directory(path) as temporary:
-                write_file(temporary / CONFIG_FILE, config)
-                write_file(temporary / WEIGHTS_FILE, payload)
+                for name, data in files.items():
+                    write_file(temporary / name, data)

@@ -1,20 +1,35 @@
 """A client for one command."""
 
 import gc
+import logging
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fedvault.cli.output import escape_text
+from fedvault.cli.output import escape_text, print_progress
 
 if TYPE_CHECKING:
     from fedvault.client.api import Client
 
 
+class _ProgressHandler(logging.Handler):
+    def emit(self, record: logging.LogRecord) -> None:
+        if not sys.stderr.isatty():
+            print_progress(record.getMessage())
+
+
+_PROGRESS_HANDLER = _ProgressHandler()
+
+
 @contextmanager
 def _show_stages(is_enabled: bool) -> Iterator[Callable[[str], None] | None]:
+    if is_enabled:
+        from fedvault.client.stage_log import logger
+
+        logger.setLevel(logging.INFO)
+        logger.addHandler(_PROGRESS_HANDLER)
     if not (is_enabled and sys.stderr.isatty()):
         yield None
         return
@@ -27,7 +42,7 @@ def _show_stages(is_enabled: bool) -> Iterator[Callable[[str], None] | None]:
 
 @contextmanager
 def open_client(home: Path, *, shows_stages: bool = True) -> "Iterator[Client]":
-    """Yield the home's client. A terminal on standard error shows the stage that the command is in.
+    """Yield the home's client. Standard error shows each stage on a terminal, and otherwise the slow ones.
 
     A command that writes its own progress bar or log there passes `shows_stages=False`.
     """

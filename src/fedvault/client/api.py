@@ -5,9 +5,11 @@ import atexit
 import os
 import threading
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from contextlib import suppress
+from contextvars import ContextVar
 from pathlib import Path
-from typing import Annotated, Any, Self, TypeVar
+from typing import Annotated, Any, ParamSpec, Self, TypeVar
 
 from msgspec import Meta
 from msgspec.structs import replace
@@ -15,19 +17,24 @@ from msgspec.structs import replace
 from fedvault.client import blob_reads, ledger_reads, results, submission
 from fedvault.client.lineage import Origin, read_modification_time
 from fedvault.client.session import Session
+from fedvault.client.stage_log import run_with_stage_log
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Unsigned
 from fedvault.home.directory import Home
 from fedvault.runtime.arguments import Adapter, RoundNumber, check_arguments
 from fedvault.runtime.loop import create_event_loop
-from fedvault.runtime.tasks import cancel_tasks, run_with_timeout
+from fedvault.runtime.tasks import cancel_tasks
 from fedvault.shards.fingerprints import compute_fingerprint
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 300.0
 MAX_NAME_BYTES = 96
 MAX_REASON_BYTES = 1000
+
+# On a thread of `call_async`: a future that is done once its caller no longer waits.
+_caller_exit: ContextVar[Future[None] | None] = ContextVar("caller_exit", default=None)
 
 _open_clients: set["Client"] = set()
 
@@ -120,12 +127,24 @@ class Client:
             operation.close()
             raise
         future = asyncio.run_coroutine_threadsafe(
-            run_with_timeout(operation, timeout, self._on_progress), self._loop
+            run_with_stage_log(operation, timeout, self._on_progress), self._loop
         )
+        if caller_exit := _caller_exit.get():
+            caller_exit.add_done_callback(lambda _: future.cancel())
         try:
             return future.result()
         finally:
             future.cancel()
+
+    async def call_async(self, method: Callable[P, T], /, *arguments: P.args, **options: P.kwargs) -> T:
+        """Call a `method` of this client on a thread. Unlike with `asyncio.to_thread`, cancelling ends it."""
+        caller_exit = Future[None]()
+        token = _caller_exit.set(caller_exit)
+        try:
+            return await asyncio.to_thread(method, *arguments, **options)
+        finally:
+            _caller_exit.reset(token)
+            caller_exit.set_result(None)
 
     @check_arguments
     def submit_update(

@@ -32,11 +32,20 @@ def test_other_files_are_kept(tmp_path, monkeypatch):
     shutil.copytree(FAMILY / "r8", tmp_path, dirs_exist_ok=True)
     before = read_tree(tmp_path)
     monkeypatch.chdir(tmp_path)
-    save_adapter(".", PAYLOAD, SPEC)
+    save_adapter(".", PAYLOAD, SPEC, "card")
     after = read_tree(tmp_path)
     assert create_spec(tmp_path) == (SPEC, PAYLOAD)
     assert after.keys() == before.keys()
     assert after[Path("README.md")] == before[Path("README.md")]
+
+
+def test_card_always_describes_the_saved_weights(tmp_path):
+    directory = tmp_path / "model"
+    for text in ("first card", "second card"):
+        save_adapter(directory, PAYLOAD, SPEC, text)
+        assert (directory / "README.md").read_text().splitlines()[0] == text
+    save_adapter(directory, PAYLOAD, SPEC)
+    assert not (directory / "README.md").exists()
 
 
 def test_existing_file_is_not_replaced(tmp_path):

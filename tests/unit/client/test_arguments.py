@@ -13,8 +13,8 @@ from fedvault.runtime.arguments import RoundNumber, check_arguments
 from tests.cluster.harness import SMALL_MODEL
 
 VALID_ARGUMENTS = {"adapter": SMALL_MODEL, "round_number": 1, "reason": "test", "member": "member-00"}
-# `run` takes the package's own coroutines.
-METHOD_NAMES = [name for name in vars(Client) if not name.startswith("_") and name != "run"]
+# `run` takes the package's own coroutines, and `call_async` passes its arguments on.
+METHOD_NAMES = [name for name in vars(Client) if name[0] != "_" and name not in ("run", "call_async")]
 
 
 @pytest.fixture(scope="module")
