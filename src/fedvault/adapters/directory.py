@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
+from fedvault.runtime.files import list_entries
 
 CONFIG_FILE = "adapter_config.json"
 WEIGHTS_FILE = "adapter_model.safetensors"
@@ -14,7 +15,7 @@ def _has_weights(directory: Path) -> bool:
 
 
 def _find_only_candidate(path: Path) -> Path:
-    candidates = sorted(child for child in path.iterdir() if child.is_dir() and _has_weights(child))
+    candidates = [child for child in list_entries(path) if child.is_dir() and _has_weights(child)]
     if len(candidates) == 1:
         return candidates[0]
     if candidates:

@@ -17,6 +17,7 @@ from fedvault.formats.blocks import MAX_BLOCK_BYTES, Anchor, Block, Header, Merk
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Digest, Struct, decode, encode
 from fedvault.formats.state import RevocationEntry, State
+from fedvault.runtime.files import RECOVERY_DIRECTORY_NAME
 
 T = TypeVar("T")
 
@@ -158,6 +159,8 @@ def _list_entries(directory: Path) -> set[str]:
     entries = set()
     try:
         for entry in list(os.scandir(directory)):
+            if entry.name == RECOVERY_DIRECTORY_NAME and entry.is_dir() and not any(Path(entry).glob("*")):
+                continue
             if entry.is_dir():
                 entries.add(f"{entry.name}/")
             elif entry.name not in README_FILE_NAMES:

@@ -17,7 +17,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.state import State
-from fedvault.runtime.files import create_directory, stage_directory, sync_descriptor, write_file
+from fedvault.runtime.files import create_directory, populate_directory, sync_descriptor, write_file
 
 FILE_MODE = 0o600
 DIRECTORY_MODE = 0o700
@@ -43,9 +43,7 @@ The payloads are plaintext and confidential. The name of each is its certified f
 @contextmanager
 def stage_bundle(output_directory: Path) -> Iterator[Path]:
     """Yield a private directory that becomes `output_directory`, which must be absent or empty."""
-    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
-        raise InvalidInputError(f"{output_directory} exists and is not an empty directory")
-    with stage_directory(output_directory.resolve(), is_private=True) as directory:
+    with populate_directory(output_directory.resolve(), bundle.PROOF_FILE_NAME, is_private=True) as directory:
         directory.chmod(DIRECTORY_MODE)
         yield directory
 

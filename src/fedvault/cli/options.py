@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 import click
 
 from fedvault.cli.output import JSON_MODE_KEY
+from fedvault.errors import InvalidInputError
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -20,14 +21,28 @@ OUTPUT_FILE = click.Path(path_type=Path, dir_okay=False)
 ROUND_NUMBER = click.IntRange(0, 2**53)
 
 
+class Quantity(click.ParamType):  # type: ignore[type-arg]  # click 8.2 has no type parameter
+    """A positive number of `unit`, which is seconds, bytes or mbit, or a value with its own unit."""
+
+    def __init__(self, unit: str) -> None:
+        self.name = unit
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        if isinstance(value, str):
+            from fedvault.runtime.setting_values import parse_number
+
+            try:
+                value = math.inf if value == "inf" else parse_number(self.name, value)
+            except InvalidInputError as error:
+                self.fail(str(error), param, ctx)
+        if value <= 0 or (self.name != "seconds" and not isinstance(value, int)):
+            kind = "number" if self.name == "seconds" else "whole number"
+            self.fail(f"{value} is not a positive {kind} of {self.name}", param, ctx)
+        return float(min(value, MAX_TIMEOUT_SECONDS)) if self.name == "seconds" else int(value)
+
+
 def _store_json_mode(context: click.Context, parameter: click.Parameter, value: bool) -> None:
     context.meta[JSON_MODE_KEY] = value
-
-
-def _check_timeout(context: click.Context, parameter: click.Parameter, value: float) -> float:
-    if math.isnan(value) or value <= 0:
-        raise click.BadParameter(f"{value} is not a positive number of seconds")
-    return min(value, MAX_TIMEOUT_SECONDS)
 
 
 json_option = click.option(
@@ -51,11 +66,10 @@ def timeout_option(default: float = 60.0, *, expose_value: bool = True) -> Calla
     """A command that never waits accepts the option too, so that a script can pass it to every command."""
     return click.option(
         "--timeout",
-        type=float,
+        type=Quantity("seconds"),
         metavar="SECONDS",
         default=default,
         show_default=True,
-        callback=_check_timeout,
         expose_value=expose_value,
         hidden=not expose_value,
         help="Stop waiting after this time.",

@@ -1,9 +1,8 @@
 """The TOML configuration file. None means that the default applies; docs/configuration.md lists them."""
 
-import difflib
 import tomllib
 from pathlib import Path
-from typing import Annotated, Any, Literal, get_args
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -22,6 +21,8 @@ from fedvault.formats.config import (
 )
 from fedvault.formats.encoding import Name, Text
 from fedvault.ledger.config_rules import check_name, check_unique
+from fedvault.runtime.files import read_text_file
+from fedvault.runtime.setting_values import normalize_setting
 
 MAX_SETTINGS_BYTES = 2**20
 MAX_STORAGE_NODE_COUNT = 256
@@ -65,7 +66,7 @@ class MemberSettings(Document, frozen=True):
     storage_nodes: Annotated[int, Meta(ge=0, le=MAX_STORAGE_NODE_COUNT)] | None = None
     link_mbit: Positive | None = None
     aggregator_machines: Annotated[int, Meta(ge=1, le=MAX_AGGREGATOR_MACHINES)] | None = None
-    roles: tuple[Name, ...] | None = None
+    roles: tuple[Literal[MemberRole, "aggregator"], ...] | None = None
 
     def allows_role(self, role: str) -> bool:
         """Without `roles`, a member has each of MEMBER_ROLES, and can be named as an aggregator."""
@@ -87,41 +88,12 @@ class ConsortiumSettings(Document, frozen=True):
     governance: GovernanceSettings = GovernanceSettings()
 
 
-_TABLE_TYPES: dict[str, type[Document]] = {
-    "rounds": RoundSettings,
-    "aggregation": AggregationSettings,
-    "storage": StorageSettings,
-    "governance": GovernanceSettings,
-    "members": MemberSettings,
-}
 _ROLES_BY_KEY = {"weight": "trainer", "storage_nodes": "storage", "aggregator_machines": "aggregator"}
-_CHOICES = {"update_readers": get_args(_UpdateReaders), "aggregation.rule": get_args(Rule)}
-
-
-def _check_table(table: dict[str, Any], table_type: type[Document], prefix: str) -> None:
-    """Report what msgspec would refuse without listing the alternatives."""
-    known_keys = table_type.__struct_fields__
-    for key, value in table.items():
-        if key not in known_keys:
-            matches = difflib.get_close_matches(key, known_keys, 1)
-            hint = f" (did you mean {matches[0]}?)" if matches else ""
-            raise InvalidInputError(f"unknown key {prefix}{key}{hint}, expected {', '.join(known_keys)}")
-        choices = _CHOICES.get(prefix + key)
-        if choices and value not in choices:
-            raise InvalidInputError(f"{prefix}{key} is {value!r}, expected one of {', '.join(choices)}")
-        if key == "aggregators" and isinstance(value, str) and value != "members":
-            raise InvalidInputError(f'{prefix}{key} is {value!r}, expected "members" or a list of names')
-        if key in _TABLE_TYPES and isinstance(value, dict):
-            _check_table(value, _TABLE_TYPES[key], f"{key}.")
-        elif key in _TABLE_TYPES and isinstance(value, list):
-            for index, item in enumerate(value):
-                if isinstance(item, dict):
-                    _check_table(item, _TABLE_TYPES[key], f"{key}[{index}].")
 
 
 def _check_roles(member: MemberSettings, prefix: str) -> None:
     roles = member.roles
-    if roles is not None and not 0 < len(roles) == len(set(roles).intersection(ROLE_NAMES)):
+    if roles is not None and not 0 < len(roles) == len(set(roles)):
         raise InvalidInputError(
             f"{prefix}roles is {list(roles)}, expected one or more of {', '.join(ROLE_NAMES)}, each once"
         )
@@ -132,9 +104,8 @@ def _check_roles(member: MemberSettings, prefix: str) -> None:
 
 def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     """Raise InvalidInputError, naming the key and the expected value, for a mistake in `table`."""
-    _check_table(table, ConsortiumSettings, "")
     try:
-        settings = msgspec.convert(table, ConsortiumSettings)
+        settings = msgspec.convert(normalize_setting("", table, ConsortiumSettings), ConsortiumSettings)
     except msgspec.ValidationError as error:
         problem, _, location = str(error).replace(" | null", "").partition(" - at `$.")
         raise InvalidInputError(f"{location[:-1]}: {problem}" if location else problem) from error
@@ -158,8 +129,10 @@ def read_settings(path: Path) -> ConsortiumSettings:
     try:
         if path.stat().st_size > MAX_SETTINGS_BYTES:
             raise InvalidInputError(f"expected a TOML file of at most {MAX_SETTINGS_BYTES} bytes")
-        return convert_settings(tomllib.loads(path.read_text("utf-8-sig")))
+        return convert_settings(tomllib.loads(read_text_file(path)))
+    except tomllib.TOMLDecodeError as error:
+        raise InvalidInputError(f'{path}: {error}; a word or a unit needs quotes, as in "10m"') from error
     except UnicodeDecodeError as error:
-        raise InvalidInputError(f"{path}: expected UTF-8 text: {error}") from error
+        raise InvalidInputError(f"{path}: expected UTF-8 or UTF-16 text: {error}") from error
     except (OSError, ValueError, RecursionError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from error

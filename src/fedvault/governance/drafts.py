@@ -1,6 +1,6 @@
 """From what an operator asks for to the changes of a proposal."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,12 +11,19 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import MEMBER_ROLES, Config, Group, Member
+from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
 from fedvault.governance.own_keys import NewKey
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.runtime.setting_values import fold_word, match_key, normalize_setting
+
+_PARAMETERS_BY_SETTING = {
+    "aggregation.threshold": "aggregator_threshold",
+    "governance.threshold": "governance_threshold",
+}
 
 
 @dataclass(frozen=True)
@@ -43,19 +50,27 @@ class Draft:
     rollback_round: int | None = None
 
 
+def _resolve_parameter_name(spelling: str, names: Collection[str]) -> str:
+    """A name may have its table in the configuration file as a prefix, as in rounds.deadline_seconds."""
+    name = fold_word(spelling)
+    table, _, key = name.partition(".")
+    if name not in names and table in ConsortiumSettings.__struct_fields__ and key:
+        name = _PARAMETERS_BY_SETTING.get(name, key)
+    return match_key(name, names)
+
+
 def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> formats.SetParameters:
     """Convert (name, text) pairs. A field of the code that is not named keeps its value in `config`."""
     current = get_parameters(config)
+    assignments = [(_resolve_parameter_name(name, current), text) for name, text in assignments]
     check_unique("name", ((f"{name}={text}", name) for name, text in assignments))
     values: dict[str, object] = dict(assignments)
-    if unknown := sorted(values.keys() - current.keys()):
-        raise InvalidInputError(f"there is no parameter {unknown[0]!r}, expected one of {', '.join(current)}")
+    code = {name: values.pop(name) for name in Code.__struct_fields__ if name in values}
+    values = normalize_setting("", values, formats.SetParameters)
+    if code:
+        values["code"] = [*(asdict(config.storage.code) | normalize_setting("", code, Code)).values()]
     try:
-        if not values.keys().isdisjoint(Code.__struct_fields__):
-            values["code"] = [values.pop(*field) for field in asdict(config.storage.code).items()]
-        if "null" in (text.lower() for _, text in assignments):
-            raise msgspec.ValidationError("a parameter cannot be unset")
-        return msgspec.convert(values, formats.SetParameters, strict=False)
+        return msgspec.convert(values, formats.SetParameters)
     except msgspec.ValidationError as error:
         text = ", ".join(f"{name}={text}" for name, text in assignments)
         raise InvalidInputError(f"invalid parameters {text}: {error}") from error
@@ -115,8 +130,10 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
             changes.append(formats.SetWeight(change.member, take_weight(change.member)))
     changes += _list_link_changes(draft)
     if draft.aggregators is not None:
-        names = None if draft.aggregators == "members" else tuple(draft.aggregators.split(","))
-        changes.append(formats.ReplaceAggregators(names))
+        names = tuple(name.strip() for name in draft.aggregators.split(","))
+        changes.append(
+            formats.ReplaceAggregators(None if fold_word(draft.aggregators) == "members" else names)
+        )
     added = _merge_aggregators(draft.added_aggregators, draft.added_roles)
     removed = _merge_aggregators(draft.removed_aggregators, draft.removed_roles)
     if added or removed:

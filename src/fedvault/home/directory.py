@@ -13,7 +13,7 @@ from fedvault.formats.config import Document
 from fedvault.formats.encoding import Name
 from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import SigningKey
-from fedvault.runtime.files import create_directory, write_file
+from fedvault.runtime.files import create_directory, read_text_file, write_file
 
 T = TypeVar("T")
 
@@ -33,7 +33,7 @@ class HomeIdentity(Document, frozen=True):
 def read_json_file(path: Path, value_type: type[T]) -> T:
     """Raise InvalidInputError, naming `path`, if it is unreadable or does not hold a `value_type`."""
     try:
-        return msgspec.json.decode(path.read_text("utf-8-sig"), type=value_type)
+        return msgspec.json.decode(read_text_file(path), type=value_type)
     except (OSError, UnicodeDecodeError, RecursionError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read {path}: {error}") from error
 
@@ -74,7 +74,7 @@ class Home:
         """Return every secret of the key, oldest first."""
         path = self.get_key_path(key_name)
         try:
-            values = [bytes.fromhex(line) for line in path.read_text("utf-8-sig").split()]
+            values = [bytes.fromhex(line) for line in read_text_file(path).split()]
         except (OSError, ValueError) as error:
             raise InvalidInputError(f"cannot read the key file {path}: {error}") from error
         if not values or any(len(value) != 32 for value in values):

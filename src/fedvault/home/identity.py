@@ -1,9 +1,7 @@
 """An organization's home and keys, and the public file that it gives to the others."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Literal
 
 from fedvault.errors import InvalidInputError
@@ -22,10 +20,11 @@ from fedvault.formats.signatures import SigningKey, is_signature_valid
 from fedvault.home.directory import IDENTITY_FILE_NAME, Home, HomeIdentity, read_json_file, write_json_file
 from fedvault.ledger.config_rules import check_address, check_name
 from fedvault.ledger.governance_changes import get_public_keys
-from fedvault.runtime.files import inherit_directory_owner, stage_directory, sync_directory
+from fedvault.runtime.files import populate_directory
 from fedvault.shards.keys import derive_encryption_public_key
 
 PUBLIC_FILE_NAME = "public.json"
+MAX_REGION_LENGTH = 96
 
 
 class PublicFile(Document, frozen=True):
@@ -51,30 +50,6 @@ def list_decryption_keys(organization: Member | Auditor) -> dict[str, bytes]:
     """Return the organization's X25519 public keys, by key name."""
     keys = get_public_keys(organization)
     return {name: key for name, key in keys.items() if key and name.endswith("decryption")}
-
-
-def require_empty_directory(directory: Path) -> None:
-    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-        raise InvalidInputError(f"{directory} already exists, expected a new or empty directory")
-
-
-@contextmanager
-def populate_directory(directory: Path, marker_name: str) -> Iterator[Path]:
-    """Yield a temporary directory whose entries become those of `directory`, which must be absent or empty.
-
-    An existing directory is kept, as it may be a mount point. The entry `marker_name` then appears last.
-    """
-    require_empty_directory(directory)
-    if not directory.exists():
-        with stage_directory(directory) as staged:
-            yield staged
-        return
-    with TemporaryDirectory(prefix=".", suffix=".tmp", dir=directory) as name:
-        inherit_directory_owner(Path(name))
-        yield Path(name)
-        for path in sorted(Path(name).iterdir(), key=lambda path: path.name == marker_name):
-            path.rename(directory / path.name)
-    sync_directory(directory)
 
 
 def _create_signing_key(home: Home, key_name: str) -> bytes:
@@ -112,6 +87,11 @@ def create_member_home(
     A server without an address gets no keys.
     """
     check_name(name)
+    region = region.strip()
+    if not (region.isprintable() and 0 < len(region) <= MAX_REGION_LENGTH):
+        raise InvalidInputError(
+            f"the region of {name} is {region!r}, expected 1 to {MAX_REGION_LENGTH} printable characters"
+        )
     for address in (validator_address, aggregator_address, *storage_addresses, *other_aggregator_addresses):
         if address is not None:
             check_address(address)

@@ -12,10 +12,11 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.founding import ceremony
 from fedvault.founding.settings import ROLE_NAMES, ConsortiumSettings, MemberSettings
 from fedvault.home.directory import GENESIS_FILE_NAME, Home, write_json_file
-from fedvault.home.identity import create_auditor_home, create_member_home, populate_directory
+from fedvault.home.identity import create_auditor_home, create_member_home
 from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
 from fedvault.local_cluster.directory import CLUSTER_FILE_NAME, ClusterDirectory, Process
 from fedvault.local_cluster.ports import HOST, MAX_PORT_COUNT
+from fedvault.runtime.files import populate_directory
 
 REGION_COUNT = 6
 DEFAULT_STORAGE_NODE_COUNT = 4

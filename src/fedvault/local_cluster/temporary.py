@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from fedvault.runtime.files import list_entries, require_empty_directory
+
 _RELEASE, _CLEAN = b"r", b"c"
 
 
@@ -33,8 +35,6 @@ def guard_cluster(directory: Path, *, keep_empty_directory: bool = False) -> Ite
 @contextmanager
 def create_guarded_directory(directory: Path | None, keep_running: bool = False) -> Iterator[Path]:
     """Yield a new or empty directory for a cluster, removed unless `keep_running` and no error."""
-    from fedvault.home.identity import require_empty_directory
-
     if directory is None:
         # /tmp is often in memory, where fsync does nothing and the shards would not fit.
         directory = Path(tempfile.mkdtemp(prefix="fedvault-", dir=os.environ.get("TMPDIR") or "/var/tmp"))
@@ -58,7 +58,7 @@ def _run_guard(directory: Path, keep_empty_directory: bool) -> None:
 
     if (directory / CLUSTER_FILE_NAME).exists():
         stop_processes(ClusterDirectory(directory), grace_seconds=0)
-    for path in directory.iterdir():
+    for path in list_entries(directory):
         if path.is_dir() and not path.is_symlink():
             shutil.rmtree(path)
         else:

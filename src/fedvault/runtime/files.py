@@ -4,16 +4,33 @@ What root creates in another user's directory belongs to that user, so `sudo fed
 With `is_private`, for exported plaintext, it remains the caller's.
 """
 
+import io
 import itertools
+import json
 import os
 import secrets
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
-from fedvault.errors import DurabilityError
+from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.encoding import Buffer
+
+# The root of an ext4 volume has this directory, which only root can read.
+RECOVERY_DIRECTORY_NAME = "lost+found"
+
+
+def read_text_file(path: Path) -> str:
+    """Return the text of a UTF-8 or UTF-16 file, with or without a byte order mark."""
+    data = path.read_bytes()
+    return io.TextIOWrapper(io.BytesIO(data), json.detect_encoding(data)).read()
+
+
+def list_entries(directory: Path) -> list[Path]:
+    """Return the sorted entries of `directory`, without the one that belongs to the filesystem."""
+    return sorted(path for path in directory.iterdir() if path.name != RECOVERY_DIRECTORY_NAME)
 
 
 def sync_descriptor(descriptor: int, path: Path) -> None:
@@ -116,3 +133,28 @@ def stage_directory(directory: Path, *, is_private: bool = False) -> Iterator[Pa
     finally:
         shutil.rmtree(temporary, ignore_errors=True)
     sync_directory(directory.parent)
+
+
+def require_empty_directory(directory: Path) -> None:
+    if directory.exists() and (not directory.is_dir() or list_entries(directory)):
+        raise InvalidInputError(f"{directory} already exists and is not an empty directory")
+
+
+@contextmanager
+def populate_directory(directory: Path, marker_name: str, *, is_private: bool = False) -> Iterator[Path]:
+    """Yield a temporary directory whose entries become those of `directory`, which must be absent or empty.
+
+    An existing directory is kept, as it may be a mount point. The entry `marker_name` then appears last.
+    """
+    require_empty_directory(directory)
+    if not directory.exists():
+        with stage_directory(directory, is_private=is_private) as staged:
+            yield staged
+        return
+    with TemporaryDirectory(prefix=".", suffix=".tmp", dir=directory) as name:
+        if not is_private:
+            inherit_directory_owner(Path(name))
+        yield Path(name)
+        for path in sorted(Path(name).iterdir(), key=lambda path: path.name == marker_name):
+            path.rename(directory / path.name)
+    sync_directory(directory)

@@ -56,9 +56,9 @@ def test_only_trainers_need_a_weight():
     ("member", "aggregators", "expected"),
     [
         (TRAINER | {"roles": []}, None, r"members\[4\].roles is \[\], expected one or more of trainer"),
-        (TRAINER | {"roles": ["training"]}, None, "expected one or more of"),
+        (TRAINER | {"roles": ["training"]}, None, r"roles\[0\] is 'training', expected one of"),
         (TRAINER | {"roles": ["trainer", "trainer"]}, None, "each once"),
-        (TRAINER | {"roles": "trainer"}, None, r"members\[4\].roles"),
+        (TRAINER | {"roles": 1}, None, r"members\[4\].roles"),
         (TRAINER | {"storage_nodes": 1}, None, "expected storage in"),
         (TRAINER | {"aggregator_machines": 2}, None, "expected aggregator in"),
         (AGGREGATOR | {"weight": 2}, None, "expected trainer in"),

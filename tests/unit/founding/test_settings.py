@@ -4,6 +4,7 @@ from fedvault.adapters.reader import create_spec
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
 from fedvault.founding.settings import read_settings
+from fedvault.home.identity import read_public_file
 from fedvault.local_cluster.creation import create_cluster
 from fedvault.local_cluster.directory import ClusterDirectory
 from tests.cluster.harness import SMALL_MODEL, run_cli
@@ -113,7 +114,16 @@ def test_each_aggregator_machine_is_a_process_with_the_aggregator_key(tmp_path):
             "[rounds]\ndeadline_second = 5\n" + MEMBERS,
             ["rounds.deadline_second", "did you mean deadline_seconds"],
         ),
-        ('[rounds]\ndeadline_seconds = "10m"\n' + MEMBERS, ["rounds.deadline_seconds", "float"]),
+        ('[rounds]\ndeadline_seconds = "10x"\n' + MEMBERS, ["rounds.deadline_seconds", "10m"]),
+        ("[rounds]\ndeadline_seconds = 10m\n" + MEMBERS, ["line 2", "needs quotes"]),
+        ("[rounds]\nmin_updates = 3\nMin-Updates = 4\n" + MEMBERS, ["rounds.min_updates", "twice"]),
+        ('[rounds]\nmin_updates = "2.5"\n' + MEMBERS, ["rounds.min_updates", "int"]),
+        ('[rounds]\nmin_updates = "3m"\n' + MEMBERS, ["rounds.min_updates", "a number"]),
+        ('[rounds]\nmin_updates = "null"\n' + MEMBERS, ["rounds.min_updates", "a number"]),
+        ('[rounds]\nclose_early = "maybe"\n' + MEMBERS, ["rounds.close_early", "true or false"]),
+        ('[storage]\nnode_capacity_bytes = "2T"\n' + MEMBERS, ["storage.node_capacity_bytes", "2TiB"]),
+        (MEMBERS + 'link_mbit = "100MB/s"\n', ["members[3].link_mbit", "200Mbit"]),
+        (MEMBERS + 'weight = "7,815"\n', ["members[3].weight", "a number"]),
         ("[rounds]\ndeadline_seconds = 0\n" + MEMBERS, ["rounds.deadline_seconds", "more than 0"]),
         ("[rounds]\ndeadline_seconds = nan\n" + MEMBERS, ["rounds.deadline_seconds"]),
         ("[rounds]\nmin_updates = 5\n" + MEMBERS, ["rounds.min_updates", "1 to 4"]),
@@ -166,7 +176,48 @@ def test_mistake_is_named_and_nothing_is_written(tmp_path, text, expected_phrase
 
 def test_other_encoding_is_named(tmp_path):
     with pytest.raises(InvalidInputError, match="expected UTF-8"):
-        create_genesis(tmp_path, MEMBERS, "utf-16")
+        create_genesis(tmp_path, MEMBERS + 'region = "São Paulo"', "cp1252")
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16", "utf-16-be"])
+@pytest.mark.parametrize(
+    ("canonical", "typed"),
+    [
+        ("deadline_seconds = 90", 'deadline_seconds = "90"'),
+        ("deadline_seconds = 90", 'Deadline-Seconds = " 1m 30S"'),
+        ("deadline_seconds = 90", 'deadline_seconds = "1.5 minutes"'),
+        ("lost_after_seconds = 2.5", 'lost_after_seconds = "2500ms"'),
+        ("close_early = false", 'close_early = "No"'),
+        ("close_early = false", "close_early = 0"),
+        ("[rounds]", "[Rounds]"),
+        ("8000000000000", '"8TB"'),
+        ("8000000000000", '"7812500000 KiB"'),
+        ("8000000000000", "8e12"),
+        ('"members"', '"MEMBERS"'),
+        ('"trimmed_mean"', '"Trimmed-Mean"'),
+        ('["west", "north"]', '["west ", " north"]'),
+        ("link_mbit = 2500", 'link_mbit = "2.5 Gbit/s"'),
+        ('region = "eu"', 'region = "eu "'),
+        ('["trainer", "storage"]', '"Trainer, STORAGE"'),
+    ],
+)
+def test_other_spelling_gives_the_same_settings(tmp_path, canonical, typed, encoding):
+    text = COMPLETE + MEMBERS + 'link_mbit = 2500\nregion = "eu"\nroles = ["trainer", "storage"]\n'
+    assert text.count(canonical) == 1
+    (tmp_path / "canonical.toml").write_text(text)
+    (tmp_path / "typed.toml").write_text(text.replace(canonical, typed), encoding)
+    assert read_settings(tmp_path / "typed.toml") == read_settings(tmp_path / "canonical.toml")
+
+
+def test_found_member_strips_its_region_or_refuses_it_before_it_creates_keys(tmp_path):
+    command = ["found", "member", "--name", "north", "--role", "Trainer", "--home", tmp_path / "home"]
+    assert "region" in run_cli(*command, "--region", "eu\twest", expected_status=2).stderr
+    assert not list(tmp_path.iterdir())
+    run_cli(*command, "--region", "eu-west ", "--timeout", "10m")
+    path = tmp_path / "home" / "public.json"
+    path.write_text(path.read_text(), "utf-16")
+    member = read_public_file(path)
+    assert (member.region, member.roles) == ("eu-west", ("trainer",))
 
 
 @pytest.mark.parametrize(

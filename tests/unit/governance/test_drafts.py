@@ -92,6 +92,21 @@ def test_parameters_are_converted_from_text():
 
 
 @pytest.mark.parametrize(
+    ("typed", "canonical"),
+    [
+        (("rounds.deadline_seconds", "10m"), ("deadline_seconds", "600")),
+        (("Aggregation.Rule", "Trimmed_Mean"), ("rule", "trimmed_mean")),
+        (("aggregation.threshold", "3"), ("aggregator_threshold", "3")),
+        (("governance.threshold", "6"), ("governance_threshold", "6")),
+        (("storage.parity_shards", " 3"), ("parity_shards", "3")),
+        (("node-capacity-bytes", "2TB"), ("node_capacity_bytes", "2000000000000")),
+    ],
+)
+def test_other_spelling_gives_the_same_parameters(typed, canonical):
+    assert parse_parameters(CONFIG, [typed]) == parse_parameters(CONFIG, [canonical])
+
+
+@pytest.mark.parametrize(
     "assignments",
     [
         [("rule", "median")],
@@ -101,6 +116,7 @@ def test_parameters_are_converted_from_text():
         [("code", "10+4")],
         [("type", "roll_back")],
         [("min_updates", "3"), ("min_updates", "4")],
+        [("min_updates", "3"), ("rounds.min_updates", "4")],
     ],
 )
 def test_invalid_parameter_is_named(assignments):

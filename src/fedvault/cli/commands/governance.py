@@ -7,7 +7,14 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.options import INPUT_FILE, ROLE_CHOICES, ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.options import (
+    INPUT_FILE,
+    ROLE_CHOICES,
+    ROUND_NUMBER,
+    Quantity,
+    client_options,
+    format_examples,
+)
 from fedvault.cli.output import format_records, print_result
 
 if TYPE_CHECKING:
@@ -112,9 +119,7 @@ def governance() -> None:
     multiple=True,
     help="Remove all but the first COUNT machines of the member's aggregator.",
 )
-@click.option(
-    "--link-mbit", "link_rates", type=(str, click.IntRange(1)), metavar="MEMBER RATE", multiple=True
-)
+@click.option("--link-mbit", "link_rates", type=(str, Quantity("mbit")), metavar="MEMBER RATE", multiple=True)
 @click.option("--weight", "weights", type=(str, int), metavar="MEMBER WEIGHT", multiple=True)
 @click.option(
     "--set",
