@@ -21,8 +21,9 @@ from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.errors import InvalidBlobError
 
-# So the scheduler has reads to start while one blob is decoded and another one is uploaded.
-CONCURRENT_REPAIRS = 3
+# So the scheduler has reads to start while other blobs wait for a table, a last source or an upload.
+# Each costs about 20 MB with 60 MB blobs (journal/205).
+CONCURRENT_REPAIRS = 6
 # A pass starts again after this long, because this node may have been elected for a more urgent blob.
 MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
