@@ -18,7 +18,13 @@ from pathlib import Path
 
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.local_cluster.emulation import namespaces, relay
-from fedvault.local_cluster.emulation.profile import FRAME_HEADER_BYTES, Profile, Topology
+from fedvault.local_cluster.emulation.profile import (
+    FRAME_HEADER_BYTES,
+    MAX_LINK_MBIT,
+    Link,
+    Profile,
+    Topology,
+)
 
 # 198.18.0.0/15 is reserved for benchmarks.
 ROUTER_ADDRESS = IPv4Address("198.18.0.1")
@@ -74,7 +80,7 @@ def _format_limit(device: str, rate_mbit: float, profile: Profile) -> str:
     bucket_bytes = max(min_bytes, round(byte_rate * BUCKET_SECONDS))
     queue_bytes = min(MAX_QUEUE_BYTES, bucket_bytes + round(byte_rate * profile.queue_ms / 1000))
     rate = round(8 * byte_rate)
-    return f"qdisc add dev {device} root tbf rate {rate}bit burst {bucket_bytes} limit {queue_bytes}"
+    return f"qdisc replace dev {device} root tbf rate {rate}bit burst {bucket_bytes} limit {queue_bytes}"
 
 
 @contextmanager
@@ -121,8 +127,7 @@ class Network:
         self.read_relay_counters()
 
     def _add_host(self, host: str) -> None:
-        profile, link = self.topology.profile, self.topology.links[host]
-        address, device = self.addresses[host], self.router_devices[host]
+        profile, address, device = self.topology.profile, self.addresses[host], self.router_devices[host]
         with namespaces.restore_namespace():
             namespaces.unshare_network()
             self._namespaces[host] = namespaces.open_current_namespace()
@@ -134,7 +139,6 @@ class Network:
             f"route add {address}/32 dev {device} src {ROUTER_ADDRESS}",
         ]
         run_commands("ip", router_commands)
-        run_commands("tc", [_format_limit(device, link.down_mbit, profile)])
         host_commands = [
             "link set lo up",
             f"link set dev {HOST_DEVICE} {options}",
@@ -143,9 +147,15 @@ class Network:
         ]
         with self.enter_host(host):
             run_commands("ip", host_commands)
-            run_commands("tc", [_format_limit(HOST_DEVICE, link.up_mbit, profile)])
             if profile.congestion_control:
                 _write_setting("tcp_congestion_control", profile.congestion_control)
+        self._limit_link(host, self.topology.links[host])
+
+    def _limit_link(self, host: str, link: Link) -> None:
+        profile = self.topology.profile
+        run_commands("tc", [_format_limit(self.router_devices[host], link.down_mbit, profile)])
+        with self.enter_host(host):
+            run_commands("tc", [_format_limit(HOST_DEVICE, link.up_mbit, profile)])
 
     def _add_relay(self, host: str, index: int) -> None:
         profile, device, table = self.topology.profile, f"relay{index}", 1000 + index
@@ -192,6 +202,19 @@ class Network:
             yield
         finally:
             run_commands("ip", [f"rule delete {rule}" for rule in rules])
+
+    @contextmanager
+    def suspend_emulation(self) -> Iterator[None]:
+        """Forward packets at the highest rate, without delay or loss, until the context ends."""
+        run_commands("ip", ["rule add priority 2 table main"])
+        for host, link in self.topology.links.items():
+            self._limit_link(host, Link(link.region, MAX_LINK_MBIT, MAX_LINK_MBIT))
+        try:
+            yield
+        finally:
+            for host, link in self.topology.links.items():
+                self._limit_link(host, link)
+            run_commands("ip", ["rule delete priority 2"])
 
     def read_relay_counters(self) -> tuple[int, int, int]:
         """Return how many packets the relays received, dropped and released late since the last call."""
