@@ -5,13 +5,11 @@ import secrets
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
-from unittest import mock
 
 from fedvault.formats.records import get_record_kind
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.local_cluster.ports import HOST
-from fedvault.transfers import pacing
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.checks import KEY_GRACE_ROUNDS, Checker
 from tests.adversary.growth import GrowthChecker
@@ -31,8 +29,6 @@ SETTINGS = {
     "storage": {"data_shards": 2, "parity_shards": 2, "lost_after_seconds": 20},
     "rounds": {"deadline_seconds": 2.5, "key_rotation_rounds": 4},
 }
-# Rounds never stop, so with the product's shares each read of a shard by the checks would take 2 s.
-PACING_SHARES = {"audit": 100.0}
 SPARE_SECRET_COUNT = 2
 ROUNDS_PER_CYCLE = 12
 OUTCOMES = ("accepted", "refused", "unavailable", "committed")
@@ -40,9 +36,8 @@ STRATEGIES = ("random", "sweep")
 
 
 def patch_process(planted_bug, hold_directory):
-    """Apply PACING_SHARES and the patch of each argument that is not empty. Return their ExitStack."""
+    """Apply the patch of each argument that is not empty. Return their ExitStack."""
     stack = plant_bug(planted_bug)
-    stack.enter_context(mock.patch.dict(pacing.SHARES, PACING_SHARES))
     if hold_directory:
         stack.enter_context(hold_records(Path(hold_directory)))
     return stack
@@ -150,7 +145,7 @@ def start_run(directory, strategy, seed, cycle_count=1, planted_bug="", members_
             own_names = cluster.list_names(role, home.name)
             if planted_bug and role != "validator":
                 spawn_faulty(cluster, plant_bug, own_names, [planted_bug])
-            if planted_bug or hold_directory or role == "storage":
+            if planted_bug or hold_directory:
                 names = [name for name in cluster.list_names(role) if name not in own_names]
                 spawn_faulty(cluster, patch_process, names, [planted_bug, hold_directory])
         cluster.start()

@@ -1,4 +1,4 @@
-"""How long a storage node's background work waits for a round (journal/195, journal/206)."""
+"""How long a storage node's background work waits for a round (journal/195, journal/230)."""
 
 import math
 from typing import Literal, TypeAlias
@@ -7,46 +7,36 @@ from typing import Literal, TypeAlias
 # a shard that stays with its holder.
 WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance"]
 
-# The part of the node's rate that each class gets while a round is active.
+# The part of the node's rate that each class gets while it contends with a round.
 SHARES: dict[WorkClass, float] = {"repair": 0.08, "restoration": 0.08, "audit": 0.1, "maintenance": 0.02}
 # A class may use this much of its unused share at once. For audits it is two shards, so one read never waits.
 BURST_SECONDS: dict[WorkClass, float] = dict.fromkeys(SHARES, 0.0) | {"audit": 4.0}
-# A link can be slower than the config says, so the node's rate is also at most one update in this time.
-MIN_UPDATE_SECONDS = 2.0
-MIN_UPDATE_BYTES = 10**7
 MIN_COST_BYTES = 10_000
-# Longer than a lazy replica's pause, and than the encoding of an update.
-IDLE_TIMEOUT_SECONDS = 2.0
+# A round's transfer contends for this multiple of its time on an idle link, which covers its encoding, its
+# parity shards and the other transfers that share the link.
+CONTENTION_FACTOR = 4.0
 # Round traffic that never stops must not starve a class, so each second of waiting costs one of credit.
 MIN_CREDIT_SECONDS, MAX_CREDIT_SECONDS = 0.1, 40.0
 CREDIT_PER_SECOND = 3.0
-# A holder rotates its restorations among nodes, so none uses up its credit, and the holder is declared lost
-# if they take too long. They are exempt for the end of each period of continuous round traffic.
-RESTORATION_PACED_SECONDS, RESTORATION_PERIOD_SECONDS = 30.0, 40.0
 
 
-def compute_node_rate(link_mbit: int, node_count: int, update_length: int) -> float:
+def compute_node_rate(link_mbit: int, node_count: int = 1) -> float:
     """Return the bytes per second of one of the `node_count` nodes that share a link."""
-    return min(link_mbit * 10**6 / 8 / node_count, max(update_length, MIN_UPDATE_BYTES) / MIN_UPDATE_SECONDS)
+    return link_mbit * 10**6 / 8 / node_count
+
+
+def compute_contention_seconds(byte_count: int, link_mbit: int) -> float:
+    return CONTENTION_FACTOR * byte_count / compute_node_rate(link_mbit)
 
 
 class PacingPolicy:
-    """Whether a round is active, and each class's credit. A class has one waiting request at a time."""
+    """The share and the credit that each class has used. A class has one waiting request at a time."""
 
     def __init__(self) -> None:
-        self._first_traffic_time = self._traffic_time = -math.inf
         # The time up to which each class has used its share.
         self._used_times: dict[WorkClass, float] = dict.fromkeys(SHARES, -math.inf)
         # The end of each class's last wait, and its credit at that time.
         self._credits: dict[WorkClass, tuple[float, float]] = {}
-
-    def record_round_traffic(self, now: float) -> None:
-        if not self.is_round_active(now):
-            self._first_traffic_time = now
-        self._traffic_time = now
-
-    def is_round_active(self, now: float) -> bool:
-        return now < self._traffic_time + IDLE_TIMEOUT_SECONDS
 
     def _get_credit(self, work_class: WorkClass, now: float) -> float:
         end_time, credit = self._credits.get(work_class, (-math.inf, 0.0))
@@ -54,17 +44,11 @@ class PacingPolicy:
 
     def is_exempt(self, work_class: WorkClass, now: float) -> bool:
         """A class that has used up its credit runs at full speed until it has all of it again."""
-        if (
-            work_class == "restoration"
-            and self.is_round_active(now)
-            and (now - self._first_traffic_time) % RESTORATION_PERIOD_SECONDS >= RESTORATION_PACED_SECONDS
-        ):
-            return True
         end_time, credit = self._credits.get(work_class, (-math.inf, 0.0))
         return credit < MIN_CREDIT_SECONDS and now < end_time + MAX_CREDIT_SECONDS / CREDIT_PER_SECOND
 
     def reserve_share(self, work_class: WorkClass, byte_count: int, node_rate: float, now: float) -> float:
-        """Return the seconds until work on `byte_count` bytes may start, if the round stays active."""
+        """Return the seconds until work on `byte_count` bytes may start, if the contention lasts."""
         seconds = max(byte_count, MIN_COST_BYTES) / (SHARES[work_class] * node_rate)
         used_time = max(self._used_times[work_class], now - BURST_SECONDS[work_class]) + seconds
         self._used_times[work_class] = used_time

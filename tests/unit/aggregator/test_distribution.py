@@ -16,6 +16,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ReadModelShard, ReadModelSlice
 from fedvault.ledger.authorization import is_signed_by_aggregator
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks
+from fedvault.services import read_limits
 from fedvault.services.aggregator import distribution
 from fedvault.shards.geometry import Geometry
 from tests.support.consortium import get_key
@@ -79,6 +80,17 @@ class Aggregator(Scenario):
 def aggregator(monkeypatch):
     monkeypatch.setattr(distribution, "PERMIT_PERIOD_SECONDS", float("inf"))
     return Aggregator()
+
+
+def test_repeated_slice_reads_of_one_organization_are_refused(aggregator, monkeypatch):
+    monkeypatch.setattr(read_limits, "PERIOD_SECONDS", float("inf"))
+    for _ in range(read_limits.MAX_READS_PER_PERIOD):
+        aggregator.read_slice("member-04")
+    with pytest.raises(RefusedError, match="member-04 has read these bytes 4 times"):
+        aggregator.read_slice("member-04")
+    assert aggregator.read_slice("member-05").body
+    aggregator.advance_round()
+    assert aggregator.read_slice("member-04").body
 
 
 def test_permits_of_one_signer_are_limited(aggregator):

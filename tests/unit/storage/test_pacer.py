@@ -6,28 +6,35 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from fedvault.formats.state import UpdateEntry
 from fedvault.formats.storage_requests import PauseRepair
 from fedvault.network.server import Call
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.server import StorageServer
 from fedvault.transfers import pacing
-from tests.support.storage_node import create_node
+from tests.support.storage_node import create_node, set_update_bytes
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
-NODE_RATE = pacing.compute_node_rate(1000, 2, 192)
-STEP_BYTES, STEP_SECONDS = 100_000, 0.01
+NODE_RATE = pacing.compute_node_rate(1000, 2)
+# Half a second of the default link.
+UPDATE_BYTES = 62_500_000
+STEP_BYTES, STEP_SECONDS = 1_250_000, 0.01
 
 
 @pytest.fixture
 def node(tmp_path):
     node = create_node(tmp_path)
     node.pacer = Pacer(node.replica, node.organization, read_loop_time)
+    set_update_bytes(node, UPDATE_BYTES)
     return node
 
 
-def set_phase(node, phase):
-    node.replica.state = replace(node.replica.state, round=replace(node.replica.state.round, phase=phase))
+def set_round(node, phase, update_count):
+    updates = tuple(UpdateEntry(f"member-{index:02}", bytes(32), index) for index in range(update_count))
+    round_state = replace(node.replica.state.round, phase=phase, updates=updates)
+    node.replica.state = replace(node.replica.state, round=round_state)
+    node.pacer.observe_ledger()
 
 
 def count_steps(node, work_classes, seconds):
@@ -43,7 +50,7 @@ def count_steps(node, work_classes, seconds):
     async def send_round_traffic():
         async with start_tasks(*map(run_steps, work_classes)):
             for _ in range(seconds):
-                node.pacer.record_round_traffic()
+                node.pacer.record_round_traffic(node.genesis.update_length)
                 await asyncio.sleep(1)
 
     run_in_virtual_time(send_round_traffic())
@@ -63,11 +70,11 @@ def test_each_class_gets_its_share_however_many_requests_wait(node):
 def test_occasional_audit_read_of_a_shard_does_not_wait(node):
     async def read_shards():
         for _ in range(5):
+            node.pacer.record_round_traffic(UPDATE_BYTES)
             for _ in range(10):
-                await node.pacer.wait_for_budget("audit", pacing.MIN_UPDATE_BYTES // 100)
+                await node.pacer.wait_for_budget("audit", UPDATE_BYTES // 100)
             await asyncio.sleep(5)
 
-    set_phase(node, "closed")
     assert run_in_virtual_time(read_shards())[1] == pytest.approx(25)
 
 
@@ -76,43 +83,56 @@ def test_continuous_round_traffic_leaves_repair_a_share(node):
     assert 0.25 <= steps_per_task * STEP_SECONDS / 160 <= 0.3
 
 
-def test_occasional_restorations_share_the_exempt_period_of_continuous_traffic():
-    policy, exempt_seconds = pacing.PacingPolicy(), []
-    for second in [*range(80), *range(100, 135)]:
-        policy.record_round_traffic(second)
-        assert not policy.is_exempt("repair", second)
-        exempt_seconds += [second] * policy.is_exempt("restoration", second)
-    assert exempt_seconds == [*range(30, 40), *range(70, 80), *range(130, 135)]
+def measure_contention(node, record_traffic):
+    """Return the seconds for which each of audit and repair waits after `record_traffic()`."""
 
+    async def measure_wait(work_class):
+        await node.pacer.wait_for_budget(work_class, 10**12)
+        return read_loop_time()
 
-def test_work_waits_for_a_closed_round_and_resumes_after_its_traffic(node):
     async def measure_waits():
-        await node.pacer.wait_for_budget("repair", 10**9)
-        idle_seconds = read_loop_time()
-        set_phase(node, "closed")
-        async with start_tasks(node.pacer.wait_for_budget("repair", 10**9)) as (wait,):
-            await asyncio.sleep(20)
-            set_phase(node, "open")
-            node.pacer.record_round_traffic()
-            await wait
-        return idle_seconds
+        record_traffic()
+        return await asyncio.gather(measure_wait("audit"), measure_wait("repair"))
 
-    assert run_in_virtual_time(measure_waits()) == (
-        0,
-        pytest.approx(20 + pacing.IDLE_TIMEOUT_SECONDS, abs=0.11),
-    )
+    return pytest.approx(run_in_virtual_time(measure_waits())[0], abs=0.11)
+
+
+@pytest.mark.parametrize(
+    ("update_bytes", "uplink_bytes", "expected"),
+    [(UPDATE_BYTES, 0, [0, 2]), (UPDATE_BYTES, UPDATE_BYTES // 2, [1, 2]), (UPDATE_BYTES // 4, 0, [0, 0.5])],
+)
+def test_work_yields_only_for_the_time_that_the_bytes_need(node, update_bytes, uplink_bytes, expected):
+    set_update_bytes(node, update_bytes)
+    assert measure_contention(node, lambda: node.pacer.record_round_traffic(uplink_bytes)) == expected
+
+
+def test_closed_round_that_does_not_end_delays_repair_only_for_its_inputs(node):
+    assert measure_contention(node, lambda: set_round(node, "closed", 10)) == [2, 20]
+
+
+def test_end_of_a_round_releases_the_time_of_its_inputs(node):
+    def end_round():
+        set_round(node, "closed", 10)
+        set_round(node, "open", 0)
+
+    assert measure_contention(node, end_round) == [2, 2]
+
+
+def test_continuous_rounds_with_small_updates_delay_nothing(node):
+    set_update_bytes(node, 100_000)
+    assert min(count_steps(node, pacing.SHARES, 30).values()) >= 0.95 * 30 / STEP_SECONDS
 
 
 def test_max_seconds_includes_the_time_in_the_queue(node):
     async def wait_concurrently():
+        node.pacer.record_round_traffic(10 * UPDATE_BYTES)
         await asyncio.gather(*(node.pacer.wait_for_budget("audit", 10**9, 5.0) for _ in range(3)))
 
-    set_phase(node, "closed")
     assert run_in_virtual_time(wait_concurrently())[1] == pytest.approx(5.0)
 
 
 def test_node_rate_follows_the_declared_link():
-    assert pacing.compute_node_rate(100, 4, 60 * 10**6) == 12.5e6 / 4
+    assert pacing.compute_node_rate(100, 4) == 12.5e6 / 4
 
 
 def test_only_a_members_first_announcement_in_a_round_pauses_repair(node):
@@ -124,8 +144,11 @@ def test_only_a_members_first_announcement_in_a_round_pauses_repair(node):
         for sender in senders:
             await asyncio.sleep(10)
             await storage.server.handler(Call(keys[sender], PauseRepair()))
-            busy.append(node.pacer.is_pacing("repair"))
+            busy.append((node.pacer.is_pacing("repair"), node.pacer.is_pacing("audit")))
         return busy
 
     first, second, other = ("member", "member-01"), ("member", "member-02"), ("storage", "member-03")
-    assert run_in_virtual_time(announce_uploads(first, first, second, other))[0] == [True, False, True, False]
+    busy = run_in_virtual_time(announce_uploads(first, first, second, other, ("member", node.organization)))[
+        0
+    ]
+    assert busy == [(True, False), (False, False), (True, False), (False, False), (True, True)]

@@ -6,16 +6,19 @@ import mmap
 
 import pytest
 
+from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code, PayloadShape
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
+from fedvault.runtime.tasks import start_tasks
+from fedvault.services.read_limits import MAX_READS_PER_PERIOD, PERIOD_SECONDS, ReadLimiter
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.cache import ENTRY_OVERHEAD_BYTES, MAX_CACHE_BYTES, LruCache
-from fedvault.services.storage.reads import Reads
+from fedvault.services.storage.reads import MAX_PACED_READS_PER_ORGANIZATION, Reads
 from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
 from fedvault.shards.hashes import verify_table
 from tests.support.encoded_blobs import encode_blob
-from tests.support.storage_node import CURRENT_ROUND, create_node
+from tests.support.storage_node import CURRENT_ROUND, create_node, set_update_bytes
 
 SENDER = "member-00"
 
@@ -47,6 +50,16 @@ class StoredShard:
         assert reply.body == self.data
 
 
+def record_waits(node):
+    waits = []
+
+    async def record_wait(work_class, byte_count, max_seconds):
+        waits.append((work_class, byte_count))
+
+    node.pacer.wait_for_budget = record_wait
+    return waits
+
+
 @pytest.mark.parametrize(
     ("role", "round_number", "member", "is_paced"),
     [
@@ -58,17 +71,58 @@ class StoredShard:
     ],
 )
 def test_only_reads_that_the_round_does_not_need_are_paced(tmp_path, role, round_number, member, is_paced):
-    stored, waits = StoredShard(tmp_path, round_number, member), []
-
-    async def record_wait(work_class, byte_count, max_seconds):
-        waits.append((work_class, byte_count))
-
-    stored.node.pacer.wait_for_budget = record_wait
+    stored = StoredShard(tmp_path, round_number, member)
+    waits = record_waits(stored.node)
+    set_update_bytes(stored.node, 10**12)
     stored.read(role)
     assert (waits, stored.node.pacer.is_pacing("repair")) == (
         [("audit", len(stored.data))] * is_paced,
         not is_paced,
     )
+
+
+def test_repeated_reads_of_the_current_model_lose_the_priority_of_the_round(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedvault.services.read_limits.PERIOD_SECONDS", float("inf"))
+    stored = StoredShard(tmp_path, CURRENT_ROUND, MODEL_MEMBER)
+    waits = record_waits(stored.node)
+    for _ in range(MAX_READS_PER_PERIOD + 2):
+        stored.read("member")
+    stored.read("auditor")
+    assert len(waits) == 2
+
+
+def test_limit_is_for_one_organization_subject_and_period():
+    now = 0.0
+    limiter = ReadLimiter(lambda: now)
+    for _ in range(2 * MAX_READS_PER_PERIOD):
+        limiter.check_limit("north", "model", 100)
+        limiter.record_read("north", "model", 50)
+    with pytest.raises(RefusedError, match="north has read these bytes 4 times in 60 s"):
+        limiter.check_limit("north", "model", 100)
+    assert limiter.is_within_limit("south", "model", 100) and limiter.is_within_limit("north", "shard", 100)
+    now = PERIOD_SECONDS
+    assert limiter.is_within_limit("north", "model", 100)
+
+
+def test_many_reads_of_one_organization_do_not_fill_the_queue_of_the_pacer(tmp_path):
+    stored, waiting = StoredShard(tmp_path, member=MODEL_MEMBER), []
+    peers = [peer for peer in stored.node.genesis.config.identities.values() if peer.role == "member"]
+
+    async def wait_forever(work_class, byte_count, max_seconds):
+        waiting.append(work_class)
+        await asyncio.Event().wait()
+
+    async def start_reads():
+        request = ReadShard(stored.blob, 0, 0, 2, False)
+        async with start_tasks(
+            *(stored.reads.read_shard(peer, request) for peer in [peers[0]] * 50 + peers[-1:])
+        ):
+            for _ in range(50):
+                await asyncio.sleep(0)
+            return len(waiting)
+
+    stored.node.pacer.wait_for_budget = wait_forever
+    assert asyncio.run(start_reads()) == MAX_PACED_READS_PER_ORGANIZATION + 1
 
 
 def test_second_read_verifies_the_chunks_without_reading_the_table(tmp_path):

@@ -20,6 +20,7 @@ from fedvault.local_cluster.bench.topology import (
     declare_link_rates,
     draw_consortium_topology,
     get_process_host,
+    scale_link_rates,
 )
 from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
 from fedvault.local_cluster.creation import count_ports, create_cluster
@@ -91,6 +92,8 @@ def run_benchmark_cluster(
     profile, scale = conditions.profile, conditions.scale
     if profile and conditions.declares_links:
         settings = declare_link_rates(settings, profile)
+    if profile and scale > 1:
+        settings = scale_link_rates(settings, scale)
     topology = draw_consortium_topology(settings, profile or Profile(), scale)
     get_address = get_host_address if profile else get_loopback_address
     addresses = {host: get_address(index) for index, host in enumerate(topology.links)}

@@ -1,8 +1,10 @@
 """The hosts of a benchmark's consortium, and the settings that depend on them."""
 
+import math
+
 from msgspec.structs import replace
 
-from fedvault.formats.config import format_aggregator_process
+from fedvault.formats.config import DEFAULT_LINK_MBIT, format_aggregator_process
 from fedvault.founding.planning import choose_aggregators
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.local_cluster.creation import assign_regions
@@ -47,6 +49,15 @@ def declare_link_rates(settings: ConsortiumSettings, profile: Profile) -> Consor
     links = draw_consortium_topology(settings, profile, 1).links
     members = tuple(
         replace(entry, link_mbit=round(min(links[entry.name].up_mbit, links[entry.name].down_mbit)))
+        for entry in settings.members
+    )
+    return replace(settings, members=members)
+
+
+def scale_link_rates(settings: ConsortiumSettings, scale: int) -> ConsortiumSettings:
+    """Divide each member's declared or default `link_mbit`, from which storage nodes derive their pacing."""
+    members = tuple(
+        replace(entry, link_mbit=math.ceil((entry.link_mbit or DEFAULT_LINK_MBIT) / scale))
         for entry in settings.members
     )
     return replace(settings, members=members)

@@ -14,6 +14,7 @@ from fedvault.network.server import Reply
 from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.round_runner import RoundRunner
+from fedvault.services.read_limits import ReadLimiter
 from fedvault.shards.geometry import Geometry
 
 T = TypeVar("T")
@@ -35,7 +36,7 @@ class ModelServer:
         self._reply_slots: defaultdict[bytes, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_REPLIES_PER_HOLDER)
         )
-        self._period = 0.0
+        self._period, self._limiter = 0.0, ReadLimiter()
         # By signer and round: the permits that have been used in this period.
         self._permits: defaultdict[tuple[str, int], set[tuple[int, bytes]]] = defaultdict(set)
 
@@ -99,7 +100,10 @@ class ModelServer:
         geometry, (chunks,) = await self._wait_for_chunks(request.round_number, slices)
         # Governance may have suspended the reader, or taken its role, during the wait.
         self._authorize_reader(peer, request.round_number)
-        return Reply(None, chunks[: geometry.data_shards * geometry.chunk_bytes])
+        size = geometry.data_shards * geometry.chunk_bytes
+        self._limiter.check_limit(peer.organization, request.round_number, size * geometry.stripe_count)
+        self._limiter.record_read(peer.organization, request.round_number, size)
+        return Reply(None, chunks[:size])
 
     def _charge_permit(self, peer_key: bytes, request: ReadModelShard, shard_count: int) -> None:
         """A holder keeps its permits of earlier rounds, so they must not count against a later round."""

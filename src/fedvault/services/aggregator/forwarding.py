@@ -14,6 +14,7 @@ from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.shard_reader import MAX_WINDOW_BYTES, BlobSource, ShardReader, get_endpoints
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.read_limits import ReadLimiter
 from fedvault.shards.geometry import AUTHENTICATION_TAG_BYTES, Geometry
 from fedvault.transfers.estimates import FAILURE_COST
 from fedvault.transfers.scheduler import Source
@@ -27,7 +28,7 @@ class ShardForwarder:
     """The handler of ForwardShard."""
 
     def __init__(self, context: AggregatorContext) -> None:
-        self._context = context
+        self._context, self._limiter = context, ReadLimiter()
         self._slots: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_FORWARDED_READS_PER_PEER)
         )
@@ -43,13 +44,16 @@ class ShardForwarder:
         size = request.stripe_count * geometry.chunk_bytes
         if size > MAX_WINDOW_BYTES + request.stripe_count * AUTHENTICATION_TAG_BYTES:
             raise InvalidInputError(f"stripe_count={request.stripe_count} exceeds a read window")
-        slots = self._slots[sender]
+        subject, slots = (request.blob.shard_root, request.shard_index), self._slots[sender]
         await slots.acquire()
         try:
+            # A failed read costs nothing, because the sender repeats it until the holder returns.
+            self._limiter.check_limit(sender, subject, geometry.shard_bytes)
             data = memoryview(bytearray(size))
             table = await self._context.pool.call(
                 holder, request, bytes, into=data, timeout=compute_transfer_timeout(size)
             )
+            self._limiter.record_read(sender, subject, size)
         except BaseException:
             slots.release()
             raise

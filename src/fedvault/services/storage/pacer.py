@@ -1,6 +1,12 @@
-"""Delays background work as the pacing policy says."""
+"""Delays background work while a round's bytes need the same links.
+
+A repair reads from many members and writes to others, so it contends with the round's transfers on any link.
+An audit read uses only the uplink of this node's member.
+"""
 
 import asyncio
+import math
+import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
@@ -8,7 +14,7 @@ from typing import Any, TypeVar
 
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.transfers.pacing import PacingPolicy, WorkClass, compute_node_rate
+from fedvault.transfers.pacing import PacingPolicy, WorkClass, compute_contention_seconds, compute_node_rate
 
 T = TypeVar("T")
 
@@ -24,16 +30,44 @@ class Pacer:
         self._replica, self._organization, self._read_clock = replica, organization, read_clock
         self._policy, self._traffic_waiters = PacingPolicy(), ConditionWaiters()
         self._queues: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # When the round is expected to release this member's uplink, and all links.
+        self._uplink_end_time = self._traffic_end_time = -math.inf
+        # When the aggregators are expected to have read the inputs of the closed round.
+        self._backlog_end_time = -math.inf
+        self._observed_state = replica.state
 
-    def record_round_traffic(self) -> None:
-        self._policy.record_round_traffic(self._read_clock())
+    def _compute_end_time(self, byte_count: int) -> float:
+        """A transfer also needs the link of a peer, which can be slower than the own one."""
+        rates = self._replica.config.link_rates
+        link_mbit = min(rates[self._organization], statistics.median_low(rates.values()))
+        return self._read_clock() + compute_contention_seconds(byte_count, link_mbit)
+
+    def record_round_traffic(self, uplink_bytes: int = 0) -> None:
+        """Call when an update or a model is in transfer, of which this member sends `uplink_bytes`."""
+        end_time = self._compute_end_time(self._replica.genesis.update_length)
+        self._traffic_end_time = max(self._traffic_end_time, end_time)
+        self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(uplink_bytes))
         self._traffic_waiters.notify()
 
+    def observe_ledger(self) -> None:
+        """Call after each batch of blocks. A round uses links also if none of its bytes reach this node."""
+        previous, state = self._observed_state, self._replica.state
+        self._observed_state = state
+        if (state.round, state.decision) == (previous.round, previous.decision):
+            return
+        length, is_closed = self._replica.genesis.update_length, state.round.phase == "closed"
+        self._backlog_end_time = self._compute_end_time(is_closed * len(state.round.updates) * length)
+        # Each member relays a model's bytes after the decision, which can closely follow the close.
+        self.record_round_traffic(is_closed * length)
+
+    def _get_end_time(self, work_class: WorkClass) -> float:
+        if work_class == "audit":
+            return self._uplink_end_time
+        return max(self._traffic_end_time, self._backlog_end_time)
+
     def is_pacing(self, work_class: WorkClass) -> bool:
-        """A closed round uses the member's link, also if none of its traffic reaches this node."""
         now = self._read_clock()
-        is_active = self._replica.state.round.phase == "closed" or self._policy.is_round_active(now)
-        return is_active and not self._policy.is_exempt(work_class, now)
+        return now < self._get_end_time(work_class) and not self._policy.is_exempt(work_class, now)
 
     async def run_until_pacing(self, work_class: WorkClass, work: Coroutine[Any, Any, T]) -> T | None:
         """Return the result of `work`, or cancel it and return None once round traffic starts the pacing."""
@@ -45,9 +79,7 @@ class Pacer:
     def _get_node_rate(self) -> float:
         config, name = self._replica.config, self._organization
         node_count = sum(node.state != "lost" for node in config.members_by_name[name].storage_nodes)
-        return compute_node_rate(
-            config.link_rates[name], max(1, node_count), self._replica.genesis.update_length
-        )
+        return compute_node_rate(config.link_rates[name], max(1, node_count))
 
     async def _wait_in_queue(self, work_class: WorkClass, byte_count: int) -> None:
         async with self._queues[work_class]:
@@ -56,9 +88,8 @@ class Pacer:
             start_time = self._read_clock()
             delay = self._policy.reserve_share(work_class, byte_count, self._get_node_rate(), start_time)
             try:
-                while (
-                    self.is_pacing(work_class) and (remaining := start_time + delay - self._read_clock()) > 0
-                ):
+                while (now := self._read_clock()) < min(start_time + delay, self._get_end_time(work_class)):
+                    remaining = min(start_time + delay, self._get_end_time(work_class)) - now
                     await asyncio.sleep(min(remaining, POLL_SECONDS))
             finally:
                 self._policy.record_wait(work_class, start_time, self._read_clock())

@@ -16,6 +16,7 @@ from fedvault.formats.storage_requests import (
 )
 from fedvault.network.server import Reply
 from fedvault.remote.node_probes import compute_challenge_digest
+from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.storage.access import authorize_read
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import MAX_CACHE_BYTES, is_in_use
@@ -31,6 +32,8 @@ MAX_DISK_READS_PER_ORGANIZATION = 8
 CERTIFICATION_WAIT_SECONDS = 15.0
 # Below the reader's timeout, so that a busy node slows a read and does not fail it.
 MAX_READ_DELAY_SECONDS = 15.0
+# Its further reads wait outside the pacer's queue, so they neither displace others nor expire into service.
+MAX_PACED_READS_PER_ORGANIZATION = 4
 
 
 def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
@@ -52,7 +55,10 @@ class Reads:
         self._disk_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_DISK_READS_PER_ORGANIZATION)
         )
-        self._model_lock = asyncio.Lock()
+        self._pacer_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_PACED_READS_PER_ORGANIZATION)
+        )
+        self._model_lock, self._limiter = asyncio.Lock(), ReadLimiter()
 
     def _find_shard(self, blob: Blob, shard_index: int) -> ShardKey | None:
         """Return the key of the shard if the node may serve it."""
@@ -129,11 +135,17 @@ class Reads:
             return Reply(image.table.hashes if request.include_table else b"", image.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
         is_needed = peer.role == "aggregator" or (blob.header.is_model and peer.role != "storage")
-        is_round_traffic = is_needed and is_in_use(blob, node.replica.state.round)
-        if is_round_traffic:
-            node.pacer.record_round_traffic()
+        is_round_traffic = (
+            is_needed
+            and is_in_use(blob, node.replica.state.round)
+            and self._limiter.is_within_limit(peer.organization, key, geometry.shard_bytes)
+        )
+        if stripes and is_round_traffic:
+            self._limiter.record_read(peer.organization, key, end - start)
+            node.pacer.record_round_traffic(end - start)
         elif stripes and peer.role != "storage":
-            await node.pacer.wait_for_budget("audit", end - start, MAX_READ_DELAY_SECONDS)
+            async with self._pacer_slots[peer.organization]:
+                await node.pacer.wait_for_budget("audit", end - start, MAX_READ_DELAY_SECONDS)
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
         is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES

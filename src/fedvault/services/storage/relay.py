@@ -14,6 +14,7 @@ from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.new_models import fetch_model_table, fetch_slice
 from fedvault.remote.shard_writer import rank_upload_nodes
+from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
 from fedvault.services.storage.node import NodeContext
 from fedvault.shards.geometry import Geometry
@@ -30,6 +31,7 @@ class _RelayedModel:
         self._node, self._routes = node, routes
         code, endpoint = head.round_config.storage.code, head.config.nodes[node.node_id].endpoint
         self.header = BlobHeader(head.state.round.number, MODEL_MEMBER, node.genesis.model_shape, code)
+        self._limiter = ReadLimiter()
         self._rotation = routes.relays.index(endpoint)
         self._fallback_slices = routes.list_relayed_slices(endpoint, as_fallback=True)
         self._table = self._start_fetch(fetch_model_table(node.downloads, node.genesis, head))
@@ -63,13 +65,15 @@ class _RelayedModel:
         )
         return self._start_fetch(fetch_slice(self._node.downloads, self.header, index, sources, verify))
 
-    async def read_slice(self, index: int) -> memoryview:
+    async def read_slice(self, organization: str, index: int) -> memoryview:
         if index not in self._slices:
             if index not in self._fallback_slices:
                 raise RefusedError(f"the node does not relay slice_index={index}", "not_found")
             self._slices[index] = self._fetch_slice(index)
         if (data := await asyncio.shield(self._slices[index])) is None:
             raise UnavailableError(f"the relay cannot read slice_index={index} from its aggregators")
+        self._limiter.check_limit(organization, self.header, len(data) * len(self._slices))
+        self._limiter.record_read(organization, self.header, len(data))
         return data
 
 
@@ -117,7 +121,7 @@ class Relay:
         await node.follower.wait_until(lambda: node.replica.state.is_decided(number), STATE_WAIT_SECONDS)
         if self._model is None or self._model.header.round_number != number:
             raise RefusedError(f"the node does not relay the model of round {number}", "not_found")
-        node.pacer.record_round_traffic()
-        data = await self._model.read_slice(request.slice_index)
+        data = await self._model.read_slice(peer.organization, request.slice_index)
+        node.pacer.record_round_traffic(len(data))
         node.counters["relay_sent_bytes"] += len(data)
         return Reply(None, data)

@@ -4,12 +4,11 @@ import asyncio
 import logging
 import sqlite3
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import storage_requests as storage
-from fedvault.formats.blocks import Block
 from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import PullModelShard, ReadModelSlice
 from fedvault.formats.requests import GetStatus, ReadShard, Status, StoreShard
@@ -52,9 +51,7 @@ class StorageServer:
         self._model_pulls = ModelPulls(node, self._uploads)
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
         self._collector = Collector(node)
-        self._last_round_state = node.replica.state.round
         self._announced_rounds: dict[str, int] = {}
-        node.follower.listeners.append(self._record_round_progress)
         self.server = Server(
             node.key,
             self._handle_call,
@@ -67,6 +64,7 @@ class StorageServer:
     def start_serving(self) -> None:
         """Call once the replica has caught up past a read barrier."""
         self._is_ready.set()
+        self._node.follower.listeners.append(lambda blocks: self._node.pacer.observe_ledger())
         self._node.follower.listeners.append(lambda blocks: self._relay.observe_ledger())
         self._relay.observe_ledger()
         for step in (
@@ -96,14 +94,8 @@ class StorageServer:
         round_number = self._node.replica.state.round.number
         if peer.role == "member" and self._announced_rounds.get(peer.organization) != round_number:
             self._announced_rounds[peer.organization] = round_number
-            self._node.pacer.record_round_traffic()
-
-    def _record_round_progress(self, blocks: Sequence[Block]) -> None:
-        """A round that advances uses the validators and links that repair needs, also on other nodes."""
-        previous, current = self._last_round_state, self._node.replica.state.round
-        self._last_round_state = current
-        if current != previous and self._is_ready.is_set():
-            self._node.pacer.record_round_traffic()
+            is_own = peer.organization == self._node.organization
+            self._node.pacer.record_round_traffic(is_own * self._node.genesis.update_length)
 
     async def _identify_peer(self, peer_key: bytes) -> Identity:
         if not self._is_ready.is_set():
