@@ -10,6 +10,9 @@ from tests.support.clock import ManualClock
 WORKER_MEMORY_BYTES = 3 * 2**30
 MAX_WORKER_COUNT = 16
 
+# Some tests have host names of their own, which the developer's HTTPS_PROXY must not get.
+os.environ["FEDVAULT_PROXY"] = "none"
+
 # A subprocess that crashes prints its threads' stacks.
 os.environ["PYTHONFAULTHANDLER"] = "1"
 

@@ -26,6 +26,7 @@ COMMANDS = {
     "doctor": "operations:doctor",
     "evidence": "ledger:evidence",
     "fingerprint": "updates:fingerprint",
+    "firewall": "firewall:firewall",
     "found": "founding:found",
     "governance": "governance:governance",
     "keys": "keys:keys",

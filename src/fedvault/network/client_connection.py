@@ -12,12 +12,15 @@ from fedvault.network import frames
 from fedvault.network.connection import Connection, report_exception
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
 from fedvault.network.limits import Limits
+from fedvault.network.proxy import find_proxy, open_tunnel
 from fedvault.network.resolver import Resolver
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import TlsContext
 
 # As an endpoint's public_key, accepts any server. Only for replies that verify themselves (epoch proofs).
 ANY_SERVER_KEY = b"any server key"
+# A busy server prolongs a handshake, which is the only sample of a tunnel's round trip.
+MAX_TUNNEL_ROUND_TRIP_SECONDS = 0.3
 
 
 class UnexpectedServerKeyError(UnavailableError):
@@ -73,6 +76,9 @@ class ClientConnection(Connection):
         self._calls: dict[int, PendingCall] = {}
         self._last_call_id = 0
         self._start_time = self.loop.time()
+        # When a proxy opened the tunnel, and the duration of the TLS handshake through it.
+        self._tunnel_time: float | None = None
+        self._tunnel_round_trip = 0.0
 
     @property
     def is_idle(self) -> bool:
@@ -80,7 +86,12 @@ class ClientConnection(Connection):
 
     async def _connect(self, resolver: Resolver) -> None:
         try:
-            self.attach_socket(await connect_socket(self._peer.address, self.limits, resolver))
+            if proxy := find_proxy(address := self._peer.address):
+                stream = await open_tunnel(proxy, address, self.limits, resolver)
+                self._tunnel_time = self.loop.time()
+            else:
+                stream = await connect_socket(address, self.limits, resolver)
+            self.attach_socket(stream)
         except (OSError, UnicodeError, InvalidInputError) as error:
             self.close(UnavailableError(f"cannot connect: {error}"))
         except Exception as error:
@@ -94,7 +105,13 @@ class ClientConnection(Connection):
                 f"the server has public_key={peer_key.hex()}, expected {expected.hex()}"
             )
         self._peer.is_down = False
+        if self._tunnel_time is not None:
+            self._tunnel_round_trip = min(self.loop.time() - self._tunnel_time, MAX_TUNNEL_ROUND_TRIP_SECONDS)
         self.handshake_ended.set()
+
+    def read_round_trip(self) -> float:
+        """The kernel measures only the way to a proxy. A TLS 1.3 handshake takes one whole round trip."""
+        return self._tunnel_round_trip or super().read_round_trip()
 
     def update_usage(self) -> None:
         """A client has one connection per endpoint, so MAX_MESSAGE_BYTES is bound enough."""

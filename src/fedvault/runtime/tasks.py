@@ -18,6 +18,7 @@ class _Stage:
     description: str
     code: str
     listener: Callable[[str], None] | None
+    cause: str = ""
 
 
 _stage: ContextVar[_Stage | None] = ContextVar("stage", default=None)
@@ -33,6 +34,12 @@ def set_stage(description: str, code: str = "timeout") -> None:
             stage.listener(description)
 
 
+def set_timeout_cause(cause: str) -> None:
+    """Name a failure that is being retried, for the error of the enclosing `run_with_timeout`."""
+    if stage := _stage.get():
+        stage.cause = f"; {cause}"
+
+
 async def run_with_timeout(
     operation: Awaitable[T], timeout: float | None, listener: Callable[[str], None] | None = None
 ) -> T:
@@ -43,7 +50,8 @@ async def run_with_timeout(
         async with asyncio.timeout(timeout):
             return await operation
     except TimeoutError:
-        raise UnavailableError(f"timeout after {timeout:g} s while {stage.description}", stage.code) from None
+        message = f"timeout after {timeout:g} s while {stage.description}{stage.cause}"
+        raise UnavailableError(message, stage.code) from None
     finally:
         _stage.reset(token)
 

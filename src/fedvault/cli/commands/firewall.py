@@ -1,0 +1,37 @@
+"""`fedvault firewall`."""
+
+from pathlib import Path
+
+import click
+
+from fedvault.cli.client import open_client
+from fedvault.cli.options import client_options, format_examples
+from fedvault.cli.output import format_records, print_progress, print_result
+
+
+@click.command(epilog=format_examples("firewall --home ~/north", "firewall --home ~/north --json"))
+@client_options(10)
+def firewall(home: Path, timeout: float) -> None:
+    """List the TCP addresses to allow: outbound to every server, and inbound to your own.
+
+    While the validators are unreachable, the list is that of the genesis or of this home's last contact.
+    """
+    from fedvault.network.sockets import parse_address
+    from fedvault.remote.status_probes import fetch_head, list_servers
+
+    with open_client(home) as client:
+        head, is_current = client.run(fetch_head(client.session.ledger, timeout * 3 / 4), None)
+    servers = list_servers(head.config)
+    own_servers = [server for server in servers if server.member == client.home.name]
+    rules = [
+        {"direction": direction, "host": host, "port": port, "server": server.name}
+        for direction, selected in (("outbound", servers), ("inbound", own_servers))
+        for server in selected
+        for host, port in [parse_address(server.endpoint.address)]
+    ]
+    if not is_current:
+        print_progress("No quorum answered, so the list may be outdated. Allow it, and run this again.")
+    print_result(
+        {"is_current": is_current, "rules": rules},
+        format_records(rules, ["direction", "host", "port", "server"]),
+    )
