@@ -49,8 +49,8 @@ _IGNORED_FIELDS = frozenset(
         *("peft_version", "inference_mode", "lora_dropout", "task_type", "auto_mapping", "fan_in_fan_out"),
         *("megatron_core", "qalora_group_size", "velora_config", "runtime_config"),
         *("eva_config", "loftq_config", "corda_config", "lora_ga_config", "astra_config"),
-        # A local path or a hub id does not identify the base weights.
-        *("base_model_name_or_path", "revision"),
+        # A local path or a hub id does not identify the base weights, and PEFT does not save their digest.
+        *("base_model_name_or_path", "revision", "base_model_digest"),
     }
 )
 

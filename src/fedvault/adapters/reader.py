@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -66,6 +67,10 @@ def _check_not_empty(sources: Mapping[str, TensorSource]) -> None:
         )
 
 
+def _has_expert_tensor(names: Iterable[str]) -> bool:
+    return any(re.search(r"\.experts\.\d+\.", name) for name in names)
+
+
 def _check_names_and_shapes(sources: Mapping[str, TensorSource], spec: AdapterSpec) -> None:
     expected_names = {tensor.name for tensor in spec.tensors}
     missing, unexpected = expected_names - sources.keys(), sources.keys() - expected_names
@@ -76,6 +81,11 @@ def _check_names_and_shapes(sources: Mapping[str, TensorSource], spec: AdapterSp
             hint = "get_peft_model was called on a PeftModel, which reinitializes lora_A. Remove that call"
         elif not missing and any("embed" in name or "lm_head" in name for name in unexpected):
             hint = "PEFT saves the embeddings after resize_token_embeddings. Keep the agreed vocabulary"
+        elif missing and unexpected and _has_expert_tensor(missing) != _has_expert_tensor(unexpected):
+            hint = (
+                "Transformers 4 has a LoRA pair for each expert, and version 5 converts them into fused ones "
+                "on load. Use the major version of Transformers that created model 0, or create model 0 again"
+            )
         else:
             hint = "Train with the target_modules and modules_to_save of the global model"
         raise InvalidInputError(f"{problems}, expected the spec's {len(spec.tensors)} tensors. {hint}")

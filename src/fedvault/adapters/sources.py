@@ -62,13 +62,13 @@ class _FileTensor:
             offset += count
 
 
-class _HeaderEntry(msgspec.Struct):
+class HeaderEntry(msgspec.Struct):
     dtype: str
     shape: tuple[Unsigned, ...]
     data_offsets: tuple[Unsigned, Unsigned]
 
 
-def _read_header(descriptor: int, file_size: int) -> tuple[dict[str, _HeaderEntry], int]:
+def read_header(descriptor: int, file_size: int) -> tuple[dict[str, HeaderEntry], int]:
     """Return the header's tensor entries and the file offset of the tensor data."""
     prefix = os.pread(descriptor, len(_GIT_LFS_PREFIX), 0)
     if prefix == _GIT_LFS_PREFIX:
@@ -92,14 +92,14 @@ def _read_header(descriptor: int, file_size: int) -> tuple[dict[str, _HeaderEntr
         text = os.pread(descriptor, header_length, HEADER_LENGTH_BYTES)
         fields = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
         fields.pop("__metadata__", None)
-        decoder = msgspec.json.Decoder(_HeaderEntry)
+        decoder = msgspec.json.Decoder(HeaderEntry)
         return {key: decoder.decode(value) for key, value in fields.items()}, data_offset
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid safetensors header: {error}") from error
 
 
 def _index_file(descriptor: int, file_size: int) -> dict[str, TensorSource]:
-    entries, data_offset = _read_header(descriptor, file_size)
+    entries, data_offset = read_header(descriptor, file_size)
     tensors: dict[str, TensorSource] = {}
     start = 0
     for key, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):

@@ -5,6 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from fedvault.adapters.base_model import replace_base_digest
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE
 from fedvault.adapters.reader import prefix_errors
 from fedvault.errors import InvalidInputError
@@ -54,7 +55,9 @@ def save_adapter(
     Raises InvalidInputError if the path is not writable.
     """
     path = Path(directory)
-    files: dict[str, Buffer] = {CONFIG_FILE: spec.adapter_config.encode(), WEIGHTS_FILE: payload}
+    # PEFT warns about a field that it does not know.
+    config = replace_base_digest(spec, None).adapter_config
+    files: dict[str, Buffer] = {CONFIG_FILE: config.encode(), WEIGHTS_FILE: payload}
     if card is not None:
         files[CARD_FILE] = b"%s\n%s\n" % (card.encode(), CARD_MARKER)
     with prefix_errors(path):

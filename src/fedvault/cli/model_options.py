@@ -1,14 +1,23 @@
-"""The --model and --layout options, which give model 0."""
+"""The --model and --layout options, which give model 0, and --base-model."""
 
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
 from fedvault.cli.options import INPUT_FILE, PATH, F
+from fedvault.cli.output import print_progress
+from fedvault.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from fedvault.formats.spec import AdapterSpec
+
+base_model_option = click.option(
+    "--base-model",
+    metavar="DIR_OR_NAME",
+    help="The base model's checkpoint, whose digest the spec pins. Default: the one that model 0 names.",
+)
 
 
 def model_options(function: F) -> F:
@@ -28,3 +37,30 @@ def load_initial_model(model: Path | None, layout: Path | None) -> "tuple[Adapte
     if (model is None) == (layout is None):
         raise click.UsageError("expected exactly one of --model and --layout")
     return load_layout(layout) if model is None else create_spec(model)
+
+
+def load_pinned_model(
+    model: Path | None, layout: Path | None, base_model: str | None
+) -> "tuple[AdapterSpec, memoryview]":
+    """Like load_initial_model, but the spec pins the base model if its checkpoint is on this machine."""
+    from fedvault.adapters import base_model as checkpoints
+
+    spec, payload = load_initial_model(model, layout)
+    name, revision = checkpoints.get_base_name(spec)
+    if name and (name.startswith(("/", ".", "~")) or os.path.isdir(name)):
+        print_progress(
+            f"warning: model 0 names the local path {name!r} as its base, so AutoPeftModel cannot load a "
+            "global model elsewhere. If it has a hub name, set base_model_name_or_path in "
+            "adapter_config.json to that name, and pass the path as --base-model"
+        )
+    directory = checkpoints.find_checkpoint(name if base_model is None else base_model, revision)
+    if directory:
+        return checkpoints.replace_base_digest(spec, checkpoints.compute_base_digest(directory)), payload
+    if base_model is not None:
+        raise InvalidInputError(f"--base-model: {checkpoints.describe_missing_checkpoint(base_model)}")
+    if model:
+        print_progress(
+            f"warning: {checkpoints.describe_missing_checkpoint(name)}, so this command neither pins nor "
+            "checks its digest. Pass its directory as --base-model"
+        )
+    return spec, payload

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import asdict
 
+from fedvault.adapters.base_model import describe_base_model
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.cli.output import format_bytes, format_table, print_progress
 from fedvault.formats.config import Config
@@ -58,6 +59,7 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
         if config.group_keys
         else "none until the keys are added",
         "Model 0": genesis.model_fingerprint.hex(),
+        "Base model": describe_base_model(genesis.spec),
         "Update": f"{len(genesis.spec.tensors)} tensors, {genesis.spec.dtype}, "
         f"{format_bytes(genesis.update_length)}",
         "Auditors": ", ".join(auditor.name for auditor in config.auditors),

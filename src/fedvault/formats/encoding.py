@@ -83,6 +83,7 @@ class Tag(Enum):
     PARITY_MASK = b"fedvault/2/parity-mask\0"
     FINGERPRINT = b"fedvault/2/fingerprint\0"
     SLICE_HASH_KEY = b"fedvault/2/slice-hash-key\0"
+    BASE_MODEL = b"fedvault/2/base-model\0"
     SLICE_KEY = b"fedvault/2/slice-key\0"
     DECISION = b"fedvault/2/decision\0"
     PARTITION = b"fedvault/2/partition\0"

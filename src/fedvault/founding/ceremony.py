@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from fedvault.adapters.base_model import get_base_digest, replace_base_digest
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats import config as formats
@@ -194,7 +195,11 @@ def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:
         raise IntegrityError(
             f"model 0 has the fingerprint {fingerprint.hex()}, expected {genesis.model_fingerprint.hex()}"
         )
-    if spec != genesis.spec or genesis.update_length != PayloadLayout(spec).length:
+    digest, expected_digest = get_base_digest(spec), get_base_digest(genesis.spec)
+    if digest and expected_digest and digest != expected_digest:
+        raise IntegrityError(f"the base model has the digest {digest}, expected {expected_digest}")
+    is_equal = replace_base_digest(spec, None) == replace_base_digest(genesis.spec, None)
+    if not is_equal or genesis.update_length != PayloadLayout(spec).length:
         raise IntegrityError("the adapter spec in the genesis differs from model 0's dtype or config")
 
 

@@ -8,7 +8,7 @@ import torch
 from peft import PeftModel, get_peft_model_state_dict, set_peft_model_state_dict
 
 from fedvault.adapters.config import check_config
-from fedvault.adapters.names import normalize_names
+from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import Array
 from fedvault.adapters.reader import build_payload, prefix_errors
 from fedvault.errors import InvalidInputError
@@ -87,8 +87,16 @@ def load_adapter_tensors(model: Any, tensors: Mapping[str, Array]) -> None:
     """Copy `tensors` into a PeftModel's active adapter in place, so that its optimizer stays valid."""
     state = {name: torch.tensor(values) for name, values in tensors.items()}
     result = set_peft_model_state_dict(model, state, adapter_name=model.active_adapter)
-    if result.unexpected_keys:
-        raise InvalidInputError(
-            f"the model has no tensor {result.unexpected_keys[0]}. Apply torch.compile and other wrappers "
-            "to the PeftModel, not to its base model"
-        )
+    if not result.unexpected_keys:
+        return
+    # After resize_token_embeddings, PEFT saves some tensors under two names, and loads only one of them.
+    exported = get_peft_model_state_dict(model, adapter_name=model.active_adapter, save_embedding_layers=True)
+    addresses = {name: exported[key].data_ptr() for name, key in normalize_names(exported).items()}
+    skipped_names = {normalize_name(key) for key in result.unexpected_keys}
+    loaded_addresses = {addresses[name] for name in (tensors.keys() & addresses.keys()) - skipped_names}
+    for name in sorted(skipped_names):
+        if addresses.get(name) not in loaded_addresses:
+            raise InvalidInputError(
+                f"the model has no tensor {name}. Apply torch.compile and other wrappers to the PeftModel, "
+                "not to its base model"
+            )

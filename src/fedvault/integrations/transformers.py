@@ -14,6 +14,7 @@ from transformers import TrainerCallback
 from fedvault.adapters.payload import Array
 from fedvault.client.results import Model
 from fedvault.errors import FedvaultError, InvalidInputError, create_error
+from fedvault.integrations.base_weights import check_base_model
 from fedvault.integrations.local_round import LocalRound, Progress
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.peft import check_model, get_adapter_tensors, unwrap_model
@@ -86,6 +87,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         *,
         steps_per_round: int | None = None,
         last_round: int | None = None,
+        base_model_directory: str | os.PathLike[str] | None = None,
         timeout: float | None = None,
     ) -> None:
         if steps_per_round is not None and steps_per_round < 1:
@@ -93,6 +95,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._home = home
         self._steps_per_round = steps_per_round
         self._last_round = last_round
+        self._base_model_directory = base_model_directory
         self._timeout = timeout
         self._participant: Participant | None = None
         self._parent = _Parent(0, "", {})
@@ -108,6 +111,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
 
         def join(participant: Participant) -> Model:
             check_model(self._round.model, participant.spec)
+            check_base_model(self._round.model, participant.spec, self._base_model_directory)
             return participant.join()
 
         with self._handle_event(state):

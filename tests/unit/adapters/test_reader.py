@@ -298,3 +298,10 @@ def test_existing_spec_with_an_irreproducible_initializer_accepts_updates(adapte
     write_config(adapter, init_lora_weights="lora_ga")
     spec = AdapterSpec(SPEC.dtype, SPEC.tensors, (adapter / CONFIG_FILE).read_text())
     assert build_payload(adapter, spec) == EXPECTED_PAYLOAD
+
+
+def test_refusal_of_fused_experts_names_the_transformers_version():
+    module = "base_model.model.model.layers.0.mlp.experts"
+    spec = AdapterSpec("float32", (TensorSpec(f"{module}.0.up_proj.lora_A.weight", (1,)),), "{}")
+    with pytest.raises(InvalidInputError, match="Transformers 4 has a LoRA pair for each expert"):
+        build_payload({f"{module}.lora_A.weight": np.zeros(1, np.float32)}, spec)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from fedvault.cli.model_options import load_initial_model, model_options
+from fedvault.cli.model_options import base_model_option, load_pinned_model, model_options
 from fedvault.cli.options import (
     DIRECTORY,
     INPUT_FILE,
@@ -33,6 +33,7 @@ def cluster() -> None:
 )
 @click.argument("directory", type=DIRECTORY)
 @model_options
+@base_model_option
 @click.option("--members", type=click.IntRange(4, 1000), help=f"Default: {DEFAULT_MEMBER_COUNT}.")
 @click.option("--config", type=INPUT_FILE, help="A TOML file with the members and parameters.")
 @click.option("--base-port", type=click.IntRange(1, 65535), help="Default: a free range below 32000.")
@@ -41,6 +42,7 @@ def initialize_cluster(
     directory: Path,
     model: Path | None,
     layout: Path | None,
+    base_model: str | None,
     members: int | None,
     config: Path | None,
     base_port: int | None,
@@ -54,7 +56,7 @@ def initialize_cluster(
     if members and config:
         raise click.UsageError("expected at most one of --members and --config")
     settings = read_settings(config) if config else create_default_settings(members or DEFAULT_MEMBER_COUNT)
-    spec, payload = load_initial_model(model, layout)
+    spec, payload = load_pinned_model(model, layout, base_model)
     with nullcontext(base_port) if base_port else reserve_ports(count_ports(settings)) as first_port:
         genesis = create_cluster(directory, settings, spec, payload, first_port)
     result, lines = summarize_genesis(genesis)

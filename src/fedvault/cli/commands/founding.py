@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from fedvault.cli.model_options import load_initial_model, model_options
+from fedvault.cli.model_options import base_model_option, load_initial_model, load_pinned_model, model_options
 from fedvault.cli.options import (
     DIRECTORY,
     INPUT_FILE,
@@ -165,10 +165,16 @@ def create_auditor(home: Path, name: str) -> None:
 @click.argument("public_files", nargs=-1, required=True, type=INPUT_FILE)
 @click.option("--config", type=INPUT_FILE, required=True, help="A TOML file with the members and parameters.")
 @model_options
+@base_model_option
 @_output_option
 @offline_options
 def create_draft(
-    public_files: tuple[Path, ...], config: Path, model: Path | None, layout: Path | None, output: Path
+    public_files: tuple[Path, ...],
+    config: Path,
+    model: Path | None,
+    layout: Path | None,
+    base_model: str | None,
+    output: Path,
 ) -> None:
     """Anyone: assemble a draft genesis from the public files."""
     from fedvault.formats.genesis import GenesisFile
@@ -177,7 +183,9 @@ def create_draft(
     from fedvault.home.identity import read_public_file
 
     organizations = [read_public_file(path) for path in public_files]
-    draft = assemble_draft(organizations, read_settings(config), *load_initial_model(model, layout))
+    draft = assemble_draft(
+        organizations, read_settings(config), *load_pinned_model(model, layout, base_model)
+    )
     _write_genesis(output, GenesisFile(draft, {}))
 
 
@@ -218,10 +226,11 @@ def show_genesis(genesis: Path) -> None:
 @click.argument("proposal", type=INPUT_FILE)
 @home_option
 @model_options
+@base_model_option
 @_output_option
 @offline_options
 def approve_proposal(
-    proposal: Path, home: Path, model: Path | None, layout: Path | None, output: Path
+    proposal: Path, home: Path, model: Path | None, layout: Path | None, base_model: str | None, output: Path
 ) -> None:
     """Each member: check the proposal and sign it.
 
@@ -233,7 +242,7 @@ def approve_proposal(
     from fedvault.home.directory import Home, read_genesis, write_json_file
 
     genesis = read_genesis(proposal)
-    check_model(genesis, *load_initial_model(model, layout))
+    check_model(genesis, *load_pinned_model(model, layout, base_model))
     write_json_file(output, approve_genesis(genesis, Home(home)))
     result, lines = summarize_genesis(genesis)
     print_result(result, [*lines, "", f"If you agree to the above, send {output} to the others."])
