@@ -69,10 +69,17 @@ def read_shard(cluster, organization, key_name, round_number, member):
 
 def execute_proposal(cluster, *options):
     """The first active members that `options` do not name propose and approve, until it is executed."""
-    config = read_head(cluster).config
-    proposer, *approvers = sorted(config.voters, key=lambda name: name in options)
-    approvers += [name for name in config.trainers if name not in config.voters]
+    proposer = min(read_head(cluster).config.voters, key=lambda name: name in options)
     status = cluster.run_cli("governance", "propose", *options, "--reason", "test", home=proposer)
+    return approve_proposal(cluster, status, options)
+
+
+def approve_proposal(cluster, status, last_members=()):
+    """Approve the proposal with that `status` until it is executed; `last_members` only if need be."""
+    config = read_head(cluster).config
+    voters = [name for name in config.voters if name != status["proposer"]]
+    approvers = sorted(voters, key=lambda name: name in last_members)
+    approvers += [name for name in config.trainers if name not in config.voters]
     while status["state"] == "open":
         status = cluster.run_cli("governance", "approve", status["number"], home=approvers.pop(0))
     assert status["state"] == "executed"

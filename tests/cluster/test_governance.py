@@ -19,8 +19,9 @@ from fedvault.ledger.config_rules import list_endpoints
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.local_cluster.directory import Process
 from fedvault.remote.blob_lookup import locate_blob
-from tests.cluster.governance_support import create_newcomer, execute_proposal, read_head
+from tests.cluster.governance_support import approve_proposal, create_newcomer, execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.runbooks import open_runbook
 
 
 def start_command(stack, *arguments):
@@ -82,22 +83,26 @@ def test_stolen_submit_key(cluster, tmp_path):
     cluster.run_round()
     stolen_home = shutil.copytree(cluster.get_home("member-01"), tmp_path / "stolen")
     (stolen_home / "keys" / "admin.key").unlink()
-    with Client(stolen_home) as thief:
+    replacements = {"north": "member-01", "400": 1, "412": 2}
+    with (
+        Client(stolen_home) as thief,
+        open_runbook(cluster, "A stolen submit key", replacements, "member-01") as runbook,
+    ):
         forged = thief.submit_update(cluster.create_update("member-01", 2), round_number=2)
-        assert cluster.run_cli("keys", "disable-submit", home="member-01")["ledger_index"]
+        assert runbook.run("keys disable-submit")["ledger_index"]
         assert cluster.run_cli("keys", "disable-submit", home="member-01")["ledger_index"] is None
         with pytest.raises((RefusedError, InvalidInputError)):
             thief.revoke_update(1, "test")
-        signed = cluster.run_cli("audit", "signatures", "--member", "member-01", home="member-01")
+        signed = runbook.run("audit signatures")
         assert [(item["round"], item["is_from_home"]) for item in signed] == [(1, True), (2, None)]
         assert signed[1]["fingerprint"] == forged.fingerprint
-        cluster.run_cli("revoke", "--round", 2, "--reason", "stolen key", home="member-01")
+        runbook.run("revoke")
         cluster.run_cli("keys", "rotate", "submit", home="member-01")
         others = ["member-00", "member-02", "member-03"]
         assert [item.member for item in cluster.run_round(others).manifest.inputs] == others
         with pytest.raises(RefusedError, match="disabled or has been replaced"):
             thief.submit_update(cluster.create_update("member-01", 3), round_number=3)
-        cluster.run_cli("keys", "rotate", "client", "decryption", home="member-01")
+        runbook.run("keys rotate")
         with pytest.raises(RefusedError):
             thief.get_model()
     assert len(cluster.run_round().manifest.inputs) == 4
@@ -118,9 +123,11 @@ def test_revocation_and_rollback_across_a_key_rotation(cluster):
     with pytest.raises(RefusedError, match="lacks generation 0"):
         newcomer.get_model(1)
 
-    assert cluster.run_cli("audit", "impact", "--round", 2, "--member", "member-03")["rounds"] == [2, 3]
-    cluster.get_client("member-00").submit_update(cluster.create_update("member-00", 4), round_number=4)
-    execute_proposal(cluster, "--revoke", 2, "member-03", "--rollback", 1, "--suspend", "member-03")
+    replacements = {"west": "member-03", "412": 2, "411": 1}
+    with open_runbook(cluster, "A poisoned update", replacements) as runbook:
+        assert runbook.run("audit impact")["rounds"] == [2, 3]
+        cluster.get_client("member-00").submit_update(cluster.create_update("member-00", 4), round_number=4)
+        approve_proposal(cluster, runbook.run("governance propose", home="member-00"), ["member-03"])
     with pytest.raises(RefusedError, match="no model"):
         cluster.get_client("member-00").wait_for_model(4, timeout=TIMEOUT)
     with pytest.raises(RefusedError):
@@ -182,8 +189,10 @@ def test_suspension_before_the_reply_is_not_a_final_refusal(cluster, monkeypatch
 def test_lost_admin_key_is_replaced_by_a_proposal(cluster):
     (cluster.get_home("member-03") / "keys" / "admin.key").unlink()
     cluster.run_cli("keys", "rotate", "submit", home="member-03", expected_status=2)
-    public_key = cluster.run_cli("keys", "create", "admin", home="member-03")["public_key"]
-    execute_proposal(cluster, "--replace-key", "member-03", "admin", public_key)
+    with open_runbook(cluster, "A lost or stolen admin key", {"north": "member-03"}, "member-03") as runbook:
+        replacements = {"HEX": runbook.run("keys create")["public_key"]}
+        approve_proposal(cluster, runbook.run("governance propose", replacements, home="member-00"))
+        assert all(key["is_in_home"] for key in runbook.run("keys list"))
     cluster.run_cli("keys", "rotate", "submit", home="member-03")
     assert len(cluster.run_round().manifest.inputs) == 4
 

@@ -10,6 +10,7 @@ from fedvault.governance import own_keys
 from fedvault.runtime.tasks import gather_all
 from tests.cluster.governance_support import execute_proposal, read_head, read_shard
 from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.runbooks import open_runbook
 
 
 def test_admin_key_stays_usable_after_the_client_key_moves_to_another_machine(cluster, tmp_path):
@@ -43,15 +44,14 @@ def test_one_vote_recovers_a_lost_home(cluster):
     home, names = cluster.get_home("member-03"), cluster.list_names(member="member-03")
     cluster.wipe(*names)
     shutil.rmtree(home)
-    options = ("--name", "member-03", "--region", "region-d", "--host", "127.0.0.1", "--storage-nodes", 2)
-    run_cli("found", "member", "--home", home, *options)
-    shutil.copy(cluster.genesis_path, home)
-    public_key = cluster.run_cli("keys", "create", "admin", home="member-03")["public_key"]
-    execute_proposal(cluster, "--replace-key", "member-03", "admin", public_key)
-    missing = [
-        key["name"] for key in cluster.run_cli("keys", "list", home="member-03") if not key["is_in_home"]
-    ]
-    cluster.run_cli("keys", "rotate", *missing, home="member-03")
+    replacements = {"north": "member-03", "eu-west": "region-d", "HOST": "127.0.0.1"}
+    with open_runbook(cluster, "A lost home", replacements, "member-03") as runbook:
+        run_cli(*runbook.get_arguments("found member"), "--storage-nodes", 2, "--home", home)
+        shutil.copy(cluster.genesis_path, home)
+        public_key = cluster.run_cli("keys", "create", "admin", home="member-03")["public_key"]
+        execute_proposal(cluster, "--replace-key", "member-03", "admin", public_key)
+        missing = [key["name"] for key in runbook.run("keys list") if not key["is_in_home"]]
+        runbook.run("keys rotate", {"NAME...": missing})
     cluster.start(*names)
     model = cluster.run_round()
     assert len(model.manifest.inputs) == 4

@@ -4,6 +4,7 @@ import re
 
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.runbooks import open_runbook
 
 LEAVERS = ("member-04", "member-05", "member-06")
 
@@ -21,14 +22,13 @@ def test_three_of_seven_members_leave_and_then_another_fails(create_cluster):
     assert "10+4 keep 12 of their 14 shards" in get_refusal("--set", "data_shards", 8)
     options = re.search("`(--set .*?)`", get_refusal())[1]
     assert options == "--set member_cap 4 --set data_shards 8"
-    arguments = ("governance", "propose", *removals, *options.split(), "--reason", "test")
-    number, remaining = cluster.run_cli(*arguments, home=LEAVERS[0])["number"], cluster.members[:4]
-    for member in remaining:
-        cluster.run_cli("governance", "approve", number, home=member)
-    model = cluster.run_round(remaining)
-    assert (model.round_number, model.manifest.parent) == (3, first.fingerprint)
-
-    wait_until(lambda: cluster.run_cli("storage", "status")["repair"]["pending_shard_count"] == 0)
+    with open_runbook(cluster, "Leaving", {"NAME": [*removals[1:], *options.split()]}) as runbook:
+        number, remaining = runbook.run("governance propose", home=LEAVERS[0])["number"], cluster.members[:4]
+        for member in remaining:
+            cluster.run_cli("governance", "approve", number, home=member)
+        model = cluster.run_round(remaining)
+        assert (model.round_number, model.manifest.parent) == (3, first.fingerprint)
+        wait_until(lambda: runbook.run("storage status")["repair"]["pending_shard_count"] == 0)
     cluster.kill(*(name for member in LEAVERS for name in cluster.list_names(member=member)))
     assert cluster.run_cli("storage", "status")["degraded_count"] == 0
     update = cluster.create_update("member-03", 4)

@@ -18,6 +18,7 @@ from fedvault.local_cluster.ports import reserve_ports
 from fedvault.local_cluster.temporary import guard_cluster
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import SMALL_MODEL, run_cli, wait_until, write_small_layout
+from tests.cluster.runbooks import open_runbook
 
 
 def get_processes(directory):
@@ -184,8 +185,10 @@ def test_cluster_restarts_with_a_lost_node_and_recovers_from_two_lost_vote_logs(
     assert error["error"] == "timeout"
     for name in ("member-01-validator", "member-02-validator"):
         assert wait_until(partial(cluster.get_status, name)).state == "recovering"
-        cluster.stop(name)
-        run_cli("validator", "recover", "--data-directory", cluster.get_data_directory(name))
+    cluster.stop(*cluster.list_names("validator"))
+    with open_runbook(cluster, "More than f vote logs are lost") as runbook:
+        for name in ("member-01-validator", "member-02-validator"):
+            run_cli(*runbook.get_arguments("validator recover", {"DIR": cluster.get_data_directory(name)}))
     cluster.start()
     assert cluster.run_round().manifest.parent == model.fingerprint
 

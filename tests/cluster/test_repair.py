@@ -7,6 +7,7 @@ import pytest
 
 from fedvault.ledger.placement import rank_nodes
 from tests.cluster.harness import wait_until
+from tests.cluster.runbooks import open_runbook
 from tests.support.storage import (
     SMALL_CODE,
     get_gauge,
@@ -39,21 +40,28 @@ def test_lost_region_is_repaired_and_two_more_nodes_can_be_lost(create_store):
     expected = read_fingerprints(cluster, [1, 2])
     lost = ["member-00-storage-0", "member-01-storage-0"]
     cluster.wipe(*lost)
-    status = cluster.run_cli("storage", "status")
-    assert (status["blob_count"], status["unreadable_count"]) == (19, 0)
-    assert status["degraded_count"] > 0 and status["repair"]["pending_shard_count"] == 0
+    with open_runbook(cluster, "A member or a region is lost") as runbook:
+        status = runbook.run("storage status")
+        assert (status["blob_count"], status["unreadable_count"]) == (19, 0)
+        assert status["degraded_count"] > 0 and status["repair"]["pending_shard_count"] == 0
 
-    for name in lost:
-        assert cluster.run_cli("node", "declare-lost", name, home=get_owner(name))["state"] == "lost"
+        for name in lost:
+            assert runbook.run("node declare-lost", {"NAME": name}, home=get_owner(name))["state"] == "lost"
+        cluster.run_round()
+        assert wait_for_full_redundancy(cluster).blob_count == 28
+        for round_number, member in expected:
+            holders = locate_shards(cluster, round_number, member)
+            assert len(set(holders) - set(lost)) == 5
+            assert max(Counter(REGIONS[int(name[7:9])] for name in holders).values()) <= 2
+
+        cluster.kill("member-02-storage-0", "member-04-storage-0")
+        assert read_fingerprints(cluster, [1, 2]) == expected
+
+        cluster.start()
+        for name in lost:
+            assert runbook.run("node reinstate", {"NAME": name}, home=get_owner(name))["state"] == "active"
     cluster.run_round()
-    assert wait_for_full_redundancy(cluster).blob_count == 28
-    for round_number, member in expected:
-        holders = locate_shards(cluster, round_number, member)
-        assert len(set(holders) - set(lost)) == 5
-        assert max(Counter(REGIONS[int(name[7:9])] for name in holders).values()) <= 2
-
-    cluster.kill("member-02-storage-0", "member-04-storage-0")
-    assert read_fingerprints(cluster, [1, 2]) == expected
+    assert any(list_shard_files(cluster, name) for name in lost)
 
 
 def test_repair_survives_killed_repairers_new_holders_and_validators(create_store):

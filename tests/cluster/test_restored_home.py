@@ -1,50 +1,20 @@
 """A home from a backup does not know what the original signed since. That never accuses its member."""
 
-import asyncio
 import shutil
-from unittest import mock
 
 import pytest
 
-from fedvault import Client, RefusedError, UnavailableError
-from fedvault.formats.config import compute_quorum
-from fedvault.formats.requests import ReserveRound
+from fedvault import Client, RefusedError
 from tests.cluster.harness import TIMEOUT, run_cli
-from tests.support.deferred_timeouts import defer_timeouts
+from tests.support.interrupted_submissions import submit_during_outage
 
 MEMBER = "member-03"
-
-
-def submit_during_outage(cluster, update):
-    """Fail to submit `update`, after a quorum of validators has reserved the round for it."""
-    client, stopped = cluster.get_client(MEMBER), cluster.list_names("storage")[:3]
-    validators, reserved_endpoints = client.session.ledger.validators, set()
-
-    async def record_reservation(endpoint, request, *arguments, call=validators.call, **options):
-        reply = await call(endpoint, request, *arguments, **options)
-        if isinstance(request, ReserveRound) and reply:
-            reserved_endpoints.add(endpoint)
-        return reply
-
-    def call_validator(endpoint, request, *arguments, **options):
-        """A failed upload cancels the ReserveRound calls, possibly before their replies."""
-        call = record_reservation(endpoint, request, *arguments, **options)
-        return asyncio.shield(call) if isinstance(request, ReserveRound) else call
-
-    cluster.kill(*stopped)
-    with (
-        mock.patch.object(validators, "call", call_validator),
-        defer_timeouts(lambda _: len(reserved_endpoints) >= compute_quorum(len(validators.endpoints))),
-        pytest.raises(UnavailableError),
-    ):
-        client.submit_update(update, 1, timeout=5)
-    cluster.start(*stopped)
 
 
 def test_second_update_from_a_restored_home_is_refused_without_evidence(cluster, tmp_path):
     backup = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "backup")
     first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
-    submit_during_outage(cluster, first)
+    submit_during_outage(cluster, MEMBER, first)
     with Client(backup) as restored, pytest.raises(RefusedError, match="another copy") as caught:
         restored.submit_update(second, 1, timeout=TIMEOUT)
     assert caught.value.code == "conflict"
@@ -55,7 +25,7 @@ def test_second_update_from_a_restored_home_is_refused_without_evidence(cluster,
 def test_restored_home_submits_the_reserved_update_after_a_refusal(cluster, tmp_path):
     backup = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "backup")
     first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
-    submit_during_outage(cluster, first)
+    submit_during_outage(cluster, MEMBER, first)
     with Client(backup) as restored:
         with pytest.raises(RefusedError, match="another copy"):
             restored.submit_update(second, 1, timeout=TIMEOUT)

@@ -44,7 +44,7 @@ def defer_timeouts(has_event):
 
     with (
         mock.patch.object(asyncio, "timeout", select_timer),
-        mock.patch.object(api, "run_with_timeout", run_operation),
+        mock.patch.object(api, "run_with_stage_log", run_operation),
     ):
         yield
     assert has_event(stages), f"has_event is false after {stages=}"

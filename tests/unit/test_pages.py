@@ -2,7 +2,13 @@
 
 import pkgutil
 import re
+from collections import Counter
 from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from tests.cluster.runbooks import iterate_runbooks, open_runbook
 
 REPOSITORY = Path(__file__).parents[2]
 UNITS = {"": 1, "s": 1, "ms": 1, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30, "MB": 10**6}
@@ -23,3 +29,22 @@ def test_documented_tests_exist():
     assert not set(re.findall(r"`(test_\w+)`", page)) - set(re.findall(r"def (test_\w+)", sources))
     for name in re.findall(r"`(test_\w+\.py)`", page):
         assert (REPOSITORY / "tests" / "cluster" / name).exists()
+
+
+def test_each_runbook_stands_in_one_place_and_has_a_test():
+    titles = Counter(title for title, _ in iterate_runbooks())
+    sources = "".join(path.read_text() for path in (REPOSITORY / "tests" / "cluster").glob("test_*.py"))
+    assert titles == Counter(set(re.findall(r'open_runbook\(\s*[\w.]+,\s*"([^"]+)"', sources)))
+    assert all(commands for _, commands in iterate_runbooks())
+
+
+def test_runbook_fails_if_one_of_its_commands_is_not_run(tmp_path):
+    text = "## Runbooks\n### Title\nRun `fedvault a NAME`.\n"
+    text += "```\nfedvault b 'c d'  # comment\n```\n## Other\n`fedvault e`"
+    (tmp_path / "page.md").write_text(text)
+    cluster = SimpleNamespace(run_cli=lambda *arguments, **options: arguments)
+    with (
+        pytest.raises(AssertionError, match=r"""not run: \["b 'c d'"\]"""),
+        open_runbook(cluster, "Title", {"NAME": ["x", 1]}, directory=tmp_path) as runbook,
+    ):
+        assert runbook.run("a") == ("a", "x", "1")

@@ -1,23 +1,29 @@
 """Storage health, shard locations, scrubs and node states."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from itertools import islice
+from statistics import median_high
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats import storage_requests as storage
-from fedvault.formats.config import Config, Endpoint, StorageNode
+from fedvault.formats.config import Config, Endpoint, StorageNode, compute_fault_limit
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeState, NodeStateChange, NodeStateRecord
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import Head
-from fedvault.runtime.tasks import gather_all, set_stage
+from fedvault.remote.status_probes import list_servers, probe_servers
+from fedvault.runtime.tasks import gather_all, run_with_timeout, set_stage, start_tasks
 
 REPORT_TIMEOUT_SECONDS = 8.0
-SCAN_HEDGE_SECONDS = 2.0
+SCAN_PAGE_TIMEOUT_SECONDS = 10.0
+SCAN_RETRY_SECONDS = 0.5
 SCRUB_POLL_MS = 1000
 SCRUB_TIMEOUT_SECONDS = 30.0
 SCRUB_RETRY_SECONDS = 0.5
@@ -37,6 +43,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     used_bytes: int | None = None
     free_bytes: int | None = None
     is_full: bool | None = None
+    disk_fault: str | None = None
 
 
 class RepairStatus(msgspec.Struct, frozen=True):
@@ -109,61 +116,88 @@ async def _get_report(session: Session, node: StorageNode, head: Head) -> storag
     return None
 
 
-async def _scan_blobs(
-    session: Session, head: Head, reports: dict[int, storage.NodeReport]
-) -> list[storage.HealthPage]:
+def _create_scan_request(head: Head, reports: dict[int, storage.NodeReport]) -> storage.ScanBlobs:
     unavailable = [node_id for node_id in head.config.nodes if node_id not in reports]
     damaged: list[tuple[int, storage.BlobName]] = []
-    for node_id, report in sorted(reports.items(), key=lambda item: item[1].damaged_count):
-        if len(damaged) + max(report.damaged_count, len(report.damaged)) > storage.MAX_LISTED_SHARDS:
+    counts = {node_id: max(item.damaged_count, len(item.damaged)) for node_id, item in reports.items()}
+    for node_id in sorted(counts, key=counts.__getitem__):
+        if len(damaged) + counts[node_id] > storage.MAX_LISTED_SHARDS:
             # Too many to list: the node is rebuilding an empty disk, and all its shards count as missing.
             unavailable.append(node_id)
         else:
-            damaged += [(node_id, name) for name in report.damaged]
-    validators, pages = session.ledger.validators, []
-    first: storage.BlobName | None = storage.BlobName(0, "")
-    while first is not None:
-        remaining = tuple(item for item in damaged if item[1].round_number >= first.round_number)
-        request = storage.ScanBlobs(first, head.header.height, tuple(unavailable), remaining)
+            damaged += [(node_id, name) for name in reports[node_id].damaged]
+    return storage.ScanBlobs(storage.BlobName(0, ""), head.header.height, tuple(unavailable), tuple(damaged))
 
-        async def request_page(
-            endpoint: Endpoint, wait_ms: int, request: storage.ScanBlobs = request
-        ) -> storage.HealthPage:
-            page: storage.HealthPage = await validators.call(endpoint, request, storage.HealthPage)
-            return page
 
-        pages.append(await validators.ask_any(request_page, SCAN_HEDGE_SECONDS))
-        first = pages[-1].next
-    return pages
+async def _scan_validator(session: Session, endpoint: Endpoint, request: storage.ScanBlobs) -> Counter[str]:
+    """Return the totals of one validator's pages, by field name."""
+    totals: Counter[str] = Counter()
+    while True:
+        call = session.ledger.validators.call(endpoint, request, storage.HealthPage)
+        counts = asdict(await run_with_timeout(call, SCAN_PAGE_TIMEOUT_SECONDS))
+        first = counts.pop("next")
+        totals.update(counts)
+        if first is None:
+            return totals
+        remaining = tuple(item for item in request.damaged if item[1].round_number >= first.round_number)
+        request = replace(request, first=first, damaged=remaining)
+
+
+async def _count_blobs(session: Session, config: Config, request: storage.ScanBlobs) -> Mapping[str, int]:
+    """Return the totals of the member's own validator, or else the medians of 2f + 1 validators.
+
+    The totals have no proof, but f validators cannot move a median out of the correct ones' range.
+    """
+    endpoints = config.validator_endpoints
+    if own_endpoint := endpoints.get(session.home.name):
+        with suppress(FedvaultError):
+            return await _scan_validator(session, own_endpoint, request)
+
+    async def scan_with_retries(endpoint: Endpoint) -> Counter[str]:
+        while True:
+            with suppress(FedvaultError):
+                return await _scan_validator(session, endpoint, request)
+            await asyncio.sleep(SCAN_RETRY_SECONDS)
+
+    answer_count = 2 * compute_fault_limit(len(endpoints)) + 1
+    async with start_tasks(*map(scan_with_retries, endpoints.values())) as tasks:
+        answers = [await task for task in islice(asyncio.as_completed(tasks), answer_count)]
+    return {name: median_high(answer[name] for answer in answers) for name in answers[0]}
 
 
 async def get_storage_status(session: Session) -> StorageStatus:
-    """Ask every node for its report, and one validator to count the blobs that the reports affect.
-
-    Unlike a read, these figures have no proof.
-    """
+    """Ask every node for its report, and validators to count the blobs that the reports affect."""
     head = await session.ledger.read_barrier()
     config = head.config
     set_stage("asking the storage nodes")
     asked = [node for node in config.nodes.values() if node.state != "lost"]
-    replies = await gather_all(_get_report(session, node, head) for node in asked)
+    replies, probes = await asyncio.gather(
+        gather_all(_get_report(session, node, head) for node in asked),
+        probe_servers(
+            session.query_pool,
+            (item for item in list_servers(config) if item.role == "storage"),
+            checks_disk=True,
+        ),
+    )
+    faults = {probe.server.name: probe.status.disk_fault for probe in probes if probe.status}
     reports = {node.node_id: report for node, report in zip(asked, replies, strict=True) if report}
     set_stage("counting blobs")
-    pages = await _scan_blobs(session, head, reports)
+    totals = await _count_blobs(session, config, _create_scan_request(head, reports))
     nodes = []
     for node_id, node in config.nodes.items():
         owner, report = config.node_owners[node_id], reports.get(node_id)
         suspected_by = sum(node_id in other.suspected_nodes for other in reports.values())
         fields = ("shard_count", "damaged_count", "used_bytes", "free_bytes", "is_full") if report else ()
         details = {field: getattr(report, field) for field in fields}
+        details["disk_fault"] = faults.get(node.name)
         nodes.append(
             NodeStatus(node.name, owner.name, owner.region, node.state, bool(report), suspected_by, **details)
         )
-    pending_bytes = sum(page.pending_bytes for page in pages)
+    pending_bytes = totals["pending_bytes"]
     rate = sum(report.repair_rate for report in reports.values()) if pending_bytes else 0.0
     repair = RepairStatus(
-        sum(page.pending_shard_count for page in pages),
-        sum(page.blocked_shard_count for page in pages),
+        totals["pending_shard_count"],
+        totals["blocked_shard_count"],
         pending_bytes,
         rate,
         pending_bytes / rate if rate else None,
@@ -172,10 +206,10 @@ async def get_storage_status(session: Session) -> StorageStatus:
         InvalidBlob(name.round_number, name.member) for item in reports.values() for name in item.invalid
     }
     return StorageStatus(
-        sum(page.blob_count for page in pages),
-        sum(page.degraded_count for page in pages),
-        sum(page.unreadable_count for page in pages),
-        sum(page.missing_shard_count for page in pages),
+        totals["blob_count"],
+        totals["degraded_count"],
+        totals["unreadable_count"],
+        totals["missing_shard_count"],
         repair,
         sorted(invalid),
         nodes,

@@ -64,12 +64,18 @@ def list_servers(config: Config) -> list[ServerEntry]:
 
 
 async def probe_servers(
-    pool: ConnectionPool, servers: Iterable[ServerEntry], timeout: float = PROBE_TIMEOUT_SECONDS
+    pool: ConnectionPool,
+    servers: Iterable[ServerEntry],
+    timeout: float = PROBE_TIMEOUT_SECONDS,
+    *,
+    checks_disk: bool = False,
 ) -> list[Probe]:
     async def probe_server(server: ServerEntry) -> Probe:
         start_time = time.time()
         try:
-            status = await pool.call(server.endpoint, GetStatus(), Status, timeout=timeout)
+            status = await pool.call(
+                server.endpoint, GetStatus(checks_disk=checks_disk), Status, timeout=timeout
+            )
         except FedvaultError as error:
             return Probe(server, None, error)
         return Probe(server, status, None, status.time - min(max(status.time, start_time), time.time()))

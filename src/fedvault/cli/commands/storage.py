@@ -15,6 +15,8 @@ from fedvault.errors import IntegrityError
 if TYPE_CHECKING:
     from fedvault.client.storage_admin import NodeStatus, StorageStatus
 
+UNREADABLE_MESSAGE = "blobs are unreadable. Start the unreachable and lost nodes, and erase none of them"
+
 
 def _list_problems(node: "NodeStatus") -> list[str]:
     conditions = {
@@ -22,6 +24,7 @@ def _list_problems(node: "NodeStatus") -> list[str]:
         "unreachable or recovering": node.state != "lost" and not node.is_reachable,
         f"{node.damaged_count} damaged": node.damaged_count,
         "full": node.is_full,
+        str(node.disk_fault): node.disk_fault,
         f"failed the probes of {node.suspected_by} node(s)": node.is_reachable and node.suspected_by,
     }
     return [text for text, is_true in conditions.items() if is_true]
@@ -31,10 +34,11 @@ def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
     problems = f"{status.degraded_count} degraded, {status.unreadable_count} unreadable"
     yield f"Blobs: {status.blob_count}, {problems}"
     repair = status.repair
+    if status.unreadable_count:
+        yield f"Error: {UNREADABLE_MESSAGE}"
     if not repair.pending_shard_count:
-        yield "Repair: nothing to do" + (
-            "; a node that is only down moves no data" if status.degraded_count else ""
-        )
+        waiting = "waiting for the unreachable nodes to return, or to be declared lost"
+        yield f"Repair: {waiting if status.degraded_count else 'nothing to do'}"
     else:
         pending = f"Repair: {repair.pending_shard_count} shards ({format_bytes(repair.pending_bytes)}) to go"
         if repair.remaining_seconds is None:
@@ -77,14 +81,19 @@ def storage() -> None:
 @click.option("--all", "show_all", is_flag=True, help="List the healthy nodes too.")
 @client_options(120)
 def show_status(show_all: bool, home: Path, timeout: float) -> None:
-    """Show degraded blobs, the progress of repair, and nodes with a problem."""
+    """Show degraded blobs, the progress of repair, and nodes with a problem.
+
+    The exit status is 1 if a blob is unreadable.
+    """
     from msgspec import to_builtins
 
     from fedvault.client.storage_admin import get_storage_status
 
     with open_client(home) as client:
         status = client.run(get_storage_status(client.session), timeout)
-    print_result(to_builtins(status), _format_status(status, show_all))
+    failure = {"error": "integrity", "message": UNREADABLE_MESSAGE} if status.unreadable_count else {}
+    print_result(to_builtins(status) | failure, _format_status(status, show_all))
+    click.get_current_context().exit(IntegrityError.exit_status if failure else 0)
 
 
 @storage.command(
