@@ -13,6 +13,7 @@ import click
 
 from fedvault.cli.options import format_examples
 from fedvault.cli.output import escape_text, print_json
+from fedvault.cli.passphrases import run_with_passphrase
 from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, UnavailableError
 from fedvault.runtime.host_resources import raise_descriptor_limit
 
@@ -100,7 +101,7 @@ def _report_error(error: FedvaultError, arguments: Sequence[str]) -> int:
 def run_command(arguments: Sequence[str]) -> int:
     """Run one command line and return its exit status."""
     try:
-        status = root.main(list(arguments), "fedvault", standalone_mode=False)
+        status = run_with_passphrase(lambda: root.main(list(arguments), "fedvault", standalone_mode=False))
     except click.ClickException as error:
         if "--json" in arguments:
             return _report_error(InvalidInputError(error.format_message()), arguments)

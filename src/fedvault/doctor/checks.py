@@ -26,7 +26,6 @@ from fedvault.network.resolver import Resolver
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import Probe, fetch_head, list_servers, probe_servers
 from fedvault.runtime.tasks import run_with_timeout, start_tasks
-from fedvault.shards.keys import derive_encryption_public_key
 
 MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20
@@ -52,7 +51,7 @@ def _check_genesis(home: Home) -> Iterator[Finding]:
     try:
         check_approvals(read_json_file(home.directory / GENESIS_FILE_NAME, GenesisFile))
     except FedvaultError as error:
-        fix = "A founder runs `fedvault found install`; otherwise copy genesis.json from a member"
+        fix = "Copy genesis.json from a member. Run `fedvault found install` only if this home never had one"
         yield Finding("genesis", "error", str(error), fix)
     else:
         yield Finding("genesis", "ok", f"every founder signed consortium {home.genesis.consortium_id.hex()}")
@@ -63,7 +62,7 @@ def _check_key_files(home: Home) -> Iterator[Finding]:
     paths = sorted({*directory.glob("*.key"), *map(home.get_key_path, list_connection_key_names(home))})
     for path in paths:
         try:
-            home.load_secrets(path.stem)
+            home.list_public_keys(path.stem)
         except FedvaultError as error:
             yield Finding(
                 "keys", "error", str(error), "Restore the file from your backup, readable by this user"
@@ -114,11 +113,7 @@ def _check_registered_keys(home: Home, owner: Member | Auditor) -> Iterator[Find
         if not home.get_key_path(key_name).exists():
             continue
         present.append(key_name)
-        if key_name in decryption_keys:
-            own_keys = [derive_encryption_public_key(secret) for secret in home.load_secrets(key_name)]
-        else:
-            own_keys = [key.public_key for key in home.load_signing_keys(key_name)]
-        if public_key not in own_keys:
+        if public_key not in home.list_public_keys(key_name):
             outdated.append(key_name)
     if outdated:
         fix = "Copy the key file from the machine on which the key was rotated, or run `fedvault keys rotate`"

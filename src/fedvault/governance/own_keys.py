@@ -18,7 +18,8 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import Aggregator, Config, Endpoint, Member
 from fedvault.formats.encoding import Tag, decode_typed, encode
 from fedvault.formats.signatures import SigningKey
-from fedvault.home.directory import Home
+from fedvault.home.directory import Home, derive_public_key
+from fedvault.home.key_files import find_passphrase
 from fedvault.ledger.config_rules import check_address, check_name
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import (
@@ -29,7 +30,7 @@ from fedvault.ledger.governance_changes import (
     get_public_keys,
 )
 from fedvault.ledger.governance_checks import prove_possession
-from fedvault.shards.keys import KEY_BYTES, derive_encryption_public_key
+from fedvault.shards.keys import KEY_BYTES
 
 
 @dataclass(frozen=True)
@@ -57,35 +58,39 @@ class NewKey(NamedTuple):
         return cls(data[:32], data[32:] or None)
 
 
-def _derive_public_key(key_name: str, secret: bytes) -> bytes:
-    is_decryption_key = key_name.endswith("decryption")
-    return derive_encryption_public_key(secret) if is_decryption_key else SigningKey(secret).public_key
-
-
-def _load_secrets(home: Home, key_name: str) -> list[bytes]:
-    return home.load_secrets(key_name) if home.get_key_path(key_name).exists() else []
-
-
 def _has_secret(home: Home, key_name: str, public_key: bytes | None) -> bool:
-    return any(_derive_public_key(key_name, secret) == public_key for secret in _load_secrets(home, key_name))
+    return home.get_key_path(key_name).exists() and public_key in home.list_public_keys(key_name)
 
 
 @contextmanager
-def _edit_secrets(home: Home, key_name: str) -> Iterator[list[bytes]]:
-    """Save the changes to the yielded list. The lock keeps concurrent commands from losing a secret."""
+def _lock_keys(home: Home, key_name: str) -> Iterator[None]:
+    """The lock keeps concurrent commands from losing a secret."""
     try:
         descriptor = os.open(home.directory, os.O_RDONLY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
-            values = _load_secrets(home, key_name)
-            yield values
-            home.save_secrets(key_name, values)
+            yield
         finally:
             os.close(descriptor)
     except OSError as error:
         raise InvalidInputError(
             f"cannot write the key file {home.get_key_path(key_name)}: {error}"
         ) from error
+
+
+@contextmanager
+def _edit_secrets(home: Home, key_name: str) -> Iterator[list[bytes]]:
+    """Save the changes to the yielded list. An encrypted file stays encrypted."""
+    with _lock_keys(home, key_name):
+        values = home.load_secrets(key_name) if home.get_key_path(key_name).exists() else []
+        yield values
+        home.save_secrets(key_name, values, find_passphrase() if home.is_key_encrypted(key_name) else None)
+
+
+def set_admin_passphrase(home: Home, passphrase: bytes | None) -> None:
+    """Encrypt the admin key with `passphrase`, or for None store it unencrypted."""
+    with _lock_keys(home, "admin"):
+        home.save_secrets("admin", home.load_secrets("admin"), passphrase)
 
 
 def create_key(home: Home, key_name: str) -> NewKey:
@@ -96,13 +101,13 @@ def create_key(home: Home, key_name: str) -> NewKey:
         values.insert(-1, secret)
     is_decryption_key = key_name.endswith("decryption")
     proof = None if is_decryption_key else prove_possession(SigningKey(secret), home.name, key_name)
-    return NewKey(_derive_public_key(key_name, secret), proof)
+    return NewKey(derive_public_key(key_name, secret), proof)
 
 
 def _promote_key(home: Home, key_name: str, public_key: bytes | None) -> None:
     if _has_secret(home, key_name, public_key):
         with _edit_secrets(home, key_name) as values:
-            values.sort(key=lambda secret: _derive_public_key(key_name, secret) == public_key)
+            values.sort(key=lambda secret: derive_public_key(key_name, secret) == public_key)
 
 
 def load_admin_key(home: Home, config: Config) -> SigningKey:

@@ -1,6 +1,7 @@
 """A home: one organization's private keys and its copy of the genesis file."""
 
 import logging
+import os
 import secrets
 from functools import cached_property
 from pathlib import Path
@@ -13,6 +14,7 @@ from fedvault.formats.config import Document
 from fedvault.formats.encoding import Name
 from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import SigningKey
+from fedvault.home.key_files import SECRET_BYTES, KeyFile, write_key_file
 from fedvault.runtime.files import create_directory, read_text_file, write_file
 
 T = TypeVar("T")
@@ -20,6 +22,7 @@ T = TypeVar("T")
 GENESIS_FILE_NAME = "genesis.json"
 IDENTITY_FILE_NAME = "identity.json"
 INITIAL_MODEL_FILE_NAME = "model-0.safetensors"
+KEY_DIRECTORY_VARIABLE = "FEDVAULT_KEY_DIRECTORY"
 
 logger = logging.getLogger(__name__)
 
@@ -46,8 +49,16 @@ def read_genesis(path: Path) -> Genesis:
     return read_json_file(path, GenesisFile).genesis
 
 
+def derive_public_key(key_name: str, secret: bytes) -> bytes:
+    if not key_name.endswith("decryption"):
+        return SigningKey(secret).public_key
+    from fedvault.shards.keys import derive_encryption_public_key
+
+    return derive_encryption_public_key(secret)
+
+
 class Home:
-    """`keys/NAME.key` has one secret in hex per line; the last is the current one.
+    """`NAME.key` in `key_directory` has a list of secrets; the last is the current one.
 
     Key names: admin, submit, client, decryption, validator, storage-N, aggregator, aggregator-decryption.
     A machine needs only the keys of what it runs.
@@ -55,6 +66,7 @@ class Home:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self.key_directory = Path(os.environ.get(KEY_DIRECTORY_VARIABLE) or directory / "keys")
         if not (directory / IDENTITY_FILE_NAME).exists():
             raise InvalidInputError(
                 f"{directory} has no {IDENTITY_FILE_NAME}, expected a home: a directory from "
@@ -68,18 +80,22 @@ class Home:
         return read_genesis(self.directory / GENESIS_FILE_NAME)
 
     def get_key_path(self, key_name: str) -> Path:
-        return self.directory / "keys" / f"{key_name}.key"
+        return self.key_directory / f"{key_name}.key"
 
     def load_secrets(self, key_name: str) -> list[bytes]:
         """Return every secret of the key, oldest first."""
+        return KeyFile(self.get_key_path(key_name)).load_secrets()
+
+    def list_public_keys(self, key_name: str) -> list[bytes]:
+        """Return the public key of each secret. It needs no passphrase."""
+        key_file = KeyFile(self.get_key_path(key_name))
+        return key_file.encrypted_public_keys or [
+            derive_public_key(key_name, secret) for secret in key_file.load_secrets()
+        ]
+
+    def is_key_encrypted(self, key_name: str) -> bool:
         path = self.get_key_path(key_name)
-        try:
-            values = [bytes.fromhex(line) for line in read_text_file(path).split()]
-        except (OSError, ValueError) as error:
-            raise InvalidInputError(f"cannot read the key file {path}: {error}") from error
-        if not values or any(len(value) != 32 for value in values):
-            raise InvalidInputError(f"{path} must have 64 hex digits on each line")
-        return values
+        return path.exists() and bool(KeyFile(path).encrypted_public_keys)
 
     def load_signing_keys(self, key_name: str) -> list[SigningKey]:
         return [SigningKey(seed) for seed in self.load_secrets(key_name)]
@@ -89,16 +105,15 @@ class Home:
         keys = self.load_signing_keys(key_name)
         return next((key for key in keys if key.public_key == public_key), keys[-1])
 
-    def save_secrets(self, key_name: str, values: list[bytes]) -> None:
-        path = self.get_key_path(key_name)
-        create_directory(path.parent, 0o700)
-        write_file(path, "".join(f"{value.hex()}\n" for value in values).encode(), mode=0o600)
+    def save_secrets(self, key_name: str, values: list[bytes], passphrase: bytes | None = None) -> None:
+        create_directory(self.key_directory, 0o700)
+        write_key_file(self.get_key_path(key_name), values, passphrase)
 
-    def create_secret(self, key_name: str) -> bytes:
+    def create_secret(self, key_name: str, passphrase: bytes | None = None) -> bytes:
         """Generate a secret and make it the current one. Earlier ones stay, for what they encrypted."""
         earlier = self.load_secrets(key_name) if self.get_key_path(key_name).exists() else []
-        secret = secrets.token_bytes(32)
-        self.save_secrets(key_name, [*earlier, secret])
+        secret = secrets.token_bytes(SECRET_BYTES)
+        self.save_secrets(key_name, [*earlier, secret], passphrase)
         return secret
 
 

@@ -1,6 +1,8 @@
 """An organization's home and keys, and the public file that it gives to the others."""
 
-from collections.abc import Sequence
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 
@@ -16,12 +18,19 @@ from fedvault.formats.config import (
     StorageNode,
 )
 from fedvault.formats.encoding import ZERO_DIGEST, Name, Signature, Tag
-from fedvault.formats.signatures import SigningKey, is_signature_valid
-from fedvault.home.directory import IDENTITY_FILE_NAME, Home, HomeIdentity, read_json_file, write_json_file
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.home.directory import (
+    IDENTITY_FILE_NAME,
+    KEY_DIRECTORY_VARIABLE,
+    Home,
+    HomeIdentity,
+    derive_public_key,
+    read_json_file,
+    write_json_file,
+)
 from fedvault.ledger.config_rules import check_address, check_name
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.runtime.files import populate_directory
-from fedvault.shards.keys import derive_encryption_public_key
 
 PUBLIC_FILE_NAME = "public.json"
 MAX_REGION_LENGTH = 96
@@ -52,12 +61,18 @@ def list_decryption_keys(organization: Member | Auditor) -> dict[str, bytes]:
     return {name: key for name, key in keys.items() if key and name.endswith("decryption")}
 
 
-def _create_signing_key(home: Home, key_name: str) -> bytes:
-    return SigningKey(home.create_secret(key_name)).public_key
+@contextmanager
+def _stage_home(directory: Path, identity: HomeIdentity) -> Iterator[Home]:
+    check_name(identity.name)
+    if os.environ.get(KEY_DIRECTORY_VARIABLE):
+        raise InvalidInputError(f"a new home keeps its keys in itself: unset {KEY_DIRECTORY_VARIABLE}")
+    with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
+        write_json_file(staged / IDENTITY_FILE_NAME, identity)
+        yield Home(staged)
 
 
-def _create_decryption_key(home: Home, key_name: str) -> bytes:
-    return derive_encryption_public_key(home.create_secret(key_name))
+def _create_key(home: Home, key_name: str, passphrase: bytes | None = None) -> bytes:
+    return derive_public_key(key_name, home.create_secret(key_name, passphrase))
 
 
 def write_public_file(home: Home, organization: Member | Auditor) -> None:
@@ -81,12 +96,12 @@ def create_member_home(
     storage_addresses: Sequence[str],
     other_aggregator_addresses: Sequence[str] = (),
     roles: tuple[MemberRole, ...] = MEMBER_ROLES,
+    passphrase: bytes | None = None,
 ) -> Member:
     """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty.
 
-    A server without an address gets no keys.
+    A server without an address gets no keys. `passphrase` encrypts the admin key, and must be the one in use.
     """
-    check_name(name)
     region = region.strip()
     if not (region.isprintable() and 0 < len(region) <= MAX_REGION_LENGTH):
         raise InvalidInputError(
@@ -95,21 +110,19 @@ def create_member_home(
     for address in (validator_address, aggregator_address, *storage_addresses, *other_aggregator_addresses):
         if address is not None:
             check_address(address)
-    with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
-        write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "member"))
-        home = Home(staged)
+    with _stage_home(directory, HomeIdentity(1, name, "member")) as home:
 
         def create_endpoint(key_name: str, address: str) -> Endpoint:
-            return Endpoint(address, _create_signing_key(home, key_name))
+            return Endpoint(address, _create_key(home, key_name))
 
         member = Member(
             name=name,
             region=region,
             weight=1,
-            admin_key=_create_signing_key(home, "admin"),
-            submit_key=_create_signing_key(home, "submit"),
-            client_key=_create_signing_key(home, "client"),
-            decryption_key=_create_decryption_key(home, "decryption"),
+            admin_key=_create_key(home, "admin", passphrase),
+            submit_key=_create_key(home, "submit"),
+            client_key=_create_key(home, "client"),
+            decryption_key=_create_key(home, "decryption"),
             validator=create_endpoint("validator", validator_address) if validator_address else None,
             storage_nodes=tuple(
                 StorageNode(index, f"{name}-storage-{index}", create_endpoint(f"storage-{index}", address))
@@ -117,7 +130,7 @@ def create_member_home(
             ),
             aggregator=Aggregator(
                 create_endpoint("aggregator", aggregator_address),
-                _create_decryption_key(home, "aggregator-decryption"),
+                _create_key(home, "aggregator-decryption"),
                 tuple(other_aggregator_addresses),
             )
             if aggregator_address
@@ -128,17 +141,14 @@ def create_member_home(
     return member
 
 
-def create_auditor_home(directory: Path, name: str) -> Auditor:
+def create_auditor_home(directory: Path, name: str, passphrase: bytes | None = None) -> Auditor:
     """Create a home with new keys and its PUBLIC_FILE_NAME. `directory` must be absent or empty."""
-    check_name(name)
-    with populate_directory(directory, IDENTITY_FILE_NAME) as staged:
-        write_json_file(staged / IDENTITY_FILE_NAME, HomeIdentity(1, name, "auditor"))
-        home = Home(staged)
+    with _stage_home(directory, HomeIdentity(1, name, "auditor")) as home:
         auditor = Auditor(
             name,
-            admin_key=_create_signing_key(home, "admin"),
-            client_key=_create_signing_key(home, "client"),
-            decryption_key=_create_decryption_key(home, "decryption"),
+            admin_key=_create_key(home, "admin", passphrase),
+            client_key=_create_key(home, "client"),
+            decryption_key=_create_key(home, "decryption"),
         )
         write_public_file(home, auditor)
     return auditor

@@ -16,6 +16,7 @@ from fedvault.cli.options import (
     offline_options,
 )
 from fedvault.cli.output import print_result
+from fedvault.cli.passphrases import read_first_passphrase
 
 if TYPE_CHECKING:
     from fedvault.formats.genesis import GenesisFile
@@ -24,6 +25,9 @@ DEFAULT_BASE_PORT = 7400
 DEFAULT_STORAGE_NODE_COUNT = 4
 
 _output_option = click.option("--output", type=OUTPUT_FILE, required=True, help="The file to write.")
+_encrypt_option = click.option(
+    "--encrypt", is_flag=True, help="Encrypt the admin key, as `keys encrypt` does."
+)
 
 
 class OrderedGroup(click.Group):
@@ -93,6 +97,7 @@ def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
     metavar="ROLE=HOST:PORT",
     help="Another address for validator, storage-N or aggregator[-N]. Repeatable.",
 )
+@_encrypt_option
 @offline_options
 def create_member(
     home: Path,
@@ -104,6 +109,7 @@ def create_member(
     storage_nodes: int | None,
     aggregator_machines: int,
     overrides: tuple[str, ...],
+    encrypt: bool,
 ) -> None:
     """Each member: create a home, its keys and its public file.
 
@@ -136,8 +142,9 @@ def create_member(
     validator, aggregator = addresses.pop("validator", None), addresses.pop("aggregator", None)
     other_addresses = [addresses.pop(process) for process in machines]
     member_roles = tuple(role for role in MEMBER_ROLES if role in roles)
+    nodes, passphrase = list(addresses.values()), read_first_passphrase() if encrypt else None
     create_member_home(
-        home, name, region, validator, aggregator, list(addresses.values()), other_addresses, member_roles
+        home, name, region, validator, aggregator, nodes, other_addresses, member_roles, passphrase
     )
     _print_home(home, name)
 
@@ -147,12 +154,13 @@ def create_member(
     "--home", type=DIRECTORY, envvar="FEDVAULT_HOME", required=True, help="The directory to create."
 )
 @click.option("--name", required=True, help="The auditor's name on the ledger.")
+@_encrypt_option
 @offline_options
-def create_auditor(home: Path, name: str) -> None:
+def create_auditor(home: Path, name: str, encrypt: bool) -> None:
     """Each auditor: create a home, its keys and its public file."""
     from fedvault.home.identity import create_auditor_home
 
-    create_auditor_home(home, name)
+    create_auditor_home(home, name, read_first_passphrase() if encrypt else None)
     _print_home(home, name)
 
 

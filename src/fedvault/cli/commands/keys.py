@@ -1,5 +1,6 @@
 """`fedvault keys`."""
 
+import time
 from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -8,6 +9,7 @@ import click
 
 from fedvault.cli.commands.governance import parse_public_key, run_operation
 from fedvault.cli.options import (
+    INPUT_FILE,
     client_options,
     format_examples,
     get_explicit_timeout,
@@ -15,6 +17,7 @@ from fedvault.cli.options import (
     offline_options,
 )
 from fedvault.cli.output import format_records, print_progress, print_result
+from fedvault.cli.passphrases import read_first_passphrase, read_new_passphrase
 
 if TYPE_CHECKING:
     from fedvault.client.session import Session
@@ -47,6 +50,40 @@ def create(name: str, home: Path) -> None:
 
     public_key = create_key(Home(home), name).to_hex()
     print_result({"name": name, "public_key": public_key}, public_key)
+
+
+@keys.command(epilog=format_examples("keys encrypt", "keys encrypt --new-passphrase-file /run/secrets/new"))
+@click.option("--new-passphrase-file", type=INPUT_FILE, help="Its first line replaces the prompt.")
+@home_option
+@offline_options
+def encrypt(new_passphrase_file: Path | None, home: Path) -> None:
+    """Encrypt the admin key with a passphrase, or change its passphrase.
+
+    Commands then ask for it, or read the file that FEDVAULT_PASSPHRASE_FILE names.
+    """
+    from fedvault.governance.own_keys import set_admin_passphrase
+    from fedvault.home.directory import Home
+
+    own_home = Home(home)
+    own_home.load_secrets("admin")
+    is_first = not (new_passphrase_file or own_home.is_key_encrypted("admin"))
+    set_admin_passphrase(
+        own_home, read_first_passphrase() if is_first else read_new_passphrase(new_passphrase_file)
+    )
+    text = "The admin key is encrypted. Earlier copies stay valid until: fedvault keys rotate admin"
+    print_result({"is_encrypted": True}, text)
+
+
+@keys.command(epilog=format_examples("keys decrypt"))
+@home_option
+@offline_options
+def decrypt(home: Path) -> None:
+    """Store the admin key without a passphrase."""
+    from fedvault.governance.own_keys import set_admin_passphrase
+    from fedvault.home.directory import Home
+
+    set_admin_passphrase(Home(home), None)
+    print_result({"is_encrypted": False}, "The admin key is not encrypted.")
 
 
 @keys.command(epilog=format_examples("keys rotate submit client", "keys rotate validator --public-key HEX"))
@@ -85,6 +122,7 @@ def sync(watch: bool, home: Path, timeout: float) -> None:
     """Give new readers the group keys that this home has, including those of earlier rounds."""
     from fedvault.remote.key_sharing import KeySharer
     from fedvault.remote.keyring import Keyring
+    from fedvault.runtime.tasks import run_with_timeout, wait_at_most
 
     async def synchronize(session: "Session") -> list[str]:
         actions = list[str]()
@@ -99,10 +137,15 @@ def sync(watch: bool, home: Path, timeout: float) -> None:
             lambda: session.home.load_signing_keys("client"),
             print_progress if watch else actions.append,
         )
-        await (sharer.watch_readers() if watch else sharer.share_all_keys())
+        if watch:
+            # The timeout is the normal end of a watch, unless that never reached the ledger.
+            start_time = time.monotonic()
+            await run_with_timeout(session.ledger.read_barrier(), duration)
+            await wait_at_most(sharer.watch_readers(), duration and duration + start_time - time.monotonic())
+        else:
+            await sharer.share_all_keys()
         return actions
 
-    actions = run_operation(
-        home, get_explicit_timeout() if watch else timeout, synchronize, shows_stages=not watch
-    )
+    duration = get_explicit_timeout()
+    actions = run_operation(home, None if watch else timeout, synchronize, shows_stages=not watch)
     print_result({"actions": actions}, actions or "Nothing is due from this home.")

@@ -25,6 +25,7 @@ from fedvault.local_cluster.emulation.profile import (
     Profile,
     Topology,
 )
+from fedvault.network.proxy import DIRECT, PROXY_VARIABLE
 
 # 198.18.0.0/15 is reserved for benchmarks.
 ROUTER_ADDRESS = IPv4Address("198.18.0.1")
@@ -110,6 +111,8 @@ class Network:
         self.relay_pids: list[int] = []
         # Every change of a device, route or sysctl follows this call, so none reaches the machine's network.
         namespaces.unshare_network()
+        # No proxy is reachable from here. The servers and clients inherit the variable.
+        os.environ[PROXY_VARIABLE] = DIRECT
         # A relay returns a packet on another device than the route to its source, which rp_filter refuses.
         for name, value in (
             ("conf/all/rp_filter", "0"),
