@@ -6,6 +6,7 @@ hash the bytes on which they compute, so the result belongs to the fingerprints 
 
 import multiprocessing
 import os
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, ThreadPoolExecutor
@@ -108,7 +109,8 @@ _range_buffers: list[memoryview] = []
 def _read_bytes(path: Path, offset: int, buffer: memoryview) -> memoryview:
     # A short file leaves arbitrary bytes in `buffer`. Its length or its fingerprint then fails.
     with open(path, "rb", buffering=0) as file:
-        os.preadv(file.fileno(), [buffer], offset)
+        file.seek(offset)
+        file.readinto(buffer)
     return buffer
 
 
@@ -188,8 +190,9 @@ def start_processes(
     worker_count = _get_worker_count(worker_count)
     if worker_count == 1 or genesis.update_length * len(genesis.config.trainers) < MIN_PARALLEL_BYTES:
         return None
-    # A fork saves every worker its imports, but is safe only without other threads.
-    context = multiprocessing.get_context("fork" if threading.active_count() == 1 else "spawn")
+    # A fork saves every worker its imports, but is safe only on Linux and without other threads.
+    can_fork = sys.platform == "linux" and threading.active_count() == 1
+    context = multiprocessing.get_context("fork" if can_fork else "spawn")
     processes = ProcessPoolExecutor(worker_count, context, initializer)
     # The first task forks all workers, which must precede the caller's first thread.
     processes.submit(os.getpid)

@@ -45,6 +45,7 @@ COMMANDS = {
 }
 
 INTERRUPTED_EXIT_STATUS = 130
+_LINUX_MODULES = {"fcntl", "resource", "uvloop"}
 _RETRYABLE_ERRNOS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.ENFILE, errno.ENOMEM}
 
 
@@ -108,6 +109,9 @@ def run_command(arguments: Sequence[str]) -> int:
         error.show()
         return InvalidInputError.exit_status
     except (RuntimeError, ImportError) as error:
+        if isinstance(error, ModuleNotFoundError) and error.name in _LINUX_MODULES:
+            message = f"this command needs Linux and {error.name}; elsewhere, only `audit verify` runs"
+            return _report_error(InvalidInputError(message), arguments)
         # click.Abort, and the errors in which Python 3.11 or an extension wraps an interrupted import.
         if not isinstance(error, click.Abort) and not isinstance(error.__cause__, KeyboardInterrupt):
             raise
@@ -138,9 +142,10 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # These unwind the command, which removes its temporary plaintext and processes. A shell starts a
     # background command with SIGINT ignored, by no choice of the user; nohup ignores SIGHUP on purpose.
-    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        if signal_number != signal.SIGHUP or signal.getsignal(signal_number) == signal.SIG_DFL:
-            signal.signal(signal_number, signal.default_int_handler)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
+    if sys.platform != "win32" and signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:
+        signal.signal(signal.SIGHUP, signal.default_int_handler)
     raise_descriptor_limit()
     sys.unraisablehook = repeat_ignored_interrupt
     exit_status = run_command(sys.argv[1:])

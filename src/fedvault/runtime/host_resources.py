@@ -4,7 +4,7 @@ import math
 import mmap
 import os
 import re
-import resource
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
@@ -40,6 +40,8 @@ def _read_cgroup_limits(controller: str, root: Path, *file_names: str) -> Iterat
 
 def count_usable_cores(root: Path = _FILESYSTEM_ROOT) -> int:
     """Return the size of the CPU affinity set, or the CPU quota, rounded up, if that is lower."""
+    if sys.platform != "linux":
+        return os.cpu_count() or 1
     quotas = [
         *_read_cgroup_limits("cpu", root, "cpu.max"),
         *_read_cgroup_limits("cpu", root, "cpu.cfs_quota_us", "cpu.cfs_period_us"),
@@ -63,6 +65,10 @@ def read_available_memory() -> int:
 
 def raise_descriptor_limit() -> None:
     """Raise the soft limit to the hard one. Only for fedvault's own processes: others may use `select`."""
+    if sys.platform != "linux":
+        return
+    import resource
+
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     # The call fails if fs.nr_open was lowered below the hard limit. The transport then uses fewer sockets.
     with suppress(OSError, ValueError):

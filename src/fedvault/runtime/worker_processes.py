@@ -15,7 +15,7 @@ def _exit_with_parent() -> None:
 def initialize_worker() -> None:
     """Leave an interruption to the parent, and never outlive it."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+    for signal_number in signal.valid_signals():
         if signal.getsignal(signal_number) is signal.default_int_handler:
             signal.signal(signal_number, signal.SIG_DFL)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
