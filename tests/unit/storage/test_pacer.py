@@ -37,7 +37,7 @@ def set_round(node, phase, update_count):
     node.pacer.observe_ledger()
 
 
-def count_steps(node, work_classes, seconds):
+def count_steps(node, work_classes, seconds, uplink_bytes=0):
     """Return the steps by class of one task for each entry, during `seconds` of round traffic."""
     counts = Counter()
 
@@ -50,7 +50,7 @@ def count_steps(node, work_classes, seconds):
     async def send_round_traffic():
         async with start_tasks(*map(run_steps, work_classes)):
             for _ in range(seconds):
-                node.pacer.record_round_traffic(node.genesis.update_length)
+                node.pacer.record_round_traffic(uplink_bytes)
                 await asyncio.sleep(1)
 
     run_in_virtual_time(send_round_traffic())
@@ -59,12 +59,17 @@ def count_steps(node, work_classes, seconds):
 
 def test_each_class_gets_its_share_however_many_requests_wait(node):
     counts = count_steps(node, ["audit"] * 50 + [*pacing.SHARES] * 2, 30)
-    burst_seconds = {"repair": 0, "restoration": 0, "audit": 4, "maintenance": 0}
+    burst_seconds = {"repair": 0, "restoration": 0, "audit": 2, "maintenance": 0}
     expected = {
         name: (30 + burst_seconds[name]) * share * NODE_RATE / STEP_BYTES
         for name, share in pacing.SHARES.items()
     }
     assert counts == pytest.approx(expected, abs=1)
+
+
+def test_audits_get_a_tenth_of_the_rate_while_the_round_needs_the_uplink(node):
+    step_count = count_steps(node, ["audit"] * 50, 30, UPDATE_BYTES)["audit"]
+    assert step_count == pytest.approx(32 * 0.1 * NODE_RATE / STEP_BYTES, abs=1)
 
 
 def test_occasional_audit_read_of_a_shard_does_not_wait(node):
@@ -84,30 +89,23 @@ def test_continuous_round_traffic_leaves_repair_a_share(node):
 
 
 def measure_contention(node, record_traffic):
-    """Return the seconds for which each of audit and repair waits after `record_traffic()`."""
+    """Return the seconds for which a large repair waits after `record_traffic()`."""
 
-    async def measure_wait(work_class):
-        await node.pacer.wait_for_budget(work_class, 10**12)
-        return read_loop_time()
-
-    async def measure_waits():
+    async def wait_for_budget():
         record_traffic()
-        return await asyncio.gather(measure_wait("audit"), measure_wait("repair"))
+        await node.pacer.wait_for_budget("repair", 10**12)
 
-    return pytest.approx(run_in_virtual_time(measure_waits())[0], abs=0.11)
+    return pytest.approx(run_in_virtual_time(wait_for_budget())[1])
 
 
-@pytest.mark.parametrize(
-    ("update_bytes", "uplink_bytes", "expected"),
-    [(UPDATE_BYTES, 0, [0, 2]), (UPDATE_BYTES, UPDATE_BYTES // 2, [1, 2]), (UPDATE_BYTES // 4, 0, [0, 0.5])],
-)
-def test_work_yields_only_for_the_time_that_the_bytes_need(node, update_bytes, uplink_bytes, expected):
+@pytest.mark.parametrize(("update_bytes", "expected"), [(UPDATE_BYTES, 2), (UPDATE_BYTES // 4, 0.5)])
+def test_work_yields_only_for_the_time_that_an_update_needs(node, update_bytes, expected):
     set_update_bytes(node, update_bytes)
-    assert measure_contention(node, lambda: node.pacer.record_round_traffic(uplink_bytes)) == expected
+    assert measure_contention(node, node.pacer.record_round_traffic) == expected
 
 
 def test_closed_round_that_does_not_end_delays_repair_only_for_its_inputs(node):
-    assert measure_contention(node, lambda: set_round(node, "closed", 10)) == [2, 20]
+    assert measure_contention(node, lambda: set_round(node, "closed", 10)) == 20
 
 
 def test_end_of_a_round_releases_the_time_of_its_inputs(node):
@@ -115,7 +113,7 @@ def test_end_of_a_round_releases_the_time_of_its_inputs(node):
         set_round(node, "closed", 10)
         set_round(node, "open", 0)
 
-    assert measure_contention(node, end_round) == [2, 2]
+    assert measure_contention(node, end_round) == 2
 
 
 def test_continuous_rounds_with_small_updates_delay_nothing(node):
@@ -144,11 +142,8 @@ def test_only_a_members_first_announcement_in_a_round_pauses_repair(node):
         for sender in senders:
             await asyncio.sleep(10)
             await storage.server.handler(Call(keys[sender], PauseRepair()))
-            busy.append((node.pacer.is_pacing("repair"), node.pacer.is_pacing("audit")))
+            busy.append(node.pacer.is_pacing("repair"))
         return busy
 
     first, second, other = ("member", "member-01"), ("member", "member-02"), ("storage", "member-03")
-    busy = run_in_virtual_time(announce_uploads(first, first, second, other, ("member", node.organization)))[
-        0
-    ]
-    assert busy == [(True, False), (False, False), (True, False), (False, False), (True, True)]
+    assert run_in_virtual_time(announce_uploads(first, first, second, other))[0] == [True, False, True, False]

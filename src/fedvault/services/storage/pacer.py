@@ -1,8 +1,4 @@
-"""Delays background work while a round's bytes need the same links.
-
-A repair reads from many members and writes to others, so it contends with the round's transfers on any link.
-An audit read uses only the uplink of this node's member.
-"""
+"""Delays background work for as long as a round's bytes need the links."""
 
 import asyncio
 import math
@@ -14,7 +10,13 @@ from typing import Any, TypeVar
 
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.transfers.pacing import PacingPolicy, WorkClass, compute_contention_seconds, compute_node_rate
+from fedvault.transfers.pacing import (
+    BUSY_UPLINK_COST_FACTOR,
+    PacingPolicy,
+    WorkClass,
+    compute_contention_seconds,
+    compute_node_rate,
+)
 
 T = TypeVar("T")
 
@@ -44,7 +46,7 @@ class Pacer:
 
     def record_round_traffic(self, uplink_bytes: int = 0) -> None:
         """Call when an update or a model is in transfer, of which this member sends `uplink_bytes`."""
-        end_time = self._compute_end_time(self._replica.genesis.update_length)
+        end_time = self._compute_end_time(max(uplink_bytes, self._replica.genesis.update_length))
         self._traffic_end_time = max(self._traffic_end_time, end_time)
         self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(uplink_bytes))
         self._traffic_waiters.notify()
@@ -60,14 +62,12 @@ class Pacer:
         # Each member relays a model's bytes after the decision, which can closely follow the close.
         self.record_round_traffic(is_closed * length)
 
-    def _get_end_time(self, work_class: WorkClass) -> float:
-        if work_class == "audit":
-            return self._uplink_end_time
+    def _get_end_time(self) -> float:
         return max(self._traffic_end_time, self._backlog_end_time)
 
     def is_pacing(self, work_class: WorkClass) -> bool:
         now = self._read_clock()
-        return now < self._get_end_time(work_class) and not self._policy.is_exempt(work_class, now)
+        return now < self._get_end_time() and not self._policy.is_exempt(work_class, now)
 
     async def run_until_pacing(self, work_class: WorkClass, work: Coroutine[Any, Any, T]) -> T | None:
         """Return the result of `work`, or cancel it and return None once round traffic starts the pacing."""
@@ -86,10 +86,11 @@ class Pacer:
             if not self.is_pacing(work_class):
                 return
             start_time = self._read_clock()
+            if work_class == "audit" and start_time < self._uplink_end_time:
+                byte_count *= BUSY_UPLINK_COST_FACTOR
             delay = self._policy.reserve_share(work_class, byte_count, self._get_node_rate(), start_time)
             try:
-                while (now := self._read_clock()) < min(start_time + delay, self._get_end_time(work_class)):
-                    remaining = min(start_time + delay, self._get_end_time(work_class)) - now
+                while (remaining := min(start_time + delay, self._get_end_time()) - self._read_clock()) > 0:
                     await asyncio.sleep(min(remaining, POLL_SECONDS))
             finally:
                 self._policy.record_wait(work_class, start_time, self._read_clock())
