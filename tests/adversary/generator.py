@@ -98,9 +98,12 @@ class MessageGenerator:
                 return message
 
     def _find_valid_record(self, candidates, original, budget_fraction=1):
+        """Most candidates are invalid, so the cheapest checks come first."""
         for record in map(self.signer.sign_message, filter(None, candidates)):
             if (
                 record != original
+                and is_well_formed(record)
+                and (record in self.valid_records or self._execute_record(record))
                 and self._admit_message(record, budget_fraction)
                 and record in self.valid_records
             ):

@@ -8,7 +8,7 @@ from functools import cache
 from typing import NamedTuple
 
 from msgspec import Struct, inspect
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import decode, encode
@@ -73,32 +73,42 @@ class Slot(NamedTuple):
         return value_type if isinstance(self.value, Struct) else (value_type, get_field_group(self.name))
 
 
-def _iterate_from_slot(slot):
-    yield slot
-    path, name, schema, value = slot
+@cache
+def _list_fields(struct_type):
+    fields = get_schema(struct_type).fields
+    return [(field.name, get_slot_name(struct_type, field.name), field.type) for field in fields]
+
+
+def _append_slots(slots, path, name, schema, value):
+    slots.append(Slot(path, name, schema, value))
     if isinstance(value, Struct):
-        for field in get_schema(type(value)).fields:
-            child_name = get_slot_name(type(value), field.name)
-            child = Slot((*path, field.name), child_name, field.type, getattr(value, field.name))
-            yield from _iterate_from_slot(child)
+        for field_name, child_name, child_schema in _list_fields(type(value)):
+            _append_slots(slots, (*path, field_name), child_name, child_schema, getattr(value, field_name))
     elif isinstance(value, tuple):
         if isinstance(schema, inspect.UnionType):
             (schema,) = (
                 item for item in schema.types if isinstance(item, inspect.VarTupleType | inspect.TupleType)
             )
+        is_fixed = isinstance(schema, inspect.TupleType)
         for index, item in enumerate(value):
-            is_fixed = isinstance(schema, inspect.TupleType)
             item_schema = schema.item_types[index] if is_fixed else schema.item_type
-            yield from _iterate_from_slot(Slot((*path, index), name, item_schema, item))
+            _append_slots(slots, (*path, index), name, item_schema, item)
 
 
 def iterate_slots(value):
-    """Yield the slot of the struct `value`, and every slot in it."""
-    return _iterate_from_slot(Slot((), "", get_schema(type(value)), value))
+    """Return an iterator over the slot of the struct `value`, and every slot in it."""
+    slots = []
+    _append_slots(slots, (), "", get_schema(type(value)), value)
+    return iter(slots)
 
 
 def find_values(value, value_type):
-    return [slot.value for slot in iterate_slots(value) if isinstance(slot.value, value_type)]
+    """Return the structs of `value_type` in `value`, in the order of `iterate_slots`."""
+    found = [value] if isinstance(value, value_type) else []
+    for child in astuple(value) if isinstance(value, Struct) else value:
+        if isinstance(child, Struct | tuple):
+            found += find_values(child, value_type)
+    return found
 
 
 def replace_path(value, path, replacement):
@@ -123,6 +133,8 @@ class Mutator:
         self.templates, self.defaults = {}, {}
         # By domain: the distinct values, the most recent last.
         self._corpus = defaultdict(dict)
+        # A pending record is mutated many times in a row.
+        self._mutated_value, self._mutated_slots = None, []
 
     def observe_value(self, value):
         """Add every part of `value` to the corpus, and return the scalar slots whose values are new."""
@@ -225,7 +237,9 @@ class Mutator:
 
     def mutate_struct(self, value):
         """Return `value` with one slot changed; unchanged if no attempt gives a well-formed value."""
-        slots = [slot for slot in iterate_slots(value) if slot.path]
+        if value is not self._mutated_value:
+            self._mutated_value, self._mutated_slots = value, list(iterate_slots(value))[1:]
+        slots = self._mutated_slots
         for _ in range(10 if slots else 0):
             slot = self._select_slot(slots)
             mutant = replace_path(value, slot.path, self.create_replacement(slot))
@@ -235,7 +249,10 @@ class Mutator:
 
     def splice_slot(self, value, source):
         """Return `value` with `source.value` in a slot of the same domain; None if it has no such slot."""
-        slots = [slot for slot in iterate_slots(value) if slot.domain == source.domain]
+        value_type, domain = type(source.value), source.domain
+        slots = [
+            slot for slot in iterate_slots(value) if type(slot.value) is value_type and slot.domain == domain
+        ]
         return replace_path(value, self._select_slot(slots).path, source.value) if slots else None
 
 
