@@ -1,5 +1,7 @@
 """Correct aggregators under crashes, unreadable inputs, each rule and each way for a round to end."""
 
+import os
+import signal
 from functools import partial
 
 import pytest
@@ -8,7 +10,7 @@ from fedvault import RefusedError
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.coordination import jobs
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
-from fedvault.local_cluster.bench.usage import list_process_tree
+from fedvault.local_cluster.bench.usage import list_process_tree, read_peak_memory
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support.faulty_aggregators import (
@@ -173,6 +175,20 @@ def test_slices_beyond_the_memory_limit_wait_for_disk_space_and_are_encrypted(sh
             )
         current.close()
         current.check_model()
+
+
+def test_aggregator_and_its_workers_end_together(shared_cluster):
+    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+    names = cluster.list_names("aggregator")[:2]
+    trees = [list_process_tree(cluster.get_pid(name)) for name in names]
+    os.kill(trees[0][0], signal.SIGKILL)
+    os.kill(trees[1][-1], signal.SIGKILL)
+    wait_until(lambda: not any(read_peak_memory(pid) for pids in trees for pid in pids))
+    assert "a worker process of the aggregator has exited" in cluster.read_log(names[1])
+    cluster.start()
+    current.submit_updates()
+    current.close()
+    current.check_model()
 
 
 def move_shards(cluster, sources, targets):
