@@ -1,0 +1,73 @@
+"""The backup procedure of docs/security.md, with a backup that predates a rotation of every key."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from fedvault import Client, FedvaultError
+from fedvault.home.key_files import PASSPHRASE_FILE_VARIABLE
+from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.runbooks import DOCS, open_runbook
+
+MEMBER = "member-01"
+SERVER_KEYS = ["validator", "storage-0", "storage-1", "aggregator", "aggregator-decryption"]
+ROTATED_KEYS = ["submit", "client", "decryption", *SERVER_KEYS]
+
+
+def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
+    home, names = cluster.get_home(MEMBER), cluster.list_names(member=MEMBER)
+    (tmp_path / "passphrase").write_text("correct horse")
+    monkeypatch.setenv(PASSPHRASE_FILE_VARIABLE, str(tmp_path / "passphrase"))
+    backup_command, restore_command = re.findall(
+        r"^tar .+$", (DOCS / "security.md").read_text(), re.MULTILINE
+    )
+
+    def run_shell(command):
+        subprocess.run(
+            command, shell=True, check=True, cwd=tmp_path, env=os.environ | {"FEDVAULT_HOME": str(home)}
+        )
+
+    def run_round():
+        """The member's client must not outlive its home, in which it writes."""
+        with Client(home) as client:
+            number = client.get_model(timeout=TIMEOUT).next_round
+            client.submit_update(cluster.create_update(MEMBER, number), number, timeout=TIMEOUT)
+            return cluster.run_round([name for name in cluster.members if name != MEMBER])
+
+    cluster.run_cli("keys", "encrypt", home=MEMBER)
+    run_round()
+    cluster.stop(*names)
+    run_shell(backup_command)
+    for name in names:
+        shutil.copytree(cluster.get_data_directory(name), tmp_path / name)
+    cluster.start(*names)
+    cluster.run_cli("keys", "rotate", *ROTATED_KEYS, home=MEMBER)
+    run_round()
+
+    cluster.wipe(*names)
+    home.rename(tmp_path / "lost")
+    home.mkdir()
+    run_shell(restore_command)
+    # The validator and one storage node get their old disks, and the others empty ones.
+    for name in (f"{MEMBER}-validator", f"{MEMBER}-storage-0"):
+        shutil.copytree(tmp_path / name, cluster.get_data_directory(name), dirs_exist_ok=True)
+    with open_runbook(cluster, "Restoring a home", home=MEMBER) as runbook:
+        outdated = [
+            key["name"] for key in runbook.run("keys list") if key["public_key"] and not key["is_in_home"]
+        ]
+        assert sorted(outdated) == sorted(ROTATED_KEYS)
+        runbook.run("keys rotate", {"NAMES": outdated})
+        cluster.start(*names)
+        wait_until(lambda: runbook.run("doctor", expected_status=None)["ok"])
+
+    # The round now needs the restored validator and aggregator.
+    cluster.kill("member-02-validator", "member-02-aggregator")
+    assert len(run_round().manifest.inputs) == 4
+    assert cluster.get_client().list_evidence() == []
+    with Client(home) as client:
+        assert client.get_update(1, MEMBER, timeout=TIMEOUT).round_number == 1
+        with pytest.raises(FedvaultError, match=r"no secret in .*decryption\.key opens"):
+            client.get_update(2, MEMBER, timeout=TIMEOUT)
