@@ -13,6 +13,8 @@ from fedvault.runtime.host_resources import read_available_memory
 from fedvault.services.aggregator.slice_store import compute_slice_memory_limit
 
 SERVER_MEMORY_BYTES = 35 * 10**6
+# In shards: a storage node's idle buffers and cache. The demo's nodes took 59 MB each (journal/213).
+STORAGE_MEMORY_SHARDS = 4
 SERVER_DISK_BYTES = 2 * 10**6
 # In payloads: a submitting member holds a model, an update, its copy and its shards.
 WORKER_MEMORY_PAYLOADS = 6
@@ -49,7 +51,8 @@ def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_
     bundle_bytes = (round_payloads + 2) * length
     disk_bytes = 1.05 * (stored_bytes + bundle_bytes + aggregator_disk) + server_count * SERVER_DISK_BYTES
     worker_memory = (worker_count + 2) * WORKER_MEMORY_PAYLOADS * length
-    memory_bytes = server_count * SERVER_MEMORY_BYTES + worker_memory + aggregator_memory
+    shard_memory = len(config.nodes) * STORAGE_MEMORY_SHARDS * length / code.data_shards
+    memory_bytes = server_count * SERVER_MEMORY_BYTES + shard_memory + worker_memory + aggregator_memory
     for resource, required, available in (
         (f"disk in {directory}", disk_bytes, shutil.disk_usage(directory).free),
         ("memory", memory_bytes, read_available_memory()),
