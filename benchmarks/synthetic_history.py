@@ -114,7 +114,7 @@ class SyntheticHistory:
         state = replace(
             first_state,
             record_count=first_state.record_count + offset * record_count,
-            round=replace(first_state.round, number=first_state.round.number + offset, open_height=height),
+            round=replace(first_state.round, round_id=first_state.round.number + offset, open_height=height),
         )
         blocks, writes = [], {}
         for _ in range(round_count):

@@ -31,7 +31,15 @@ class InvalidInputError(FedvaultError):
 class RefusedError(FedvaultError):
     """The ledger's rules forbid the request; a retry gets the same answer."""
 
-    codes = ("unauthorized", "conflict", "replay", "round_closed", "round_not_open", "not_found")
+    codes = (
+        "unauthorized",
+        "conflict",
+        "replay",
+        "round_closed",
+        "round_not_open",
+        "not_found",
+        "task_finished",
+    )
     exit_status = 3
 
 

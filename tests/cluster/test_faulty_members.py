@@ -87,7 +87,7 @@ def test_statement_from_an_earlier_round_is_refused(current, update):
     finish_round(current)
     later = ControlledRound(current.cluster)
     assert get_error_code(update.submit_record, record) == "round_closed"
-    blob = replace(update.statement.blob, header=replace(update.header, round_number=later.number))
+    blob = replace(update.statement.blob, header=replace(update.header, round_id=later.number))
     renumbered = replace(record.signed, statement=replace(update.statement, blob=blob))
     assert get_error_code(update.submit_record, replace(record, signed=renumbered)) == "unauthorized"
     finish_round(later)

@@ -116,7 +116,7 @@ def forge_state():
     async def forge(ledger, request, answer):
         reply = await answer(request)
         if isinstance(reply, requests.HeadProof):
-            return replace(reply, state=replace(reply.state, round=replace(reply.state.round, number=999)))
+            return replace(reply, state=replace(reply.state, round=replace(reply.state.round, round_id=999)))
         return reply
 
 

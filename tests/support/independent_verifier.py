@@ -128,10 +128,10 @@ def read_committed_records(directory, header, history_path, committed):
 
 
 def verify_state(state, header, subject):
-    """Return the state with all ten fields: an export leaves out the last four while they are empty."""
+    """Return the state with all twelve fields: an export leaves out the last six while they are empty."""
     require(compute_digest("state", state) == header[STATE_DIGEST], subject)
-    require(len(state) == (10 if any(state[6:]) else 6), subject)
-    return state if len(state) == 10 else [*state, None, [], None, []]
+    require(len(state) == (12 if any(state[6:]) else 6), subject)
+    return state if len(state) == 12 else [*state, None, [], None, [], [], 0]
 
 
 def report_retractions(retractions, committed, first_index):
@@ -143,8 +143,11 @@ def report_retractions(retractions, committed, first_index):
         ledger_index, member, fingerprint, link = entry
         print(f"record {ledger_index} revoked update {fingerprint.hex()} of {member}", file=sys.stderr)
     require(link is None or link[0] < first_index, "revocation count")
-    for ledger_index, ended_round, restored_round in rollbacks:
-        print(f"record {ledger_index} rolled round {ended_round} back to {restored_round}", file=sys.stderr)
+    for ledger_index, ended_round, restored_round, task in rollbacks:
+        print(
+            f"record {ledger_index} rolled round {ended_round} back to {restored_round} in {task}",
+            file=sys.stderr,
+        )
     return [entry[:3] for entry in revocations]
 
 

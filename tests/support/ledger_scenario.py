@@ -41,7 +41,7 @@ class Scenario:
             snapshot.header.height,
             parent.state,
             parent.config,
-            parent.round_config,
+            parent.round_configs,
             PartialTables(lambda key: None),
         )
         for record in records:

@@ -21,7 +21,7 @@ def create_node(directory):
         genesis, genesis.config.nodes[0].name, AssignmentDatabase(":memory:"), files.get_size
     )
     replica.state = replace(
-        replica.state, round=replace(replica.state.round, number=CURRENT_ROUND, phase="open")
+        replica.state, round=replace(replica.state.round, round_id=CURRENT_ROUND, phase="open")
     )
     return NodeContext("member-00", SigningKey(bytes(32)), replica, files, lambda step: step.close())
 

@@ -14,7 +14,7 @@ PURE_PACKAGES = ("formats", "consensus", "ledger", "shards", "aggregation", "tra
 ALLOWED_MODULES = {
     *("__future__", "abc", "base64", "bisect", "collections", "contextlib", "copy", "dataclasses", "enum"),
     *("functools", "heapq", "itertools", "json", "math", "operator", "re", "statistics", "struct", "typing"),
-    *("threading", "blake3", "cryptography", "ml_dtypes", "msgspec", "nacl", "numpy"),
+    *("threading", "zlib", "blake3", "cryptography", "ml_dtypes", "msgspec", "nacl", "numpy"),
 }
 # This module locates and loads the ISA-L shared library; its results depend only on its arguments.
 LIBRARY_LOADER = SOURCE_DIRECTORY / "shards" / "multiply.py"

@@ -36,13 +36,13 @@ class Outcome:
     def create_manifest(self, model: StoredModel | None) -> Manifest:
         parent = self.round_state.parent.fingerprint if self.round_state.parent else None
         return Manifest(
-            self.round_state.number, parent, self.round_config.rule, self.inputs, self.excluded, model
+            self.round_state.round_id, parent, self.round_config.rule, self.inputs, self.excluded, model
         )
 
 
 def get_multiplier(round_config: Config, member: str) -> float:
     """Return the member's multiplier before clipping."""
-    return compute_multiplier(round_config.members_by_name[member].weight, round_config.total_weight)
+    return compute_multiplier(round_config.weights[member], round_config.total_weight)
 
 
 def decide_outcome(
@@ -59,9 +59,7 @@ def decide_outcome(
             usable.append(entry)
     factors = compute_clip_factors(round_config.rule, [assessments[entry.member].norm for entry in usable])
     inputs = tuple(
-        ManifestInput(
-            entry.member, entry.fingerprint, round_config.members_by_name[entry.member].weight, factor
-        )
+        ManifestInput(entry.member, entry.fingerprint, round_config.weights[entry.member], factor)
         for entry, factor in zip(usable, factors, strict=True)
     )
     multipliers = {

@@ -79,7 +79,7 @@ def _balance_load(committees: Sequence[list[_Organization]], threshold: int) -> 
                 loads.update({active: -1, standby: 1})
 
 
-@lru_cache(maxsize=8)
+@lru_cache(maxsize=64)
 def _plan_partitions(
     organizations: tuple[_Organization, ...], threshold: int, slice_count: int, absent: tuple[str, ...]
 ) -> tuple[Partition, ...]:
@@ -123,5 +123,5 @@ def plan_partitions(genesis: Genesis, config: Config, absent: tuple[str, ...] = 
         count = 1 + len(aggregator.other_addresses)
         region = config.members_by_name[name].region
         organizations.append(_Organization(region, name, count, count * config.link_rates[name]))
-    slice_count = genesis.update_shape.slice_count
+    slice_count = genesis.get_definition(config).update_shape.slice_count
     return _plan_partitions(tuple(organizations), config.aggregator_threshold, slice_count, absent)

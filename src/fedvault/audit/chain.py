@@ -18,6 +18,7 @@ from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
 from fedvault.ledger.chain import put_opening_rows
 from fedvault.ledger.executor import Snapshot, execute_block
+from fedvault.ledger.heads import create_head
 from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
 
@@ -65,17 +66,18 @@ class ChainReplay:
     def __init__(self, genesis: Genesis, opening: Opening) -> None:
         header, state = opening.header, opening.state
         self._genesis, self._tables_type = genesis, PartialTables if header.height else Tables
-        configs = {config.digest: config for config in opening.configs}
+        head = create_head(header, state, opening.configs)
         digest, peaks = header.compute_digest(), list(opening.history_peaks)
         merkle.append_leaf(peaks, header.height, digest)
-        config, round_config = configs[state.config_digest], configs[state.round.config_digest]
-        self.head = Snapshot(Block(header, ()), digest, state, config, round_config, peaks, {}, None)
+        self.head = Snapshot(
+            Block(header, ()), digest, state, head.config, head.round_configs, peaks, {}, None
+        )
         # SQLite keeps a database without a name in its cache, and spills it to an unlinked file.
         self._database = sqlite3.connect("")
         self._database.execute("PRAGMA cache_size = -65536")
         self._database.execute("CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID")
         tables = Tables(self._read_value)
-        put_opening_rows(tables, state, config, round_config)
+        put_opening_rows(tables, head)
         self._store_writes(tables)
 
     def close(self) -> None:

@@ -11,7 +11,7 @@ from fedvault.audit.reports import RecordReport, describe_anchor
 from fedvault.audit.retractions import verify_retractions
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.records import Record, get_record_kind, get_record_subject
+from fedvault.formats.records import Record, get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
     EvidenceRecord,
@@ -74,7 +74,7 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
     verify_trust_root(genesis, file.consortium_id, proof.anchor)
     with run_check(Check.INCLUSION):
         Verifier(genesis).verify_record(proof)
-    round_number, member = get_record_subject(proof.record)
+    round_number, member = get_record_round(proof.record)[1], get_record_subject(proof.record)[1]
     record, retractions, revoked_index, rolled_back_index = proof.record, file.retractions, None, None
     verify_retractions(genesis, proof.anchor, retractions, proof.ledger_index + 1)
     if retractions and isinstance(record, UpdateRecord):

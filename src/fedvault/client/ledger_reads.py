@@ -11,7 +11,13 @@ from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, Re
 from fedvault.formats import requests
 from fedvault.formats.blocks import Block, BlockBatch, RecordProof
 from fedvault.formats.config import Endpoint
-from fedvault.formats.records import compute_record_digest, get_record_kind, get_record_subject
+from fedvault.formats.records import (
+    compute_record_digest,
+    get_record_kind,
+    get_record_round,
+    get_record_subject,
+)
+from fedvault.formats.round_ids import split_round_id
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.proofs import Verifier
@@ -59,7 +65,9 @@ async def get_round_state(ledger: LedgerClient, head: Head, round_number: int) -
         )
     if round_number == current.number:
         return current
-    round_state: RoundState = await ledger.run_query(requests.RoundQuery(round_number), RoundState, head)
+    round_state: RoundState = await ledger.run_query(
+        requests.RoundQuery(ledger.get_round_id(round_number)), RoundState, head
+    )
     return round_state
 
 
@@ -68,7 +76,10 @@ async def _get_deadline(ledger: LedgerClient, round_number: int) -> float | None
         with suppress(FedvaultError):
             pool = ledger.validators.pool
             status: requests.Status = await pool.call(
-                endpoint, requests.GetStatus(), requests.Status, timeout=STATUS_TIMEOUT_SECONDS
+                endpoint,
+                requests.GetStatus(task=ledger.task),
+                requests.Status,
+                timeout=STATUS_TIMEOUT_SECONDS,
             )
             if status.round_number == round_number and status.deadline_at is not None:
                 return status.deadline_at
@@ -106,8 +117,10 @@ async def list_evidence(
         head,
     ):
         entries += page
+    subjects = ((item, *split_round_id(item.round_id)) for item in entries)
     return [
-        results.Evidence(item.kind, item.member, item.round_number, item.ledger_index) for item in entries
+        results.Evidence(item.kind, item.member, number, item.ledger_index, task)
+        for item, task, number in subjects
     ]
 
 
@@ -176,7 +189,9 @@ async def list_records(
                 index,
                 get_record_kind(record),
                 compute_record_digest(record).hex(),
-                *get_record_subject(record),
+                get_record_round(record)[1],
+                get_record_subject(record)[1],
+                get_record_round(record)[0],
             )
             for index, record in enumerate(block.records, block.header.first_index)
             if index >= first_index

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import statements
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
 from fedvault.runtime.arguments import check_arguments
@@ -25,6 +26,15 @@ class _Result:
                 "round" if key == "round_number" else key: value for key, value in items
             },
         )
+
+
+class _TaskResult(_Result):
+    def to_json(self) -> dict[str, Any]:
+        """Name only a task other than `default`, whose output stays that of release 0.1."""
+        value = super().to_json()
+        if value["task"] in (None, DEFAULT_TASK):
+            del value["task"]
+        return value
 
 
 @dataclass(frozen=True)
@@ -47,20 +57,22 @@ class Revocation(_Result):
 
 
 @dataclass(frozen=True)
-class Evidence(_Result):
+class Evidence(_TaskResult):
     kind: str
     member: str
     round_number: int
     ledger_index: int
+    task: str = DEFAULT_TASK
 
 
 @dataclass(frozen=True)
-class LogEntry(_Result):
+class LogEntry(_TaskResult):
     index: int
     kind: str
     digest: str
     round_number: int | None
     member: str | None
+    task: str | None = None
 
 
 @dataclass(frozen=True)

@@ -1,12 +1,13 @@
-"""A validator's close votes for the open round, and the close record that a quorum of them forms."""
+"""A validator's close votes for each task's open round, and the close records that quorums of them form."""
 
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import CloseVote
-from fedvault.consensus.pool import RecordPool
+from fedvault.consensus.pool import PendingRecord, RecordPool
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import get_record_subject
+from fedvault.formats.round_ids import split_round_id
 from fedvault.formats.round_records import CloseRecord, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
@@ -14,8 +15,9 @@ from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.rounds import find_missing_members
 
 
-def _find_missing_after(snapshot: Snapshot) -> set[str]:
-    return find_missing_members(snapshot.state.round, snapshot.round_config, snapshot.config)
+def _find_missing_after(task: str, snapshot: Snapshot) -> set[str]:
+    head = snapshot.for_task(task)
+    return find_missing_members(head.state.round, head.round_config, head.config)
 
 
 class RoundCloser:
@@ -26,10 +28,11 @@ class RoundCloser:
     If a burst of pending updates completes the round, it signs even earlier, and they can share one block.
     """
 
-    def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
-        self._context, self._pool = context, pool
+    def __init__(self, context: ReplicaContext, pool: RecordPool, task: str) -> None:
+        self._context, self._pool, self._task = context, pool, task
         # Each batch of events asks about the head and the proposal, and the answer takes time per trainer.
-        self._find_missing_members = lru_cache(maxsize=2)(_find_missing_after)
+        self._find_missing_members = lru_cache(maxsize=2)(partial(_find_missing_after, task))
+        self._head = context.ledger.head.for_task(task)
         self._round_number = self._epoch = -1
         self._opened_ms = context.now_ms
         self._cutoffs_ms: dict[bool, int] = {}
@@ -40,19 +43,25 @@ class RoundCloser:
         self.apply_commit()
 
     @property
+    def _is_open(self) -> bool:
+        return self._head.state.round.phase == "open" and self._head.config.task.state == "running"
+
+    @property
     def deadline_ms(self) -> int | None:
-        head = self._context.ledger.head
-        if head.state.round.phase != "open":
+        head = self._head
+        if not self._is_open:
             return None
         return self._opened_ms + round(1000 * head.round_config.rounds.deadline_seconds)
 
     def apply_commit(self) -> None:
-        context, head = self._context, self._context.ledger.head
+        context, was_paused = self._context, self._head.config.task.state == "paused"
+        head = self._head = context.ledger.head.for_task(self._task)
         round_state, parameters = head.state.round, head.round_config.rounds
         if head.state.epoch != self._epoch:
             self._epoch = head.state.epoch
             self._own_votes, self._signatures, self._records = {}, {}, {}
-        if round_state.number != self._round_number:
+        # A resumed round gets its whole time again.
+        if round_state.number != self._round_number or was_paused:
             self._round_number, self._opened_ms = round_state.number, context.now_ms
             self._cutoffs_ms, self._own_votes = {}, {}
         self._signatures = {
@@ -63,49 +72,51 @@ class RoundCloser:
         if deadline_ms is not None and len(round_state.updates) >= parameters.min_updates:
             grace_end_ms = context.now_ms + round(1000 * parameters.grace_seconds)
             self._cutoffs_ms.setdefault(False, max(deadline_ms, grace_end_ms))
-        self._observe_snapshot(head)
+        self._observe_snapshot(context.ledger.head)
         for record in self._records.values():
             self._add_pending_record(record)
 
     def _is_round_tracked(self, round_number: int) -> bool:
         """Votes for the next round are kept, because other validators may see it open earlier."""
-        is_open = self._context.ledger.head.state.round.phase == "open"
-        return round_number == self._round_number + 1 or (is_open and round_number == self._round_number)
+        return round_number == self._round_number + 1 or (
+            self._is_open and round_number == self._round_number
+        )
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
-        round_state = snapshot.state.round
+        round_state = snapshot.state.current_rounds.get(self._task)
         if (
             True not in self._cutoffs_ms
+            and round_state
             and round_state.number == self._round_number
-            and snapshot.round_config.rounds.close_early
+            and self._head.round_config.rounds.close_early
             and not self._find_missing_members(snapshot)
         ):
             self._cutoffs_ms[True] = self._context.now_ms
 
-    def _observe_burst(self) -> None:
-        head, entries = self._context.ledger.head, self._pool.list_burst_updates()
-        if True in self._cutoffs_ms or not entries or not head.round_config.rounds.close_early:
+    def _observe_burst(self, entries: list[PendingRecord]) -> None:
+        if True in self._cutoffs_ms or not entries or not self._head.round_config.rounds.close_early:
             return
-        missing_members = self._find_missing_members(head)
+        missing_members = self._find_missing_members(self._context.ledger.head)
+        subjects = (get_record_subject(entry.record) for entry in entries)
         if len(entries) >= len(missing_members) and missing_members <= {
-            get_record_subject(entry.record)[1] for entry in entries
+            member for round_id, member in subjects if round_id == self._head.state.round.round_id
         }:
             self._cutoffs_ms[True] = self._context.now_ms
 
-    def cast_due_votes(self, proposed: Snapshot | None) -> None:
+    def cast_due_votes(self, proposed: Snapshot | None, burst: list[PendingRecord]) -> None:
         context = self._context
         own_index = context.validators.own_index
-        if context.ledger.head.state.round.phase != "open" or own_index is None:
+        if not self._is_open or own_index is None:
             return
         if proposed:
             self._observe_snapshot(proposed)
-        self._observe_burst()
+        self._observe_burst(burst)
         for is_complete, cutoff_ms in self._cutoffs_ms.items():
             if is_complete in self._own_votes or not context.is_due(cutoff_ms):
                 continue
             if self._has_pending_record(cutoff_ms, is_complete):
                 continue
-            value = (self._epoch, self._round_number, is_complete)
+            value = (self._epoch, self._head.state.round.round_id, is_complete)
             vote = CloseVote(*value, context.signing_key.sign(Tag.CLOSE, context.consortium_id, value))
             self._own_votes[is_complete] = vote
             # It need not be durable, but this way it shares a frame with the notarize vote.
@@ -119,7 +130,7 @@ class RoundCloser:
             isinstance(entry.record, record_types)
             and entry.received_ms <= cutoff_ms
             and not entry.is_deferred
-            and get_record_subject(entry.record)[0] == self._round_number
+            and get_record_subject(entry.record)[0] == self._head.state.round.round_id
             for entry in self._pool.entries.values()
         )
 
@@ -129,22 +140,22 @@ class RoundCloser:
                 self._context.send_after_log(self._context.validators.peers, vote)
 
     def receive_vote(self, signer: int, vote: CloseVote) -> None:
-        context, key = self._context, (vote.round_number, vote.is_complete)
-        if vote.epoch != self._epoch or not self._is_round_tracked(vote.round_number) or key in self._records:
+        context, key = self._context, (split_round_id(vote.round_id)[1], vote.is_complete)
+        if vote.epoch != self._epoch or not self._is_round_tracked(key[0]) or key in self._records:
             return
         signatures = self._signatures.setdefault(key, {})
         if signer in signatures or not is_signature_valid(
             context.validators.keys[signer],
             Tag.CLOSE,
             context.consortium_id,
-            (vote.epoch, *key),
+            (vote.epoch, vote.round_id, vote.is_complete),
             vote.signature,
         ):
             return
         signatures[signer] = vote.signature
         if len(signatures) == context.validators.quorum:
             votes = ValidatorSignatures.from_mapping(signatures)
-            record = self._records[key] = CloseRecord(vote.round_number, vote.epoch, vote.is_complete, votes)
+            record = self._records[key] = CloseRecord(vote.round_id, vote.epoch, vote.is_complete, votes)
             self._add_pending_record(record)
 
     def _add_pending_record(self, record: CloseRecord) -> None:
@@ -155,3 +166,35 @@ class RoundCloser:
     def get_close_records(self) -> list[CloseRecord]:
         """One of them may be valid after an uncommitted parent, before it can be pending."""
         return list(self._records.values())
+
+
+class TaskClosers:
+    """One RoundCloser for each task of the committed head."""
+
+    def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
+        self._context, self._pool = context, pool
+        self.closers: dict[str, RoundCloser] = {}
+        self.apply_commit()
+
+    def apply_commit(self) -> None:
+        previous, self.closers = self.closers, {}
+        for task in self._context.ledger.head.config.task_names:
+            self.closers[task] = previous.get(task) or RoundCloser(self._context, self._pool, task)
+            if task in previous:
+                self.closers[task].apply_commit()
+
+    def cast_due_votes(self, proposed: Snapshot | None) -> None:
+        burst = self._pool.list_burst_updates()
+        for closer in self.closers.values():
+            closer.cast_due_votes(proposed, burst)
+
+    def resend_votes(self) -> None:
+        for closer in self.closers.values():
+            closer.resend_votes()
+
+    def receive_vote(self, signer: int, vote: CloseVote) -> None:
+        if closer := self.closers.get(split_round_id(vote.round_id)[0]):
+            closer.receive_vote(signer, vote)
+
+    def get_close_records(self) -> list[CloseRecord]:
+        return [record for closer in self.closers.values() for record in closer.get_close_records()]

@@ -13,6 +13,7 @@ from fedvault.consensus.settings import (
 from fedvault.formats.blocks import MAX_BLOCK_RECORDS, Block, BlockBatch, QuorumCertificate
 from fedvault.formats.encoding import Digest, Signature, Struct, Tag, Unsigned
 from fedvault.formats.records import Record
+from fedvault.formats.round_ids import RoundId
 
 
 class VoteKind(IntEnum):
@@ -91,10 +92,10 @@ class PendingRecords(Struct, frozen=True, tag=7):
 
 
 class CloseVote(Struct, frozen=True, tag=8):
-    """The sender's CLOSE signature of (epoch, round_number, is_complete); see CloseRecord."""
+    """The sender's CLOSE signature of (epoch, round_id, is_complete); see CloseRecord."""
 
     epoch: Unsigned
-    round_number: Unsigned
+    round_id: RoundId
     is_complete: bool
     signature: Signature
 
@@ -113,6 +114,14 @@ class RestartReply(Struct, frozen=True, tag=10):
     last_vote: Vote | None
 
 
+class TickVote(Struct, frozen=True, tag=11):
+    """The sender's TICK signature of (epoch, period); see TickRecord."""
+
+    epoch: Unsigned
+    period: Unsigned
+    signature: Signature
+
+
 Message: TypeAlias = (
     Vote
     | VoteCertificate
@@ -122,6 +131,7 @@ Message: TypeAlias = (
     | SyncResponse
     | PendingRecords
     | CloseVote
+    | TickVote
     | RestartProbe
     | RestartReply
 )

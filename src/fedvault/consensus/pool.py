@@ -21,6 +21,7 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.records import Record, compute_record_digest, get_record_subject
 from fedvault.formats.repair import RelocationRecord
+from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import (
     AbsenceRecord,
     CloseRecord,
@@ -31,6 +32,7 @@ from fedvault.formats.round_records import (
     RevocationRecord,
     UpdateRecord,
 )
+from fedvault.formats.state import State
 from fedvault.formats.statements import CertificationRequest, SignedStatement
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.authorization import check_sender
@@ -57,10 +59,16 @@ ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, DecisionReco
 POSTPONED_TYPES = (RelocationRecord,)
 
 
-def _is_round_record(record: Record, round_number: int) -> bool:
-    """Return whether round `round_number` may wait for `record`. Few such records commit in a round."""
+def _is_recent(round_id: RoundId | None, state: State) -> bool:
+    """Return whether the round is no older than the one before its task's current round."""
+    task, number = split_round_id(round_id or 0)
+    return task in state.current_rounds and number >= state.current_rounds[task].number - 1
+
+
+def _is_round_record(record: Record, state: State) -> bool:
+    """Return whether a current round may wait for `record`. Few such records commit in a round."""
     if isinstance(record, RevocationRecord | EvidenceRecord):
-        return (get_record_subject(record)[0] or 0) >= round_number - 1
+        return _is_recent(get_record_subject(record)[0], state)
     return isinstance(record, ROUND_RECORD_TYPES)
 
 
@@ -111,9 +119,9 @@ class RecordPool:
         self._quotas: dict[Sender, PoolQuota] = {}
         self._front_rank = 0
         # By (round, submit key): the first certification request seen.
-        self._statements: dict[tuple[int, bytes | None], SignedStatement] = {}
+        self._statements: dict[tuple[RoundId, bytes | None], SignedStatement] = {}
         # By (round, member): the digest of the pending evidence.
-        self._evidence_digests: dict[tuple[int, str], bytes] = {}
+        self._evidence_digests: dict[tuple[RoundId, str], bytes] = {}
 
     @property
     def has_pending_records(self) -> bool:
@@ -133,7 +141,7 @@ class RecordPool:
     def _get_quota(self, key: bytes, record: Record, is_forwarded: bool) -> PoolQuota:
         head = self._context.ledger.head
         identity = head.config.identities.get(key)
-        is_background = not _is_round_record(record, head.state.round.number)
+        is_background = not _is_round_record(record, head.state)
         sender = Sender(identity.organization if identity else None, is_forwarded, is_background)
         if sender not in self._quotas:
             self._quotas[sender] = PoolQuota(sender, self._context.now_ms)
@@ -167,10 +175,13 @@ class RecordPool:
 
         A round's first update counts as a burst, because members that share a schedule submit together.
         """
-        min_count = MIN_BURST_UPDATES if self._context.ledger.head.state.round.updates else 1
         entries = [entry for entry in self.entries.values() if not entry.is_deferred]
-        is_burst = len(entries) >= min_count and all(
-            isinstance(entry.record, UpdateRecord) for entry in entries
+        if not entries or not all(isinstance(entry.record, UpdateRecord) for entry in entries):
+            return []
+        rounds = self._context.ledger.head.state.current_rounds.values()
+        empty_rounds = {item.round_id for item in rounds if not item.updates}
+        is_burst = len(entries) >= MIN_BURST_UPDATES or all(
+            get_record_subject(entry.record)[0] in empty_rounds for entry in entries
         )
         return entries if is_burst else []
 
@@ -299,7 +310,7 @@ class RecordPool:
 
     def _add_evidence(self, first: SignedStatement, second: SignedStatement) -> bool:
         """Return whether evidence for that round and member is now pending."""
-        slot = (first.statement.round_number, first.statement.member)
+        slot = (first.statement.round_id, first.statement.member)
         if entry := self.entries.get(self._evidence_digests.get(slot, b"")):
             self._check_entry(entry)
             if entry.digest in self.entries:
@@ -315,12 +326,13 @@ class RecordPool:
         if not isinstance(record, UpdateRecord) or not isinstance(record.signed, CertificationRequest):
             return
         ledger, statement = self._context.ledger, record.signed.statement
-        if not 0 <= ledger.head.state.round.number - statement.round_number <= 1:
+        head = ledger.head.find_task(statement.task)
+        if head is None or not 0 <= head.state.round.number - statement.round_number <= 1:
             return
         with suppress(FedvaultError):
-            check_sender(ledger.genesis, ledger.head.config, record.signed)
+            check_sender(ledger.genesis, head.config, record.signed)
             key = ledger.head.config.members_by_name[statement.member].submit_key
-            first = self._statements.setdefault((statement.round_number, key), record.signed)
+            first = self._statements.setdefault((statement.round_id, key), record.signed)
             if first.statement.fingerprint != statement.fingerprint:
                 self._add_evidence(first, record.signed)
 
@@ -354,8 +366,10 @@ class RecordPool:
         if self._is_postponing():
             self._postpone_relocations()
         self._check_entries()
-        first_round = self._context.ledger.head.state.round.number - 1
-        self._statements = {slot: item for slot, item in self._statements.items() if slot[0] >= first_round}
+        state = self._context.ledger.head.state
+        self._statements = {
+            slot: item for slot, item in self._statements.items() if _is_recent(slot[0], state)
+        }
         self._evidence_digests = {
             slot: digest for slot, digest in self._evidence_digests.items() if digest in self.entries
         }

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from fedvault.consensus.block_tree import BlockTree
-from fedvault.consensus.closing import RoundCloser
+from fedvault.consensus.closing import TaskClosers
 from fedvault.consensus.context import ReplicaContext, ValidatorSet
 from fedvault.consensus.effects import BarrierReached, BlocksCommitted, Effect
 from fedvault.consensus.events import (
@@ -28,6 +28,7 @@ from fedvault.consensus.messages import (
     RestartReply,
     SyncRequest,
     SyncResponse,
+    TickVote,
     Vote,
     VoteCertificate,
 )
@@ -36,6 +37,7 @@ from fedvault.consensus.restart import RestartProtocol
 from fedvault.consensus.settings import MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, ReplicaSettings
 from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.sync import Synchronizer, create_sync_response
+from fedvault.consensus.ticks import TickVoter
 from fedvault.consensus.voter import Voter
 from fedvault.errors import IntegrityError
 from fedvault.formats.blocks import MAX_BLOCK_BYTES, BlockBatch
@@ -75,7 +77,7 @@ class Replica:
         self._simplex = Simplex(context, self._voter)
         self._pool = RecordPool(context)
         self._forwarder = RecordForwarder(context, self._pool)
-        self._closer = RoundCloser(context, self._pool)
+        self._closer, self._ticks = TaskClosers(context, self._pool), TickVoter(context, self._pool)
         self._synchronizer = Synchronizer(context)
         self._restart = RestartProtocol(context, self._voter, self._pool, nonce, offline_members)
         self._last_votes: dict[bytes, Vote] = {}
@@ -115,10 +117,9 @@ class Replica:
     def view(self) -> int:
         return self.block_tree.view
 
-    @property
-    def deadline_ms(self) -> int | None:
-        """The open round's deadline, on the clock of `now_ms`."""
-        return self._closer.deadline_ms
+    def get_deadline_ms(self, task: str) -> int | None:
+        """Return the deadline of the task's open round, on the clock of `now_ms`."""
+        return self._closer.closers[task].deadline_ms
 
     def list_bootstrap_sources(self) -> list[Member]:
         """Return the validators to ask for blocks under any key, if the head does not advance.
@@ -218,6 +219,7 @@ class Replica:
             self._next_heartbeat_ms = context.now_ms
         self._pool.apply_commit(snapshots)
         self._closer.apply_commit()
+        self._ticks.apply_commit()
         self._request_upgrade()
         for sender, messages in buffered_messages.items():
             for message in messages:
@@ -239,6 +241,7 @@ class Replica:
         if self.is_voting:
             self._simplex.resend_votes()
             self._closer.resend_votes()
+            self._ticks.send_due_vote()
 
     def _begin_barrier(self, barrier_id: int) -> None:
         tree = self.block_tree
@@ -288,6 +291,8 @@ class Replica:
             case CloseVote():
                 if self._is_current_epoch(sender, message, message.epoch):
                     self._closer.receive_vote(signer, message)
+            case TickVote():
+                self._ticks.receive_vote(signer, message)
             case PendingRecords(height, records):
                 for record in records:
                     self._pool.add_forwarded_record(sender, record, height)

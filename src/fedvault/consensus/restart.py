@@ -115,7 +115,7 @@ class RestartProtocol:
             return
         self._checked_height = head.header.height
         member, tables = head.config.validators[own_index], context.ledger.tables
-        balance = get_restart_balance(tables, head.state.round.number, member.name, context.own_key)
+        balance = get_restart_balance(tables, head.state.period, member.name, context.own_key)
         record = create_restart_record(
             context.consortium_id, tables, member.name, context.signing_key, self._nonce
         )

@@ -8,6 +8,7 @@ from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, GroupKey
 from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, ReadShard
+from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import MAX_MEMBER_COUNT, ExclusionReason, Manifest
 
 # An exact sum of float64 values spans at most 2,098 bits, and each term takes 53 of them.
@@ -46,13 +47,12 @@ class SignedManifest(Struct, frozen=True):
     signature: Signature
 
 
-class RoundReport(Struct, frozen=True, tag="round_report"):
+class RoundReport(RoundScoped, frozen=True, tag="round_report"):
     """All that a machine has to tell the receiver about a round. It has no reply, and replaces the last one.
 
     `decision_signature` has tag DECISION, and `signed_manifest` tag ATTESTATION.
     """
 
-    round_number: Unsigned
     machine_index: Annotated[int, Meta(ge=0, lt=MAX_AGGREGATOR_MACHINES)]
     partitions: tuple[PartitionReport, ...]
     decision_signature: Signature | None = None

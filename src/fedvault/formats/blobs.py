@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Struct, Unsigned
+from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.sizes import divide_rounding_up
 
 MODEL_MEMBER = ""
@@ -67,13 +68,12 @@ def get_parts(payload: Buffer, offsets: Iterable[range]) -> list[memoryview]:
     return [view[part.start : part.stop] for part in offsets]
 
 
-class BlobHeader(Struct, frozen=True):
+class BlobHeader(RoundScoped, frozen=True):
     """What is known of a blob before it is encoded. `member` is MODEL_MEMBER for the round's model.
 
     `size` is the payload's shape, or only its length in a version 1 blob, which has no slices.
     """
 
-    round_number: Unsigned
     member: Name
     size: Annotated[int, Meta(ge=1, le=2**36)] | PayloadShape
     code: Code

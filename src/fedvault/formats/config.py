@@ -1,5 +1,6 @@
 """The consortium's membership and parameters. Governance records replace the whole value."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache, cached_property
 from typing import Annotated, Literal, TypeAlias, get_args
@@ -9,19 +10,22 @@ from msgspec import Meta
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Code
+from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsigned, compute_digest
+from fedvault.formats.round_ids import DEFAULT_TASK as DEFAULT_TASK
+from fedvault.formats.round_ids import TaskName
 
 Rule: TypeAlias = Literal["clipped_mean", "mean", "trimmed_mean"]
 Group: TypeAlias = Literal["updates", "models"]
 Role: TypeAlias = Literal["member", "operator", "auditor", "admin", "validator", "storage", "aggregator"]
 MemberRole: TypeAlias = Literal["trainer", "validator", "storage"]
 MemberRoles: TypeAlias = Annotated[tuple[MemberRole, ...], Meta(max_length=3)]
+TaskStatus: TypeAlias = Literal["running", "paused", "finished"]
 Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 
 GROUPS: tuple[Group, ...] = ("updates", "models")
 MEMBER_ROLES: tuple[MemberRole, ...] = get_args(MemberRole)
-DEFAULT_TASK = "default"
 DEFAULT_KEY_ROTATION_ROUNDS = 144
 DEFAULT_LINK_MBIT = 1000
 MAX_AGGREGATOR_MACHINES = 16
@@ -30,7 +34,10 @@ COMMITTEE_THRESHOLD = 3
 
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Base of the types that people also read as JSON: a map of the fields that differ from their default."""
+    """Base of the types that people also read as JSON: a map of the fields that differ from their default.
+
+    With its tag, a type may have 15 fields. For more, msgspec writes a map header that is not the shortest.
+    """
 
     def __post_init__(self) -> None:
         # msgspec omits a field only if it is the very object of its default, and not if it merely equals it.
@@ -136,7 +143,7 @@ class WrappedSecret(Document, frozen=True):
 class KeyId(Struct, frozen=True):
     """The name of one generation of a task's group key."""
 
-    task: Name
+    task: TaskName
     group: Group
     generation: Unsigned
 
@@ -154,7 +161,7 @@ class GroupKey(Document, frozen=True):
     wrapped_secrets: tuple[WrappedSecret, ...]
     needs_rotation: bool = False
     version: Literal[1, 2] = 1
-    task: Name = DEFAULT_TASK
+    task: TaskName = DEFAULT_TASK
 
     @property
     def key_id(self) -> KeyId:
@@ -162,7 +169,7 @@ class GroupKey(Document, frozen=True):
 
 
 class FormerReader(Document, frozen=True):
-    """A member that no longer reads `updates`, and may have the keys of the rounds up to `last_round`."""
+    """A member that no longer reads the `updates` of `default`, and may have keys up to `last_round`."""
 
     member: Name
     last_round: Unsigned
@@ -186,6 +193,41 @@ class StorageParameters(Document, frozen=True):
     node_capacity_bytes: Unsigned | None = None
 
 
+class TaskParticipant(Document, frozen=True):
+    member: Name
+    weight: Positive
+
+
+class Task(Document, frozen=True):
+    """One training run. Only `default` lacks a `definition`, which the genesis has.
+
+    Without `participants`, which is sorted, every trainer takes part with its `Member.weight`.
+    """
+
+    name: TaskName = DEFAULT_TASK
+    state: TaskStatus = "running"
+    definition: TaskDefinition | None = None
+    participants: tuple[TaskParticipant, ...] | None = None
+
+
+class TaskConfig(Document, frozen=True):
+    """One task, with the fields of Config of which each task has its own."""
+
+    task: Task
+    rule: Rule
+    update_readers: Literal["auditors", "members"]
+    rounds: RoundParameters
+    group_keys: tuple[GroupKey, ...] = ()
+
+
+class TaskSet(Document, frozen=True):
+    """`others` is sorted by name. `former_readers` no longer read the updates of one such task."""
+
+    selected: Task = Task()
+    others: tuple[TaskConfig, ...] = ()
+    former_readers: tuple[Name, ...] = ()
+
+
 @dataclass(frozen=True, slots=True)
 class Identity:
     """The owner of a TLS key. `organization` is the member's or auditor's name."""
@@ -197,6 +239,9 @@ class Identity:
 
 class Config(Document, frozen=True, dict=True):
     """The members, keys and parameters in force. `version` selects the ledger's rules.
+
+    The fields of TaskConfig are those of one selected task, and `tasks.others` has the rest. A stored
+    config selects `default`, and `for_task` selects another (journal/240-tasks-as-views.md).
 
     `group_keys` has each group's generation in force, and in version 1 also the earlier ones before it.
     Every stored blob has `storage.code` or, from version 2, one of `earlier_codes`.
@@ -217,10 +262,66 @@ class Config(Document, frozen=True, dict=True):
     earlier_codes: tuple[Code, ...] = ()
     former_readers: tuple[FormerReader, ...] = ()
     members_aggregate: bool = False
+    tasks: TaskSet = TaskSet()
 
     @cached_property
     def digest(self) -> bytes:
-        return compute_digest(Tag.CONFIG, self)
+        return compute_digest(Tag.CONFIG, self.for_task(DEFAULT_TASK))
+
+    @property
+    def task(self) -> Task:
+        return self.tasks.selected
+
+    @property
+    def selected_task(self) -> TaskConfig:
+        return TaskConfig(*(getattr(self, field) for field in TaskConfig.__struct_fields__))
+
+    @cached_property
+    def task_names(self) -> list[str]:
+        """The sorted names of `default` and of the other tasks that have not finished."""
+        return sorted([self.task.name, *(item.task.name for item in self.tasks.others)])
+
+    @cached_property
+    def _selections(self) -> dict[str, "Config"]:
+        return {self.task.name: self}
+
+    def for_task(self, name: str) -> "Config":
+        """Return the same config with that task selected; raise RefusedError if it lacks the task."""
+        if name == self.task.name:
+            return self
+        if name not in self._selections:
+            tasks = {item.task.name: item for item in (self.selected_task, *self.tasks.others)}
+            if name not in tasks:
+                raise RefusedError(f"no unfinished task is named {name!r}", "not_found")
+            fields = msgspec.structs.asdict(tasks.pop(name))
+            task_set = TaskSet(
+                fields.pop("task"), tuple(tasks[key] for key in sorted(tasks)), self.tasks.former_readers
+            )
+            config = msgspec.structs.replace(self, **fields, tasks=task_set)
+            # The selections share one cache, so that each keeps its cached properties.
+            config.__dict__["_selections"], self._selections[name] = self._selections, config
+        return self._selections[name]
+
+    def list_tasks(self) -> list["Config"]:
+        return list(map(self.for_task, self.task_names))
+
+    def map_tasks(self, change: Callable[["Config"], "Config"]) -> "Config":
+        """Return the result of applying `change` with each task selected in turn."""
+        config = self
+        for name in self.task_names:
+            config = change(config.for_task(name))
+        return config.for_task(self.task.name)
+
+    def add_task(self, added: TaskConfig) -> "Config":
+        tasks = sorted((*self.tasks.others, added), key=lambda item: item.task.name)
+        return self.replace_tasks(others=tuple(tasks))
+
+    def replace_tasks(self, **fields: object) -> "Config":
+        return msgspec.structs.replace(self, tasks=msgspec.structs.replace(self.tasks, **fields))
+
+    def replace_task(self, **fields: object) -> "Config":
+        """Return a config in which the selected Task has these fields."""
+        return self.replace_tasks(selected=msgspec.structs.replace(self.task, **fields))
 
     @cached_property
     def members_by_name(self) -> dict[str, Member]:
@@ -232,9 +333,21 @@ class Config(Document, frozen=True, dict=True):
         return {member.name: member for member in self.members if member.state == "active"}
 
     @cached_property
-    def trainers(self) -> dict[str, Member]:
-        """The active members that submit updates and read each model, by name."""
+    def all_trainers(self) -> dict[str, Member]:
+        """The active members with the trainer role, by name."""
         return {name: member for name, member in self.active_members.items() if "trainer" in member.roles}
+
+    @cached_property
+    def weights(self) -> dict[str, int]:
+        """The weights of the task's participants, also of those that are not active."""
+        if self.task.participants is None:
+            return {member.name: member.weight for member in self.members}
+        return {item.member: item.weight for item in self.task.participants}
+
+    @cached_property
+    def trainers(self) -> dict[str, Member]:
+        """The task's active participants, which submit its updates and read its models, by name."""
+        return {name: member for name, member in self.all_trainers.items() if name in self.weights}
 
     @cached_property
     def voters(self) -> dict[str, Member]:
@@ -248,7 +361,7 @@ class Config(Document, frozen=True, dict=True):
 
     @cached_property
     def total_weight(self) -> int:
-        return sum(member.weight for member in self.trainers.values())
+        return sum(self.weights[name] for name in self.trainers)
 
     @cached_property
     def validators(self) -> tuple[Member, ...]:
@@ -265,15 +378,23 @@ class Config(Document, frozen=True, dict=True):
         return tuple(endpoint.public_key for endpoint in self.validator_endpoints.values())
 
     @cached_property
-    def active_aggregators(self) -> dict[str, Aggregator]:
+    def all_aggregators(self) -> dict[str, Aggregator]:
         """The aggregators in force, by member name, in the order of `aggregators`."""
         candidates = {name: self.members_by_name[name].aggregator for name in self.aggregators}
         return {name: aggregator for name, aggregator in candidates.items() if aggregator}
 
     @cached_property
+    def active_aggregators(self) -> dict[str, Aggregator]:
+        """The task's aggregators: all or, with `members_aggregate`, those of its participants."""
+        aggregators = self.all_aggregators.items()
+        return {
+            name: item for name, item in aggregators if not self.members_aggregate or name in self.trainers
+        }
+
+    @cached_property
     def aggregator_candidates(self) -> tuple[str, ...]:
         """The members that `aggregators = "members"` appoints: the trainers with a server role."""
-        return tuple(name for name, member in self.trainers.items() if member.roles != ("trainer",))
+        return tuple(name for name, member in self.all_trainers.items() if member.roles != ("trainer",))
 
     @cached_property
     def last_read_rounds(self) -> dict[str, int]:
@@ -295,12 +416,12 @@ class Config(Document, frozen=True, dict=True):
         """
         identities = {}
         for member in self.active_members.values():
-            role: Role = "member" if member.name in self.trainers else "operator"
+            role: Role = "member" if member.name in self.all_trainers else "operator"
             identities[member.client_key] = Identity(role, member.name, member.name)
             identities[member.admin_key] = Identity("admin", f"{member.name}-admin", member.name)
         for name, endpoint in self.validator_endpoints.items():
             identities[endpoint.public_key] = Identity("validator", f"{name}-validator", name)
-        for name, aggregator in self.active_aggregators.items():
+        for name, aggregator in self.all_aggregators.items():
             identities[aggregator.endpoint.public_key] = Identity("aggregator", f"{name}-aggregator", name)
         for node in self.nodes.values():
             owner = self.node_owners[node.node_id]
@@ -319,14 +440,16 @@ class Config(Document, frozen=True, dict=True):
         return self.active_members[name]
 
     def get_trainer(self, name: str) -> Member:
-        """Raise RefusedError unless `name` is an active member with the trainer role."""
+        """Raise RefusedError unless `name` is an active participant of the task."""
         member = self.get_active_member(name)
         member.check_role("trainer")
+        if name not in self.trainers:
+            raise RefusedError(f"{name!r} is not a participant of the task {self.task.name!r}")
         return member
 
     def list_roles(self, member: Member) -> list[str]:
         """Return `member.roles`, and "aggregator" if `aggregators` names the member."""
-        return [*member.roles, *(["aggregator"] if member.name in self.active_aggregators else [])]
+        return [*member.roles, *(["aggregator"] if member.name in self.all_aggregators else [])]
 
     @property
     def awaits_keys(self) -> bool:
@@ -372,6 +495,14 @@ def compute_default_min_updates(member_count: int) -> int:
     Suspensions can leave under 4 members, where f = 0. A model of one input would reveal that update.
     """
     return min(member_count, 2 * max(compute_fault_limit(member_count), 1) + 1)
+
+
+def scale_parameter(
+    value: int, old_count: int, new_count: int, compute_default: Callable[[int], int], minimum: int
+) -> int:
+    """Return `value` for `new_count`. A default follows the count; another value only stays in its range."""
+    scaled = compute_default(new_count) if value == compute_default(old_count) else value
+    return max(min(scaled, new_count), minimum)
 
 
 def compute_quorum(validator_count: int) -> int:

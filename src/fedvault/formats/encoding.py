@@ -89,6 +89,7 @@ class Tag(Enum):
     PARTITION = b"fedvault/2/partition\0"
     ABSENCE = b"fedvault/2/absence\0"
     SHARD_PERMIT = b"fedvault/2/shard-permit\0"
+    TICK = b"fedvault/2/tick\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

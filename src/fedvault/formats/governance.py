@@ -17,6 +17,9 @@ from fedvault.formats.config import (
     Positive,
     Rule,
     Seconds,
+    TaskConfig,
+    TaskParticipant,
+    TaskStatus,
 )
 from fedvault.formats.encoding import (
     Digest,
@@ -29,6 +32,7 @@ from fedvault.formats.encoding import (
     Unsigned,
     compute_digest,
 )
+from fedvault.formats.round_ids import DEFAULT_TASK, TaskName
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
 MAX_CHANGE_COUNT = 128
@@ -130,9 +134,31 @@ class SetLinkRate(Document, frozen=True, tag="set_link_rate"):
     link_mbit: Positive
 
 
+class CreateTask(Document, frozen=True, tag="create_task"):
+    """`config` has no group keys. Round 0 publishes model 0, once the aggregators have made them."""
+
+    config: TaskConfig
+
+
+class SetTaskState(Document, frozen=True, tag="set_task_state"):
+    """Pauses, resumes or finishes a task. Finishing is final, and ends a round that has no decision."""
+
+    task: TaskName
+    state: TaskStatus
+
+
+class SetParticipants(Document, frozen=True, tag="set_participants"):
+    """Like SetAggregators, it is relative to the list in force."""
+
+    task: TaskName
+    added: Annotated[tuple[TaskParticipant, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
+    removed: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
+
+
 class SetWeight(Document, frozen=True, tag="set_weight"):
     member: Name
     weight: Positive
+    task: TaskName = DEFAULT_TASK
 
 
 class SetParameters(Document, frozen=True, tag="set_parameters"):
@@ -154,6 +180,13 @@ class SetParameters(Document, frozen=True, tag="set_parameters"):
     key_rotation_rounds: Positive | None = None
 
 
+class SetTaskParameters(Document, frozen=True, tag="set_task_parameters"):
+    """Applies `parameters` with `task` selected, in place of `default`."""
+
+    task: TaskName
+    parameters: SetParameters
+
+
 class EditOrganization(Document, frozen=True, tag="edit_organization"):
     """Edits on behalf of an organization, such as one that lost its admin key."""
 
@@ -163,12 +196,14 @@ class EditOrganization(Document, frozen=True, tag="edit_organization"):
 
 class RotateGroupKey(Document, frozen=True, tag="rotate_group_key"):
     group: Group
+    task: TaskName = DEFAULT_TASK
 
 
 class RevokeUpdate(Document, frozen=True, tag="revoke_update"):
     round_number: Unsigned
     member: Name
     fingerprint: Digest
+    task: TaskName = DEFAULT_TASK
 
 
 class RollBack(Document, frozen=True, tag="roll_back"):
@@ -176,6 +211,7 @@ class RollBack(Document, frozen=True, tag="roll_back"):
 
     round_number: Unsigned
     fingerprint: Digest
+    task: TaskName = DEFAULT_TASK
 
 
 class Redundancy(Document, frozen=True, tag="accept_redundancy"):
@@ -192,6 +228,7 @@ class Exposure(Document, frozen=True, tag="accept_exposure"):
 
     members: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)]
     share_percent: Unsigned
+    task: TaskName = DEFAULT_TASK
 
 
 # As a change, a risk has no effect: it is the worst result that the approvers accept.
@@ -205,8 +242,12 @@ ConfigChange: TypeAlias = (
     | ReplaceAggregators
     | SetAggregatorMachines
     | SetLinkRate
+    | CreateTask
+    | SetTaskState
+    | SetParticipants
     | SetWeight
     | SetParameters
+    | SetTaskParameters
     | EditOrganization
     | RotateGroupKey
 )
@@ -214,7 +255,7 @@ Change: TypeAlias = ConfigChange | RevokeUpdate | RollBack | Risk
 
 
 class Proposal(Struct, frozen=True):
-    """`changes` take effect together or not at all. The proposal expires when `expiry_round` opens."""
+    """`changes` take effect together or not at all. The proposal expires in the period `expiry_round`."""
 
     proposer: Name
     nonce: Digest

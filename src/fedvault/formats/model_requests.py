@@ -1,13 +1,12 @@
 """The requests that distribute and store a model between its round's decision and its certification."""
 
 from fedvault.formats.encoding import Struct, Unsigned
+from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 
 
-class GetModelTable(Struct, frozen=True, tag="get_model_table"):
+class GetModelTable(RoundScoped, frozen=True, tag="get_model_table"):
     """To an aggregator of the first committee. Reply: ModelTable, once the threshold has signed it."""
-
-    round_number: Unsigned
 
 
 class ModelTable(Struct, frozen=True):
@@ -17,17 +16,16 @@ class ModelTable(Struct, frozen=True):
     hashes: bytes
 
 
-class ReadModelSlice(Struct, frozen=True, tag="read_model_slice"):
+class ReadModelSlice(RoundScoped, frozen=True, tag="read_model_slice"):
     """To a relay or an aggregator. Reply: None; the body has the slice's data chunks."""
 
-    round_number: Unsigned
     slice_index: Unsigned
 
 
 class PullModelShard(Struct, frozen=True, tag="pull_model_shard"):
     """From an aggregator to a storage node. Reply: Receipt, once it has read the shard and made it durable.
 
-    `permit` is the sender's SHARD_PERMIT signature of (round number, shard_index, the node's public key).
+    `permit` is the sender's SHARD_PERMIT signature of (round id, shard_index, the node's public key).
     """
 
     table: ModelTable
@@ -35,10 +33,9 @@ class PullModelShard(Struct, frozen=True, tag="pull_model_shard"):
     permit: MemberSignature
 
 
-class ReadModelShard(Struct, frozen=True, tag="read_model_shard"):
+class ReadModelShard(RoundScoped, frozen=True, tag="read_model_shard"):
     """From a storage node to an aggregator. Reply: None; the body has the shard's chunks of those slices."""
 
-    round_number: Unsigned
     shard_index: Unsigned
     first_slice: Unsigned
     end_slice: Unsigned

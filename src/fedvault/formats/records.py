@@ -6,6 +6,7 @@ from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.governance import GovernanceRecord
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
+from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import (
     AbsenceRecord,
     AttestationEvidenceRecord,
@@ -17,6 +18,7 @@ from fedvault.formats.round_records import (
     PartitionEvidenceRecord,
     RestartRecord,
     RevocationRecord,
+    TickRecord,
     UpdateRecord,
 )
 from fedvault.formats.v1 import Version1Record
@@ -32,6 +34,7 @@ Record: TypeAlias = (
     | EvidenceRecord
     | AttestationEvidenceRecord
     | PartitionEvidenceRecord
+    | TickRecord
     | RestartRecord
     | NodeStateRecord
     | NodeLossRecord
@@ -51,15 +54,21 @@ def get_record_kind(record: Record) -> str:
     return str(record.__struct_config__.tag)
 
 
-def get_record_subject(record: Record) -> tuple[int | None, str | None]:
+def get_record_subject(record: Record) -> tuple[RoundId | None, str | None]:
     """Return the round and the member that `record` concerns, where it has them."""
     match record:
         case UpdateRecord(signed=signed) | EvidenceRecord(first=signed):
-            return signed.statement.round_number, signed.statement.member
+            return signed.statement.round_id, signed.statement.member
         case RevocationRecord():
-            return record.revocation.round_number, record.revocation.member
+            return record.revocation.round_id, record.revocation.member
         case ModelRecord():
-            return record.attested.manifest.round_number, None
+            return record.attested.manifest.round_id, None
         case AttestationEvidenceRecord():
-            return record.manifest.round_number, record.attestation.member
-    return getattr(record, "round_number", None), getattr(record, "member", None)
+            return record.manifest.round_id, record.attestation.member
+    return getattr(record, "round_id", None), getattr(record, "member", None)
+
+
+def get_record_round(record: Record) -> tuple[str, int] | tuple[None, None]:
+    """Return the task and the number of the round that `record` concerns."""
+    round_id = get_record_subject(record)[0]
+    return (None, None) if round_id is None else split_round_id(round_id)

@@ -13,19 +13,25 @@ from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
 from fedvault.formats.records import Record
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 from fedvault.formats.state import RevocationLink, State
 from fedvault.formats.statements import SignedStatement, Statement
 
 MAX_WAIT_MS = 60_000
+MAX_FINISHED_TASK_PAGE = 32
 MAX_BATCH_BYTES = 4 * 2**20
 
 WaitTime: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
 
 
 class GetStatus(Struct, frozen=True, tag="get_status"):
-    """To any server, also while it recovers. Reply: Status, which has `disk_fault` only on `checks_disk`."""
+    """To any server, also while it recovers. Reply: Status, which has `disk_fault` only on `checks_disk`.
+
+    A validator describes the round of `task`.
+    """
 
     checks_disk: bool = False
+    task: TaskName = DEFAULT_TASK
 
 
 class Status(Struct, frozen=True):
@@ -48,7 +54,8 @@ class ProbeOwnServers(Struct, frozen=True, tag="probe_own_servers"):
 class GetHead(Struct, frozen=True, tag="get_head"):
     """Reply: HeadProof, once the committed head has `min_height` and `min_round`; else None.
 
-    With `decided_round`, that round must also have a decision or have ended.
+    With `decided_round`, that round must also have a decision or have ended. Both rounds are those of `task`,
+    which must have been created by `min_height`. Once it has finished, no round is waited for.
     """
 
     epoch: Unsigned
@@ -56,8 +63,11 @@ class GetHead(Struct, frozen=True, tag="get_head"):
     min_round: Unsigned = 0
     wait_ms: WaitTime = 0
     decided_round: Unsigned | None = None
+    task: TaskName = DEFAULT_TASK
 
     def is_satisfied(self, height: int, state: State) -> bool:
+        if self.task not in state.current_rounds or (state := state.for_task(self.task)).is_finished:
+            return height >= self.min_height
         is_decided = self.decided_round is None or state.is_decided(self.decided_round)
         return is_decided and height >= self.min_height and state.round.number >= self.min_round
 
@@ -104,10 +114,9 @@ class ReserveRound(Struct, frozen=True, tag="reserve_round"):
     min_height: Unsigned
 
 
-class ReportAbsence(Struct, frozen=True, tag="report_absence"):
+class ReportAbsence(RoundScoped, frozen=True, tag="report_absence"):
     """From an aggregator. Reply: AbsenceVote if the validator's own probe of `member` fails; or None."""
 
-    round_number: Unsigned
     member: Name
 
 
@@ -116,10 +125,9 @@ class AbsenceVote(Struct, frozen=True):
     signature: Signature
 
 
-class FindRecord(Struct, frozen=True, tag="find_record"):
+class FindRecord(RoundScoped, frozen=True, tag="find_record"):
     """Reply: LocatedRecord of the update or, for MODEL_MEMBER, of the round's last record; or None."""
 
-    round_number: Unsigned
     member: Name
     epoch: Unsigned
     wait_ms: WaitTime = 0
@@ -149,10 +157,8 @@ class GetBlocks(Struct, frozen=True, tag="get_blocks"):
     max_bytes: Annotated[int, Meta(ge=1, le=MAX_BATCH_BYTES)] = MAX_BATCH_BYTES
 
 
-class GetOpeningState(Struct, frozen=True, tag="get_opening_state"):
+class GetOpeningState(RoundScoped, frozen=True, tag="get_opening_state"):
     """Reply: the State after the block that opened the round, which that block's header proves; or None."""
-
-    round_number: Unsigned
 
 
 class GetAncestorProof(Struct, frozen=True, tag="get_ancestor_proof"):
@@ -176,16 +182,13 @@ class GetRevocations(Struct, frozen=True, tag="get_revocations"):
     first_index: Unsigned
 
 
-class RoundQuery(Struct, frozen=True, tag="round"):
+class RoundQuery(RoundScoped, frozen=True, tag="round"):
     """Answer: the RoundState of an ended round, with its later revocations; or None."""
 
-    round_number: Unsigned
 
-
-class BlobQuery(Struct, frozen=True, tag="blob"):
+class BlobQuery(RoundScoped, frozen=True, tag="blob"):
     """Answer: the BlobEntry, or None."""
 
-    round_number: Unsigned
     member: Name
 
 
@@ -215,7 +218,22 @@ class GroupKeyQuery(Struct, frozen=True, tag="group_key"):
     last_generation: Unsigned
 
 
-Query: TypeAlias = RoundQuery | BlobQuery | EvidenceQuery | FingerprintQuery | ProposalQuery | GroupKeyQuery
+class FinishedTasksQuery(Struct, frozen=True, tag="finished_tasks"):
+    """Answer: up to `limit` FinishedTask values, by name in lower case, from `first_name` on."""
+
+    first_name: Name
+    limit: Annotated[int, Meta(ge=1, le=MAX_FINISHED_TASK_PAGE)] = MAX_FINISHED_TASK_PAGE
+
+
+Query: TypeAlias = (
+    FinishedTasksQuery
+    | RoundQuery
+    | BlobQuery
+    | EvidenceQuery
+    | FingerprintQuery
+    | ProposalQuery
+    | GroupKeyQuery
+)
 
 
 class RunQuery(Struct, frozen=True, tag="run_query"):

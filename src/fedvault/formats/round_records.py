@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Receipt
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
+from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.statements import (
     AttestedManifest,
     CertificationRequest,
@@ -29,8 +30,7 @@ class UpdateRecord(Struct, frozen=True, tag="update"):
     receipts: Receipts
 
 
-class Revocation(Struct, frozen=True):
-    round_number: Unsigned
+class Revocation(RoundScoped, frozen=True):
     member: Name
     fingerprint: Digest
     reason: Text
@@ -43,33 +43,30 @@ class RevocationRecord(Struct, frozen=True, tag="revocation"):
     signature: Signature
 
 
-class CloseRecord(Struct, frozen=True, tag="close"):
-    """`votes` are a quorum's CLOSE signatures of (epoch, round_number, is_complete).
+class CloseRecord(RoundScoped, frozen=True, tag="close"):
+    """`votes` are a quorum's CLOSE signatures of (epoch, round_id, is_complete).
 
     With `is_complete`, the record is valid only once every member has a certificate.
     """
 
-    round_number: Unsigned
     epoch: Unsigned
     is_complete: bool
     votes: ValidatorSignatures
 
 
-class ExclusionRecord(Struct, frozen=True, tag="exclusion"):
-    """An input that the store cannot return. Aggregators sign (round_number, member) with tag EXCLUSION."""
+class ExclusionRecord(RoundScoped, frozen=True, tag="exclusion"):
+    """An input that the store cannot return. Aggregators sign (round_id, member) with tag EXCLUSION."""
 
-    round_number: Unsigned
     member: Name
     signatures: MemberSignatures
 
 
-class AbsenceRecord(Struct, frozen=True, tag="absence"):
+class AbsenceRecord(RoundScoped, frozen=True, tag="absence"):
     """An aggregator that is down. For this round, each of its committees gains the next ranked aggregator.
 
-    `votes` are a validator quorum's ABSENCE signatures of (epoch, round_number, member).
+    `votes` are a validator quorum's ABSENCE signatures of (epoch, round_id, member).
     """
 
-    round_number: Unsigned
     member: Name
     votes: ValidatorSignatures
 
@@ -81,8 +78,8 @@ class DecisionRecord(Struct, frozen=True, tag="decision"):
     signatures: MemberSignatures
 
     @property
-    def round_number(self) -> int:
-        return self.decision.round_number
+    def round_id(self) -> RoundId:
+        return self.decision.round_id
 
 
 class ModelRecord(Struct, frozen=True, tag="model"):
@@ -118,12 +115,19 @@ class PartitionEvidenceRecord(Struct, frozen=True, tag="partition_evidence"):
     attestation: MemberSignature
 
     @property
-    def round_number(self) -> int:
-        return self.claim.header.round_number
+    def round_id(self) -> RoundId:
+        return self.claim.header.round_id
 
     @property
     def member(self) -> str:
         return self.attestation.member
+
+
+class TickRecord(Struct, frozen=True, tag="tick"):
+    """Ends `period` after a timeout. `votes` are a quorum's TICK signatures of (epoch, period)."""
+
+    period: Unsigned
+    votes: ValidatorSignatures
 
 
 class RestartRecord(Struct, frozen=True, tag="restart"):

@@ -2,11 +2,15 @@
 
 from typing import Literal
 
-from msgspec.structs import astuple
+from msgspec.structs import asdict, astuple, replace
 
+from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob
-from fedvault.formats.config import Group
+from fedvault.formats.config import Group, TaskConfig
 from fedvault.formats.encoding import Digest, Name, Struct, Tag, Unsigned, compute_digest
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, RoundScoped, TaskName
+
+VERSION_1_FIELD_COUNT = 6
 
 
 class ModelReference(Struct, frozen=True):
@@ -21,14 +25,13 @@ class UpdateEntry(Struct, frozen=True):
     revoked_index: Unsigned | None = None
 
 
-class RoundState(Struct, frozen=True):
+class RoundState(RoundScoped, frozen=True):
     """`config_digest` names the config in force when the round opened, in the block at `open_height`.
 
     `updates` is in commit order. `unreadable_members` lists the exclusion records, sorted. Round 0 starts
-    closed and has no parent.
+    closed and has no parent. A finished task's current round has "ended" without an `end_index`.
     """
 
-    number: Unsigned
     config_digest: Digest
     parent: ModelReference | None
     open_height: Unsigned
@@ -37,6 +40,10 @@ class RoundState(Struct, frozen=True):
     close_index: Unsigned | None = None
     unreadable_members: tuple[Name, ...] = ()
     end_index: Unsigned | None = None
+
+    @property
+    def number(self) -> int:
+        return self.round_number
 
     def find_update(self, member: str) -> UpdateEntry | None:
         return next((entry for entry in self.updates if entry.member == member), None)
@@ -76,6 +83,7 @@ class RollbackEntry(Struct, frozen=True):
     ledger_index: Unsigned
     ended_round: Unsigned
     restored_round: Unsigned
+    task: TaskName = DEFAULT_TASK
 
 
 class RevocationLink(Struct, frozen=True):
@@ -101,10 +109,27 @@ class DecisionLink(Struct, frozen=True):
     digest: Digest
 
 
+class TaskState(Struct, frozen=True):
+    """The fields of State of which each task has its own."""
+
+    round: RoundState
+    decision: DecisionLink | None = None
+    absent_aggregators: tuple[Name, ...] = ()
+
+
+class FinishedTask(Struct, frozen=True):
+    """What the record at `ledger_index` removed from the config and the state, without wrapped secrets."""
+
+    ledger_index: Unsigned
+    config: TaskConfig
+    state: TaskState
+
+
 class State(Struct, frozen=True):
     """What a header commits to. `epoch` is that of the next block, and `record_count` the next ledger index.
 
-    `rollbacks` and `last_revocation` let a reader prove that it knows every one, without the history.
+    As in Config, the fields of TaskState are those of a selected task, which is `default` in a stored state.
+    `all_rollbacks` and `last_revocation` let a reader prove that it knows every one, without the history.
     `decision` and `absent_aggregators`, which is sorted, are those of the current round.
     """
 
@@ -115,18 +140,76 @@ class State(Struct, frozen=True):
     proposals: tuple[OpenProposal, ...] = ()
     pending_keys: tuple[PendingGroupKey, ...] = ()
     last_revocation: RevocationLink | None = None
-    rollbacks: tuple[RollbackEntry, ...] = ()
+    all_rollbacks: tuple[RollbackEntry, ...] = ()
     decision: DecisionLink | None = None
     absent_aggregators: tuple[Name, ...] = ()
+    other_tasks: tuple[TaskState, ...] = ()
+    tick_count: Unsigned = 0
+
+    @property
+    def task(self) -> str:
+        return self.round.task
+
+    @property
+    def selected_task(self) -> TaskState:
+        return TaskState(*(getattr(self, field) for field in TaskState.__struct_fields__))
+
+    @property
+    def current_rounds(self) -> dict[str, RoundState]:
+        """The current round of `default` and of each other task that has not finished."""
+        return {self.task: self.round} | {item.round.task: item.round for item in self.other_tasks}
+
+    @property
+    def task_names(self) -> list[str]:
+        return sorted(self.current_rounds)
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether the task has no further round. `round.parent` is then its last model."""
+        return self.round.phase == "ended"
+
+    @property
+    def period(self) -> int:
+        """The clock of budgets and proposals. Each round of `default`, and each tick, ends a period."""
+        return self.current_rounds[DEFAULT_TASK].number + self.tick_count
+
+    @property
+    def rollbacks(self) -> tuple[RollbackEntry, ...]:
+        return self.list_rollbacks(self.task)
+
+    def list_rollbacks(self, task: str) -> tuple[RollbackEntry, ...]:
+        """Return the rollbacks of any task, also of a finished one."""
+        return tuple(entry for entry in self.all_rollbacks if entry.task == task)
+
+    def for_task(self, name: str) -> "State":
+        """Return the same state with that task selected; raise RefusedError if it lacks the task."""
+        if name == self.task:
+            return self
+        tasks = {item.round.task: item for item in (self.selected_task, *self.other_tasks)}
+        if name not in tasks:
+            raise RefusedError(f"no unfinished task is named {name!r}", "not_found")
+        fields = asdict(tasks.pop(name))
+        return replace(self, **fields, other_tasks=tuple(tasks[key] for key in sorted(tasks)))
+
+    def list_tasks(self) -> list["State"]:
+        return list(map(self.for_task, self.task_names))
+
+    def add_task(self, added: TaskState) -> "State":
+        tasks = sorted((*self.other_tasks, added), key=lambda item: item.round.task)
+        return replace(self, other_tasks=tuple(tasks))
+
+    def list_config_digests(self) -> list[bytes]:
+        """Return the distinct configs that the state names, sorted."""
+        return sorted({self.config_digest, *(item.config_digest for item in self.current_rounds.values())})
 
     def is_decided(self, round_number: int) -> bool:
         """Return whether that round has a decision, or has ended."""
         return round_number < self.round.number + (self.decision is not None)
 
     def get_canonical_fields(self) -> tuple[object, ...]:
-        """Omit the last four fields while they are empty, as they always are in version 1."""
-        fields = astuple(self)
-        return fields if any(fields[-4:]) else fields[:-4]
+        """Omit the fields that version 1 lacks while they are all empty."""
+        fields = astuple(self.for_task(DEFAULT_TASK))
+        return fields if any(fields[VERSION_1_FIELD_COUNT:]) else fields[:VERSION_1_FIELD_COUNT]
 
     def compute_digest(self) -> bytes:
         return compute_digest(Tag.STATE, self.get_canonical_fields())
@@ -146,10 +229,9 @@ class BlobEntry(Struct, frozen=True):
     former_holders: tuple[Unsigned, ...] = ()
 
 
-class FingerprintEntry(Struct, frozen=True):
-    """The use that a member made of one fingerprint."""
+class FingerprintEntry(RoundScoped, frozen=True):
+    """The use that a member made of one fingerprint, in any task."""
 
-    round_number: Unsigned
     parent: Digest
     is_revoked: bool
 
@@ -157,5 +239,5 @@ class FingerprintEntry(Struct, frozen=True):
 class EvidenceEntry(Struct, frozen=True):
     kind: Literal["conflicting_updates", "conflicting_attestation"]
     member: Name
-    round_number: Unsigned
+    round_id: RoundId
     ledger_index: Unsigned

@@ -7,6 +7,7 @@ from msgspec import Meta
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob, BlobHeader
 from fedvault.formats.config import Rule
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Tag, Unsigned
+from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.signatures import SigningKey
 
 MAX_MEMBER_COUNT = 1000
@@ -25,6 +26,14 @@ class Statement(Struct, frozen=True):
     spec_digest: Digest
     key_generation: Unsigned
     wrapped_key: Annotated[bytes, Meta(max_length=128)]
+
+    @property
+    def round_id(self) -> RoundId:
+        return self.blob.header.round_id
+
+    @property
+    def task(self) -> str:
+        return self.blob.header.task
 
     @property
     def round_number(self) -> int:
@@ -84,10 +93,9 @@ class StoredModel(Struct, frozen=True):
     key_generation: Unsigned
 
 
-class Manifest(Struct, frozen=True):
+class Manifest(RoundScoped, frozen=True):
     """The outcome of a round. Both lists are sorted by member; `model` is None with too few inputs."""
 
-    round_number: Unsigned
     parent: Digest | None
     rule: Rule
     inputs: Annotated[tuple[ManifestInput, ...], Meta(max_length=MAX_MEMBER_COUNT)]

@@ -9,6 +9,7 @@ from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import PullModelShard, ReadModelSlice
 from fedvault.formats.repair import LossClaim
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
+from fedvault.formats.round_ids import RoundScoped
 
 MAX_LISTED_SHARDS = 20_000
 MAX_PARITY_GROUPS = 512
@@ -86,8 +87,7 @@ class PauseRepair(Struct, frozen=True, tag="pause_repair"):
     """A member's notification to a storage node that its update is being encoded, so that repair yields."""
 
 
-class BlobName(Struct, frozen=True):
-    round_number: Unsigned
+class BlobName(RoundScoped, frozen=True):
     member: Name
 
 

@@ -1,17 +1,26 @@
 """The config and proposed changes as people read them. An approver sees every value that it signs."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
-from msgspec.structs import asdict
+from msgspec import to_builtins
+from msgspec.structs import asdict, replace
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import GROUPS, Config, Member
+from fedvault.formats.config import GROUPS, Config, Member, TaskConfig, TaskParticipant
+from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
 from fedvault.ledger.risks import describe_risk
 from fedvault.remote.ledger_client import Head
 
-_STATE_VERBS = {"active": "reinstate", "suspended": "suspend", "removed": "remove"}
+_STATE_VERBS = {
+    "active": "reinstate",
+    "suspended": "suspend",
+    "removed": "remove",
+    "running": "resume",
+    "paused": "pause",
+    "finished": "permanently finish",
+}
 
 
 def _flatten_parameters(values: dict[str, Any]) -> dict[str, Any]:
@@ -92,9 +101,43 @@ def _describe_edit(edit: formats.Edit) -> str:
             )
 
 
+def _describe_participants(participants: Iterable[TaskParticipant]) -> list[str]:
+    return [f"add the participant {item.member} with weight {item.weight}" for item in participants]
+
+
+def _describe_new_task(config: TaskConfig) -> list[str]:
+    settings = to_builtins(replace(config.task, definition=None, participants=None))
+    values = settings | {"rule": config.rule, "update_readers": config.update_readers} | asdict(config.rounds)
+    lines = [f"create the task {values.pop('name', DEFAULT_TASK)}"]
+    if definition := config.task.definition:
+        spec = definition.spec
+        lines += [
+            f"model 0 is {definition.model_fingerprint.hex()}",
+            f"updates have {len(spec.tensors)} tensors with {spec.element_count} elements of {spec.dtype}",
+            f"adapter_config = {' '.join(spec.adapter_config.split())}",
+        ]
+    lines.append(", ".join(f"{name} = {value}" for name, value in values.items()))
+    return lines + _describe_participants(config.task.participants or ())
+
+
 def describe_change(change: formats.Change) -> list[str]:
     """Return a summary, followed by any details."""
+    summary, *details = _describe_change(change)
+    names_task = isinstance(change, formats.SetTaskState | formats.Exposure)
+    return [summary + ("" if names_task else describe_task(getattr(change, "task", DEFAULT_TASK))), *details]
+
+
+def _describe_change(change: formats.Change) -> list[str]:
     match change:
+        case formats.CreateTask(config):
+            return _describe_new_task(config)
+        case formats.SetTaskParameters(_, parameters):
+            return _describe_change(parameters)
+        case formats.SetTaskState(task, task_state):
+            return [f"{_STATE_VERBS[task_state]} the task {task}"]
+        case formats.SetParticipants(_, participants, removed):
+            details = [*_describe_participants(participants), *(f"remove {name}" for name in removed)]
+            return ["change the participants, which read the models", *details]
         case formats.AddMember(member):
             weight = f" with weight {member.weight}" if "trainer" in member.roles else ""
             summary = f"add the member {member.name} in region {member.region}{weight}"

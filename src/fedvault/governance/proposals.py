@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedvault.client.session import Session
+from fedvault.consensus.ticks import PERIOD_TIMEOUT_MS
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import (
@@ -20,10 +21,12 @@ from fedvault.formats.config import (
     compute_majority,
     compute_min_threshold,
     compute_quorum,
+    scale_parameter,
 )
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.records import Record
 from fedvault.formats.requests import ProposalQuery
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.key_history import check_auditor_removal
 from fedvault.governance.own_keys import load_admin_key
@@ -58,7 +61,7 @@ class ProposalStatus:
         return self.approvals.validators.threshold
 
     def to_json(self) -> dict[str, object]:
-        proposal, trainers = self.proposal, self.approvals.trainers
+        proposal, trainers = self.proposal, self.approvals.participants.get(DEFAULT_TASK)
         return {
             "number": self.number,
             "state": self.state,
@@ -70,6 +73,9 @@ class ProposalStatus:
             "threshold": self.threshold,
             "trainer_approvers": trainers and trainers.approvers,
             "trainer_threshold": trainers and trainers.threshold,
+            "participant_approvals": {
+                task: tally._asdict() for task, tally in self.approvals.participants.items()
+            },
             "executed_index": self.executed_index,
         }
 
@@ -77,9 +83,8 @@ class ProposalStatus:
 def _scale_parameter(
     value: int, old_count: int, new_count: int, compute_default: Callable[[int], int], minimum: int
 ) -> int | None:
-    """Return None if `value` stays. A default follows the count; another value only stays in its range."""
-    scaled = compute_default(new_count) if value == compute_default(old_count) else value
-    scaled = max(min(scaled, new_count), minimum)
+    """Return None if `value` stays."""
+    scaled = scale_parameter(value, old_count, new_count, compute_default, minimum)
     return None if scaled == value else scaled
 
 
@@ -124,7 +129,7 @@ async def _get_status(ledger: LedgerClient, head: Head, number: int) -> Proposal
     record = (await ledger.get_record(number)).record if 0 <= number < head.state.record_count else None
     if not isinstance(record, formats.ProposalRecord):
         raise RefusedError(f"the record at ledger index {number} is not a proposal", "not_found")
-    proposal, no_approvals = record.proposal, Approvals(Tally([], head.config.governance_threshold))
+    proposal, no_approvals = record.proposal, Approvals(Tally([], head.config.governance_threshold), {})
     for entry in get_open_proposals(head.state):
         if entry.ledger_index == number:
             return ProposalStatus(
@@ -163,7 +168,7 @@ async def submit_proposal(
     *,
     accepts_risks: bool = False,
 ) -> ProposalStatus:
-    """Propose `changes` for `round_count` rounds, by default those of DEFAULT_LIFETIME_SECONDS.
+    """Propose `changes` for `round_count` periods, by default those of DEFAULT_LIFETIME_SECONDS.
 
     A retry returns this member's open proposal with the same changes.
     """
@@ -171,9 +176,11 @@ async def submit_proposal(
     head = await ledger.read_barrier()
     head.config.get_active_member(name).check_role("validator")
     if round_count is None:
-        round_count = math.ceil(DEFAULT_LIFETIME_SECONDS / head.config.rounds.deadline_seconds)
+        round_count = math.ceil(
+            DEFAULT_LIFETIME_SECONDS / min(head.config.rounds.deadline_seconds, PERIOD_TIMEOUT_MS / 1000)
+        )
         round_count = min(round_count, MAX_PROPOSAL_ROUNDS)
-    draft = formats.Proposal(name, secrets.token_bytes(32), head.state.round.number + round_count, reason, ())
+    draft = formats.Proposal(name, secrets.token_bytes(32), head.state.period + round_count, reason, ())
     draft = _set_changes(draft, add_threshold_changes(head.config, changes))
     proposal = _set_changes(
         draft, add_accepted_risks(head.config, head.round_config, draft.changes, accepts_risks)

@@ -1,6 +1,6 @@
 """Whose approvals a proposal needs."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from fedvault.errors import FedvaultError
@@ -23,17 +23,17 @@ class Tally(NamedTuple):
 
 
 class Approvals(NamedTuple):
-    """The tallies of a proposal. `trainers` is None unless it also needs their approval."""
+    """The tallies of a proposal. `participants` has one for each task whose participants must approve too."""
 
     validators: Tally
-    trainers: Tally | None = None
+    participants: Mapping[str, Tally]
 
     @property
     def is_complete(self) -> bool:
-        return all(tally.is_met for tally in self if tally)
+        return all(tally.is_met for tally in (self.validators, *self.participants.values()))
 
     def has_approver(self, name: str) -> bool:
-        return any(name in tally.approvers for tally in self if tally)
+        return any(name in tally.approvers for tally in (self.validators, *self.participants.values()))
 
 
 def _list_update_credentials(config: Config) -> set[object]:
@@ -43,17 +43,28 @@ def _list_update_credentials(config: Config) -> set[object]:
     return {*list_readers(config, "updates"), *list_proposer_keys(config), *admin_keys}
 
 
-def _needs_trainers(config: Config, changes: Sequence[Change]) -> bool:
-    """Return whether `changes` widen who can read updates, and the trainers are not exactly the voters."""
-    if config.trainers.keys() == config.voters.keys():
-        return False
+def _has_new_reader(config: Config, result: Config) -> bool:
+    """A task that lists its participants also keeps its models from the other members."""
+    has_new_participant = (
+        config.task.participants is not None and result.trainers.keys() - config.trainers.keys()
+    )
+    return bool(has_new_participant or _list_update_credentials(result) - _list_update_credentials(config))
+
+
+def _list_widened_tasks(config: Config, changes: Sequence[Change]) -> list[Config]:
+    """Return the tasks whose readers `changes` widen, and whose participants are not exactly the voters."""
+    tasks = [item for item in config.list_tasks() if item.trainers.keys() != config.voters.keys()]
     try:
-        result = apply_changes(config, config, changes)
+        result = apply_changes(config, config, changes) if tasks else config
     except FedvaultError:
         # The execution of these changes fails too, whoever approves them.
-        return False
-    has_new_reader = not _list_update_credentials(result) <= _list_update_credentials(config)
-    return has_new_reader or any(isinstance(change, Exposure) for change in changes)
+        return []
+    exposed_tasks = {change.task for change in changes if isinstance(change, Exposure)}
+    return [
+        item
+        for item in tasks
+        if item.task.name in exposed_tasks or _has_new_reader(item, result.for_task(item.task.name))
+    ]
 
 
 def _create_tally(approvers: Iterable[str], eligible: Collection[str], threshold: int) -> Tally:
@@ -61,7 +72,8 @@ def _create_tally(approvers: Iterable[str], eligible: Collection[str], threshold
 
 
 def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequence[str]) -> Approvals:
-    validators = _create_tally(approvers, config.voters, config.governance_threshold)
-    if not _needs_trainers(config, changes):
-        return Approvals(validators)
-    return Approvals(validators, _create_tally(approvers, config.trainers, -(-2 * len(config.trainers) // 3)))
+    participants = {
+        item.task.name: _create_tally(approvers, item.trainers, -(-2 * len(item.trainers) // 3))
+        for item in _list_widened_tasks(config, changes)
+    }
+    return Approvals(_create_tally(approvers, config.voters, config.governance_threshold), participants)

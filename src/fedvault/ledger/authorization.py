@@ -22,7 +22,19 @@ from fedvault.formats.statements import (
 from fedvault.ledger.placement import is_within_caps
 
 
+def check_unfinished(current_round: RoundState) -> None:
+    if current_round.phase == "ended":
+        raise RefusedError(f"the task {current_round.task!r} is finished", "task_finished")
+
+
+def check_running(config: Config) -> None:
+    """A paused task takes no update, and its round does not close."""
+    if config.task.state == "paused":
+        raise UnavailableError(f"the task {config.task.name!r} is paused")
+
+
 def check_round_open(round_state: RoundState, round_number: int) -> None:
+    check_unfinished(round_state)
     if round_number > round_state.number:
         raise RefusedError(
             f"round {round_number} is not open yet; the current round is {round_state.number}",
@@ -47,7 +59,7 @@ def check_replay(earlier: FingerprintEntry, member: str, fingerprint: bytes, par
         cause = "was revoked" if earlier.is_revoked else "started from another model"
         raise RefusedError(
             f"update {fingerprint.hex()} is a replay: {member!r} submitted it in round "
-            f"{earlier.round_number}, where it {cause}",
+            f"{earlier.round_id}, where it {cause}",
             "replay",
         )
 
@@ -61,21 +73,22 @@ def _check_key_generation(round_config: Config, group: Group, generation: int) -
 
 
 def _check_blob(genesis: Genesis, round_config: Config, blob: Blob) -> None:
+    definition = genesis.get_definition(round_config)
     if blob.header.code != round_config.storage.code:
         raise InvalidInputError(f"the code is {blob.header.code}, expected {round_config.storage.code}")
-    if blob.header.length > genesis.max_payload_length:
+    if blob.header.length > definition.max_payload_length:
         raise InvalidInputError(
-            f"the payload has {blob.header.length} bytes, expected at most {genesis.max_payload_length}"
+            f"the payload has {blob.header.length} bytes, expected at most {definition.max_payload_length}"
         )
     size = blob.header.size
     if isinstance(size, int) != (round_config.version == 1):
         raise InvalidInputError(f"the blob does not have the format of version {round_config.version}")
     if isinstance(size, int):
         return
-    if blob.header.is_model and size != genesis.model_shape:
-        raise InvalidInputError(f"the model has {size}, expected {genesis.model_shape}")
+    if blob.header.is_model and size != definition.model_shape:
+        raise InvalidInputError(f"the model has {size}, expected {definition.model_shape}")
     # The header's bytes enlarge each stripe without adding any, and a stripe is read whole.
-    if size.header_bytes > (limit := 2 * genesis.update_shape.header_bytes + 2**16):
+    if size.header_bytes > (limit := 2 * definition.update_shape.header_bytes + 2**16):
         raise InvalidInputError(
             f"the payload's header has {size.header_bytes} bytes, expected at most {limit}"
         )
@@ -91,7 +104,7 @@ def check_statement(
         raise RefusedError(
             f"{statement.parent.hex()} is not the parent of round {round_state.number}", "replay"
         )
-    if statement.spec_digest != genesis.spec_digest:
+    if statement.spec_digest != genesis.get_definition(round_config).spec_digest:
         raise InvalidInputError("the statement names another adapter spec")
     _check_key_generation(round_config, "updates", statement.key_generation)
     _check_blob(genesis, round_config, statement.blob)
@@ -146,7 +159,7 @@ def check_decision(round_state: RoundState, round_config: Config, manifest: Mani
     input_set, excluded = round_state.get_input_set(), [item.member for item in manifest.excluded]
     excluded_set = set(excluded)
     expected_inputs = [
-        (entry.member, entry.fingerprint, round_config.members_by_name[entry.member].weight)
+        (entry.member, entry.fingerprint, round_config.weights[entry.member])
         for entry in input_set
         if entry.member not in excluded_set
     ]
@@ -167,10 +180,13 @@ def check_manifest(
     if model is None:
         return
     # After an upgrade in round 0, only a reader of model 0 can compare it with the version 1 fingerprint.
-    is_comparable = genesis.version == round_config.version
-    if parent is None and is_comparable and model.fingerprint != genesis.model_fingerprint:
-        raise InvalidInputError("model 0 does not have the fingerprint that the genesis names")
-    if not model.blob.header.is_model or model.blob.header.round_number != manifest.round_number:
+    definition = genesis.get_definition(round_config)
+    is_comparable = definition is not genesis or genesis.version == round_config.version
+    if parent is None and is_comparable and model.fingerprint != definition.model_fingerprint:
+        raise InvalidInputError(
+            "model 0 does not have the fingerprint that the genesis or its proposal names"
+        )
+    if not model.blob.header.is_model or model.blob.header.round_id != manifest.round_id:
         raise InvalidInputError("the manifest names a blob that is not its round's model")
     _check_key_generation(round_config, "models", model.key_generation)
     _check_blob(genesis, round_config, model.blob)

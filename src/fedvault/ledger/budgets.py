@@ -1,4 +1,4 @@
-"""Token buckets that bound what one organization adds to the ledger. Rounds refill them."""
+"""Token buckets that bound what one organization adds to the ledger. `State.period` refills them."""
 
 from dataclasses import dataclass
 
@@ -10,15 +10,15 @@ from fedvault.ledger.transition import Transition
 
 @dataclass(frozen=True, slots=True)
 class Budget:
-    """A token bucket. Each account starts with `capacity`, and regains `refill` every `refill_rounds`."""
+    """A token bucket. Each account starts with `capacity`, and regains `refill` every `refill_periods`."""
 
     name: str
     capacity: int
     refill: int
-    refill_rounds: int = 1
+    refill_periods: int = 1
 
-    def _compute_credit(self, round_number: int) -> int:
-        return round_number // self.refill_rounds * self.refill
+    def _compute_credit(self, period: int) -> int:
+        return period // self.refill_periods * self.refill
 
     def _build_key(self, account: str) -> bytes:
         return build_key(Table.BUDGET, f"{self.name}/{account}")
@@ -27,23 +27,23 @@ class Budget:
         """Return a counter that starts at 0, and that each charge to `account` increases."""
         return tables.get(self._build_key(account), int) or 0
 
-    def get_balance(self, tables: Tables, round_number: int, account: str) -> int:
+    def get_balance(self, tables: Tables, period: int, account: str) -> int:
         used = self.get_usage(tables, account)
-        return self.capacity - max(used - self._compute_credit(round_number), 0)
+        return self.capacity - max(used - self._compute_credit(period), 0)
 
     def charge(self, transition: Transition, account: str, amount: int = 1) -> None:
         """Raise RefusedError if `amount` exceeds the balance of `account`. Version 1 has no budgets."""
         if transition.config.version == 1:
             return
-        round_number = transition.state.round.number
-        balance = self.get_balance(transition.tables, round_number, account)
+        period = transition.state.period
+        balance = self.get_balance(transition.tables, period, account)
         if amount > balance:
-            refill_round = (round_number // self.refill_rounds + 1) * self.refill_rounds
+            refill_period = (period // self.refill_periods + 1) * self.refill_periods
             raise RefusedError(
                 f"{account} has {balance} of its {self.capacity} {self.name} left, and needs {amount}; "
-                f"it regains {self.refill} in round {refill_round}"
+                f"it regains {self.refill} in period {refill_period}"
             )
-        used = self._compute_credit(round_number) + self.capacity - balance + amount
+        used = self._compute_credit(period) + self.capacity - balance + amount
         transition.tables.put(self._build_key(account), used)
 
 
@@ -51,7 +51,7 @@ class Budget:
 CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
 # A validator key starts an epoch, which every client verifies. The other keys start a generation.
 KEY_ROTATIONS = Budget(
-    "rotations of validator, aggregator and decryption keys", capacity=16, refill=1, refill_rounds=144
+    "rotations of validator, aggregator and decryption keys", capacity=16, refill=1, refill_periods=144
 )
 GOVERNANCE_BYTES = Budget("bytes of governance records", capacity=2**20, refill=2**13)
 SHARE_BYTES = Budget("bytes of shared secrets", capacity=2**20, refill=2**13)

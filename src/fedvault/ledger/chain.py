@@ -13,7 +13,6 @@ from fedvault.formats.blocks import (
     CommitProof,
     EpochProof,
 )
-from fedvault.formats.config import Config
 from fedvault.formats.encoding import Struct, decode, encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record
@@ -21,10 +20,11 @@ from fedvault.formats.state import State
 from fedvault.ledger import executor, proofs
 from fedvault.ledger.executor import Snapshot, build_history_key
 from fedvault.ledger.group_keys import put_group_keys
+from fedvault.ledger.heads import ChainHead, create_head
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, Tables, build_key
-from fedvault.ledger.transition import Transition, find_config
+from fedvault.ledger.transition import Transition, find_config, put_config_row
 from fedvault.ledger.v1.upgrade import check_upgraded
 
 
@@ -36,13 +36,14 @@ class Checkpoint(Struct, frozen=True):
     commit: CommitProof
 
 
-def put_opening_rows(tables: Tables, state: State, config: Config, round_config: Config) -> None:
-    """Write the rows that follow from `state` alone, for a chain that starts with the opening of a round."""
-    for item in (config, round_config):
-        tables.put(build_key(Table.CONFIG, item.digest), item)
-    tables.put(build_key(Table.EPOCH, state.epoch), config.validator_keys)
-    tables.put(build_key(Table.OPENING, state.round.number), state)
-    put_group_keys(tables, *config.group_keys)
+def put_opening_rows(tables: Tables, head: ChainHead) -> None:
+    """Write the rows that follow from `head` alone, for a chain that starts with the opening of a round."""
+    for config in head.list_configs():
+        put_config_row(tables, config)
+    tables.put(build_key(Table.EPOCH, head.state.epoch), head.config.validator_keys)
+    tables.put(build_key(Table.OPENING, head.state.round.round_id), head.state)
+    for config in head.config.list_tasks():
+        put_group_keys(tables, *config.group_keys)
 
 
 class Ledger:
@@ -60,13 +61,11 @@ class Ledger:
         if self.read_block(0).header != proofs.create_genesis_header(genesis):
             raise InvalidInputError("the ledger database belongs to another consortium")
         proofs.verify_state(block.header, state)
-        config = find_config(self.tables, state.config_digest)
-        round_config = find_config(self.tables, state.round.config_digest)
-        if not config or not round_config:
-            raise IntegrityError("the ledger database lacks the current config")
+        configs = (find_config(self.tables, digest) for digest in state.list_config_digests())
+        head = create_head(block.header, state, filter(None, configs))
         peaks = merkle.get_peaks(self.read_history_node, 0, checkpoint.height + 1)
         self.head = Snapshot(
-            block, block.header.compute_digest(), state, config, round_config, peaks, {}, None
+            block, block.header.compute_digest(), state, head.config, head.round_configs, peaks, {}, None
         )
         self.head_commit = checkpoint.commit
         self.verifier = proofs.Verifier(genesis)
@@ -76,7 +75,7 @@ class Ledger:
     def _store_genesis(self) -> bytes:
         header, state = proofs.create_genesis_header(self.genesis), proofs.create_genesis_state(self.genesis)
         tables = Tables(self.store.read_value)
-        put_opening_rows(tables, state, self.genesis.config, self.genesis.config)
+        put_opening_rows(tables, proofs.create_genesis_head(self.genesis))
         executor.append_history([], header, header.compute_digest(), tables.writes)
         checkpoint = encode(Checkpoint(0, state, CommitProof(header, None)))
         self.store.append([Block(header, ())], tables.writes, [], checkpoint)
@@ -128,8 +127,10 @@ class Ledger:
         transition, byte_count = self.begin_transition(parent), 0
         records: list[Record] = []
         for record in candidates:
-            if len(records) == MAX_BLOCK_RECORDS or executor.is_block_complete(parent, epoch, transition):
+            if len(records) == MAX_BLOCK_RECORDS:
                 break
+            if not executor.can_append_record(parent, epoch, transition, record):
+                continue
             try:
                 next_byte_count = executor.add_record_bytes(record, byte_count)
                 check_upgraded(parent.config, record)

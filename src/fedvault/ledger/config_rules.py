@@ -20,6 +20,7 @@ from fedvault.formats.config import (
     compute_majority,
     compute_min_threshold,
 )
+from fedvault.formats.round_ids import describe_task
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
@@ -205,8 +206,27 @@ def _check_counts(config: Config) -> None:
     key = "the member count" if len(members) == len(config.validators) else "the validator count"
     _check_range(key, len(config.validators), MIN_VALIDATOR_COUNT, MAX_MEMBER_COUNT)
     _check_range("the member count", len(members), MIN_VALIDATOR_COUNT, MAX_ORGANIZATION_COUNT)
-    _check_range("the count of active trainers", len(config.trainers), 1, MAX_MEMBER_COUNT)
+    _check_range("the count of active trainers", len(config.all_trainers), 1, MAX_MEMBER_COUNT)
     _check_range("the aggregator count", len(config.aggregators), 0, MAX_MEMBER_COUNT)
+
+
+def _check_task(config: Config) -> None:
+    suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
+    _check_range(f"the count of active participants{suffix}", trainer_count, 1, MAX_MEMBER_COUNT)
+    _check_range(f"rounds.min_updates{suffix}", rounds.min_updates, 1, trainer_count)
+    _require(
+        rounds.deadline_seconds > 0,
+        f"rounds.deadline_seconds{suffix}",
+        rounds.deadline_seconds,
+        "more than 0",
+    )
+    count, threshold = len(config.active_aggregators), config.aggregator_threshold
+    _require(
+        count >= threshold,
+        f"the count of participants that aggregate{suffix}",
+        count,
+        f"at least {threshold}",
+    )
 
 
 def check_config(config: Config, previous: Config | None = None) -> None:
@@ -222,9 +242,10 @@ def check_config(config: Config, previous: Config | None = None) -> None:
     _check_range(
         "governance.threshold", config.governance_threshold, compute_majority(voter_count), voter_count
     )
-    rounds, storage = config.rounds, config.storage
-    _check_range("rounds.min_updates", rounds.min_updates, 1, len(config.trainers))
-    _require(rounds.deadline_seconds > 0, "rounds.deadline_seconds", rounds.deadline_seconds, "more than 0")
+    for item in config.list_tasks():
+        if item.task.state != "finished":
+            _check_task(item)
+    storage = config.storage
     lost_after = storage.lost_after_seconds
     _require(lost_after > 0, "storage.lost_after_seconds", lost_after, "more than 0")
     key = "storage.data_shards + storage.parity_shards"

@@ -18,12 +18,12 @@ def _list_partitions(transition: Transition) -> tuple[Partition, ...]:
 
 def apply_absence(transition: Transition, record: AbsenceRecord) -> None:
     state, config = transition.state, transition.config
-    transition.claim_unique(record.round_number, f"absence/{record.member}")
+    transition.claim_unique(record.round_id, f"absence/{record.member}")
     authorization.check_round_closed(state.round, record.round_number)
     if record.member not in config.active_aggregators:
         raise RefusedError(f"{record.member!r} is not an aggregator", "not_found")
     if transition.verify_signatures:
-        value = (state.epoch, record.round_number, record.member)
+        value = (state.epoch, record.round_id, record.member)
         verify_quorum(
             config.validator_keys, Tag.ABSENCE, transition.genesis.consortium_id, value, record.votes
         )
@@ -42,7 +42,7 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
 
 def apply_decision(transition: Transition, record: DecisionRecord) -> None:
     decision = record.decision
-    transition.claim_unique(decision.round_number, "decision")
+    transition.claim_unique(decision.round_id, "decision")
     authorization.check_decision(transition.state.round, transition.round_config, decision)
     if decision.model is not None:
         raise InvalidInputError("a decision names no model")

@@ -16,11 +16,11 @@ from fedvault.formats.state import EvidenceEntry
 from fedvault.formats.statements import CertificationRequest, Manifest
 from fedvault.ledger.authorization import check_aggregator_signatures
 from fedvault.ledger.tables import Table, build_key
-from fedvault.ledger.transition import Transition, find_config
+from fedvault.ledger.transition import Transition
 
 
 def _put_evidence(transition: Transition, entry: EvidenceEntry) -> None:
-    transition.claim_unique(entry.round_number, f"{entry.kind}/{entry.member}")
+    transition.claim_unique(entry.round_id, f"{entry.kind}/{entry.member}")
     transition.tables.put(build_key(Table.EVIDENCE, entry.ledger_index), entry)
 
 
@@ -29,16 +29,16 @@ def record_conflict(transition: Transition, record: EvidenceRecord, signers: Seq
     if not transition.has_history:
         return
     first, second = record.first.statement, record.second.statement
-    if (first.round_number, first.member) != (second.round_number, second.member):
+    if (first.round_id, first.member) != (second.round_id, second.member):
         raise InvalidInputError("the statements are for different rounds or members")
     if first.fingerprint == second.fingerprint:
         raise InvalidInputError("the statements have the same fingerprint")
-    if first.round_number > transition.state.round.number:
-        raise RefusedError(f"round {first.round_number} is not open yet", "round_not_open")
+    if first.round_number > transition.get_task(first.task)[0].round.number:
+        raise RefusedError(f"round {first.round_id} is not open yet", "round_not_open")
     keys = [member.submit_key for member in signers]
     for signed in (record.first, record.second):
         transition.check_signature(keys, *signed.get_signed_value(), signed.signature)
-    entry = EvidenceEntry("conflicting_updates", first.member, first.round_number, transition.ledger_index)
+    entry = EvidenceEntry("conflicting_updates", first.member, first.round_id, transition.ledger_index)
     _put_evidence(transition, entry)
 
 
@@ -49,10 +49,10 @@ def record_wrong_attestation(
     if not transition.has_history:
         return
     manifest, name = record.manifest, record.attestation.member
-    key = build_key(Table.MANIFEST, manifest.round_number)
+    key = build_key(Table.MANIFEST, manifest.round_id)
     certified = transition.tables.get(key, tuple[bytes, tuple[str, ...]])
     if certified is None:
-        raise RefusedError(f"round {manifest.round_number} has no certified manifest", "not_found")
+        raise RefusedError(f"round {manifest.round_id} has no certified manifest", "not_found")
     if (
         certified[0] == compute_digest(Tag.ATTESTATION, manifest)
         or certified[1] != manifest.unreadable_members
@@ -60,7 +60,7 @@ def record_wrong_attestation(
         raise InvalidInputError("the attestation does not contradict the certified manifest")
     keys = [member.aggregator.endpoint.public_key for member in signers if member.aggregator]
     transition.check_signature(keys, Tag.ATTESTATION, manifest, record.attestation.signature)
-    entry = EvidenceEntry("conflicting_attestation", name, manifest.round_number, transition.ledger_index)
+    entry = EvidenceEntry("conflicting_attestation", name, manifest.round_id, transition.ledger_index)
     _put_evidence(transition, entry)
 
 
@@ -76,8 +76,8 @@ def apply_evidence(transition: Transition, record: EvidenceRecord) -> None:
 
 def _check_disputed_manifest(transition: Transition, manifest: Manifest) -> None:
     """Bound the record's size, and refuse what a correct aggregator may have attested under another key."""
-    round_state = transition.find_round(manifest.round_number)
-    if not round_state or not (config := find_config(transition.tables, round_state.config_digest)):
+    round_state = transition.find_round(manifest.round_id)
+    if not round_state or not (config := transition.find_round_config(manifest.round_id)):
         return
     names = [item.member for item in manifest.inputs] + [item.member for item in manifest.excluded]
     if Counter(names) - Counter(entry.member for entry in round_state.updates):
@@ -96,9 +96,10 @@ def apply_partition_evidence(transition: Transition, record: PartitionEvidenceRe
     """The witnesses include a correct aggregator, and all correct ones compute the same rows for a claim."""
     if not transition.has_history:
         return
-    claim, config = record.claim, transition.config
-    if not transition.state.is_decided(record.round_number):
-        raise RefusedError(f"round {record.round_number} has no decision yet", "round_not_open")
+    claim = record.claim
+    state, config = transition.get_task(claim.header.task)
+    if not state.is_decided(claim.header.round_number):
+        raise RefusedError(f"round {record.round_id} has no decision yet", "round_not_open")
     if record.wrong_hash == claim.rows_hash:
         raise InvalidInputError("the attestation does not contradict the witnesses")
     if transition.verify_signatures:
@@ -107,7 +108,5 @@ def apply_partition_evidence(transition: Transition, record: PartitionEvidenceRe
     keys = [accused.endpoint.public_key] if accused else []
     wrong_claim = replace(claim, rows_hash=record.wrong_hash)
     transition.check_signature(keys, Tag.PARTITION, wrong_claim, record.attestation.signature)
-    entry = EvidenceEntry(
-        "conflicting_attestation", record.member, record.round_number, transition.ledger_index
-    )
+    entry = EvidenceEntry("conflicting_attestation", record.member, record.round_id, transition.ledger_index)
     _put_evidence(transition, entry)

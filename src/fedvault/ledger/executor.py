@@ -1,7 +1,7 @@
 """The execution of one block. Validators, storage nodes and auditors share it."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Protocol
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import merkle
@@ -13,37 +13,26 @@ from fedvault.formats.blocks import (
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, compute_digest, encode
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.records import Record
+from fedvault.formats.records import Record, get_record_round
+from fedvault.formats.round_ids import split_round_id
 from fedvault.formats.state import State
 from fedvault.ledger import proofs
+from fedvault.ledger.heads import ChainHead as ChainHead
 from fedvault.ledger.proofs import AcceptedBlock
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import AcceptedTransition, Transition
 
 
-class ChainHead(Protocol):
-    """A block's header, the state after it, and the configs that this state names."""
-
-    @property
-    def header(self) -> Header: ...
-    @property
-    def state(self) -> State: ...
-    @property
-    def config(self) -> Config: ...
-    @property
-    def round_config(self) -> Config: ...
-
-
 @dataclass(slots=True, eq=False)
-class Snapshot:
+class Snapshot(ChainHead):
     """A valid block and the state after it. Until it commits, `writes` overlays `parent`'s tables."""
 
     block: Block
     digest: bytes
     state: State
     config: Config
-    round_config: Config
+    round_configs: Mapping[str, Config]
     history_peaks: list[bytes]
     writes: dict[bytes, bytes]
     parent: "Snapshot | None"
@@ -70,16 +59,23 @@ def add_record_bytes(record: Record, byte_count: int) -> int:
     return byte_count
 
 
-def is_block_complete(parent: ChainHead, epoch: int, transition: Transition) -> bool:
-    """A record that ends a round or an epoch is the last of its block."""
-    return transition.state.epoch != epoch or transition.state.round.number != parent.state.round.number
+def can_append_record(parent: ChainHead, epoch: int, transition: Transition, record: Record) -> bool:
+    """An epoch's end ends the block. After a round's opening, only other tasks' round records follow."""
+    before, after = (
+        {item.round_id for item in state.current_rounds.values()}
+        for state in (parent.state, transition.state)
+    )
+    changed_tasks = {split_round_id(round_id)[0] for round_id in before ^ after}
+    return transition.state.epoch == epoch and (
+        not changed_tasks or get_record_round(record)[0] not in {None, *changed_tasks}
+    )
 
 
 def begin_transition(
     genesis: Genesis, parent: ChainHead, tables: Tables, transition_type: type[Transition] = Transition
 ) -> Transition:
     height = parent.header.height + 1
-    return transition_type(genesis, height, parent.state, parent.config, parent.round_config, tables)
+    return transition_type(genesis, height, parent.state, parent.config, parent.round_configs, tables)
 
 
 def apply_block(genesis: Genesis, parent: ChainHead, block: Block, tables: Tables) -> Transition:
@@ -97,7 +93,7 @@ def apply_block(genesis: Genesis, parent: ChainHead, block: Block, tables: Table
     transition_type = AcceptedTransition if isinstance(block, AcceptedBlock) else Transition
     transition = begin_transition(genesis, parent, tables, transition_type)
     for record in block.records:
-        if is_block_complete(parent, header.epoch, transition):
+        if not can_append_record(parent, header.epoch, transition, record):
             raise InvalidInputError(f"block {header.height} has a record after the end of a round or epoch")
         byte_count = add_record_bytes(record, byte_count)
         apply_record(transition, record)
@@ -133,8 +129,9 @@ def create_snapshot(
     )
     digest, peaks = header.compute_digest(), list(parent.history_peaks)
     append_history(peaks, header, digest, writes)
-    if state.round.number != parent.state.round.number:
-        transition.tables.put(build_key(Table.OPENING, state.round.number), state)
+    for round_state in state.current_rounds.values():
+        if round_state.open_height == header.height:
+            transition.tables.put(build_key(Table.OPENING, round_state.round_id), state)
     return Snapshot(
-        Block(header, records), digest, state, config, transition.round_config, peaks, writes, parent
+        Block(header, records), digest, state, config, transition.round_configs, peaks, writes, parent
     )

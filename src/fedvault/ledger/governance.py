@@ -11,11 +11,17 @@ from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, RollbackEntry, State
 from fedvault.ledger import budgets, governance_checks
 from fedvault.ledger.approvals import count_approvals
+from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.config_rules import check_config, count_missing_slots
-from fedvault.ledger.former_readers import list_reading_members, record_former_readers
+from fedvault.ledger.former_readers import (
+    list_reading_members,
+    record_former_readers,
+    record_former_task_readers,
+)
 from fedvault.ledger.governance_changes import (
     Organization,
     apply_changes,
@@ -26,6 +32,7 @@ from fedvault.ledger.readers import request_due_rotations
 from fedvault.ledger.risks import check_risks_accepted, list_added_risks
 from fedvault.ledger.rounds import find_missing_members, revoke_update
 from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.tasks import start_task
 from fedvault.ledger.transition import DuplicateRecordError, Rule, Transition
 
 MAX_OPEN_PROPOSALS_PER_MEMBER = 4
@@ -35,7 +42,7 @@ DISABLE_SUBMIT_KEY = (formats.SetKey("submit", None),)
 
 def get_open_proposals(state: State) -> list[OpenProposal]:
     """Return the proposals that have not expired. The next governance record deletes the others."""
-    return [item for item in state.proposals if item.expiry_round > state.round.number]
+    return [item for item in state.proposals if item.expiry_round > state.period]
 
 
 def _put_proposals(transition: Transition, proposals: Iterable[OpenProposal]) -> None:
@@ -74,23 +81,33 @@ def _put_config(transition: Transition, config: Config) -> None:
     if config.version > 1:
         previous_readers = list_reading_members(transition.config)
         config = record_former_readers(config, previous_readers, transition.state.round.number)
+        config = record_former_task_readers(transition.config, config)
     transition.put_config(request_due_rotations(transition.config, config))
 
 
 def _roll_back(transition: Transition, change: formats.RollBack) -> None:
+    check_unfinished(transition.state.round)
     if transition.has_history:
-        entry = transition.tables.get(build_key(Table.BLOB, change.round_number, MODEL_MEMBER), BlobEntry)
+        round_id = build_round_id(change.task, change.round_number)
+        entry = transition.tables.get(build_key(Table.BLOB, round_id, MODEL_MEMBER), BlobEntry)
         if entry is None or entry.fingerprint != change.fingerprint:
-            raise RefusedError(f"round {change.round_number} has no such certified model", "not_found")
+            raise RefusedError(f"round {round_id} has no such certified model", "not_found")
     if transition.config.version > 1:
-        rollback = RollbackEntry(transition.ledger_index, transition.state.round.number, change.round_number)
-        transition.state = replace(transition.state, rollbacks=(*transition.state.rollbacks, rollback))
+        state = transition.state
+        rollback = RollbackEntry(
+            transition.ledger_index, state.round.number, change.round_number, change.task
+        )
+        transition.state = replace(state, all_rollbacks=(*state.all_rollbacks, rollback))
     transition.end_round(ModelReference(change.round_number, change.fingerprint))
 
 
 def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
-    """End the round without a model if its own parameters keep it from finishing under the new config."""
+    """End the round without a model if its task is finished, or its parameters cannot be met any more."""
     round_state, config, round_config = transition.state.round, transition.config, transition.round_config
+    if config.task.state == "finished" and not transition.state.decision:
+        # A decided model counts as disclosed, so its round is the last to end with one.
+        transition.end_round(round_state.parent)
+        return
     missing_slot_count = count_missing_slots(config, round_config.storage)
     if round_state.parent is None:
         if missing_slot_count > count_missing_slots(previous, round_config.storage):
@@ -103,7 +120,7 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
         if transition.state.decision:
             # The model counts as disclosed, so the approvers must abandon it explicitly.
             raise RefusedError(
-                f"the remaining storage nodes cannot hold the decided model of round {round_state.number}; "
+                f"the remaining storage nodes cannot hold the decided model of round {round_state.round_id}; "
                 f"retry once it is certified, or add a rollback to model {round_state.parent.round_number}"
             )
         transition.end_round(round_state.parent)
@@ -111,25 +128,30 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
 
 def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> None:
     """A rollback comes last, so that the round it opens has the proposal's other changes."""
-    previous, rollbacks = transition.config, []
+    previous, rollbacks = transition.config, dict[str, formats.RollBack]()
     for change in proposal.changes:
         if isinstance(change, formats.RollBack):
-            rollbacks.append(change)
+            if change.task in rollbacks:
+                raise InvalidInputError("the proposal has 2 rollbacks of one task, expected at most 1")
+            rollbacks[change.task] = change
         elif isinstance(change, formats.RevokeUpdate):
             # The sender may have revoked the update since the proposal was made.
             with suppress(DuplicateRecordError):
-                revoke_update(transition, change.round_number, change.member, change.fingerprint)
-    if len(rollbacks) > 1:
-        raise InvalidInputError(f"the proposal has {len(rollbacks)} rollbacks, expected at most 1")
+                round_id = build_round_id(change.task, change.round_number)
+                revoke_update(transition, round_id, change.member, change.fingerprint)
     config = apply_changes(previous, transition.round_config, proposal.changes)
     if config is not previous:
         _put_config(transition, config)
     if config.version > 1:
         check_risks_accepted(list_added_risks(previous, transition.round_config, config), proposal.changes)
-    if rollbacks:
-        _roll_back(transition, rollbacks[0])
-    elif config.version > 1:
-        _end_unfinishable_round(transition, previous)
+    for name in sorted(set(config.task_names).difference(previous.task_names)):
+        start_task(transition, name)
+    for name in sorted({*config.task_names, *rollbacks}):
+        transition.select_task(name)
+        if name in rollbacks:
+            _roll_back(transition, rollbacks[name])
+        elif config.version > 1 and not transition.state.is_finished:
+            _end_unfinishable_round(transition, previous)
 
 
 def _execute_if_approved(transition: Transition, entry: OpenProposal, proposal: formats.Proposal) -> bool:
@@ -141,16 +163,16 @@ def _execute_if_approved(transition: Transition, entry: OpenProposal, proposal: 
 
 
 def apply_proposal(transition: Transition, record: formats.ProposalRecord) -> None:
-    proposal, round_number = record.proposal, transition.state.round.number
+    proposal, period = record.proposal, transition.state.period
     digest, proposals = proposal.compute_digest(), get_open_proposals(transition.state)
     transition.claim_unique(0, f"proposal/{digest.hex()}")
     proposer = transition.config.get_active_member(proposal.proposer)
     transition.check_signature([proposer.admin_key], Tag.PROPOSAL, proposal, record.signature)
     proposer.check_role("validator")
-    if not round_number < proposal.expiry_round <= round_number + MAX_PROPOSAL_ROUNDS:
+    if not period < proposal.expiry_round <= period + MAX_PROPOSAL_ROUNDS:
         raise InvalidInputError(
-            f"expiry_round={proposal.expiry_round} is not within {MAX_PROPOSAL_ROUNDS} rounds "
-            f"after the current round, {round_number}"
+            f"expiry_round={proposal.expiry_round} is not within {MAX_PROPOSAL_ROUNDS} periods "
+            f"after the current period, {period}"
         )
     if sum(item.approvers[0] == proposer.name for item in proposals) >= MAX_OPEN_PROPOSALS_PER_MEMBER:
         raise RefusedError(
@@ -180,7 +202,7 @@ def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> No
     if not count_approvals(transition.config, proposal.changes, [member.name]).has_approver(member.name):
         raise RefusedError(
             f"the approval of {member.name!r} does not count: it lacks the validator role, and trainers "
-            "approve only proposals that widen who can read updates"
+            "approve only proposals that widen who can read updates or models of their tasks"
         )
     budgets.GOVERNANCE_BYTES.charge(transition, member.name, budgets.measure_record(record))
     approved = replace(entry, approvers=(*entry.approvers, member.name))

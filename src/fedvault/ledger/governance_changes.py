@@ -1,6 +1,7 @@
 """The config that a governance change yields. A change that does not apply raises FedvaultError."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import count
 from typing import TypeAlias, TypeVar
 
@@ -18,6 +19,7 @@ from fedvault.formats.config import (
     Member,
     StorageNode,
 )
+from fedvault.ledger import task_changes
 
 Organization: TypeAlias = Member | Auditor
 D = TypeVar("D", bound=Document)
@@ -268,28 +270,40 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
             return _set_aggregator_machines(config, change)
         case formats.SetLinkRate(name, link_mbit):
             return put_organization(config, replace(_get_member(config, name), link_mbit=link_mbit))
+        case formats.CreateTask():
+            return task_changes.create_task(config, change.config)
+        case formats.SetTaskState():
+            return task_changes.set_task_state(config, change)
+        case formats.SetParticipants():
+            return task_changes.set_participants(config, change)
+        case formats.SetWeight() if config.for_task(change.task).task.participants is not None:
+            return task_changes.set_participant_weight(config.for_task(change.task), change)
         case formats.SetWeight():
             if change.member not in config.members_by_name:
                 raise RefusedError(f"{change.member!r} is not a member", "not_found")
             member = config.members_by_name[change.member]
             return put_organization(config, replace(member, weight=change.weight))
+        case formats.SetTaskParameters(task, parameters):
+            return _apply_change(config.for_task(task), parameters, node_ids)
         case formats.SetParameters():
             rounds, storage = _replace_fields(config.rounds, change), _replace_fields(config.storage, change)
             return replace(_replace_fields(config, change), rounds=rounds, storage=storage)
         case formats.EditOrganization():
             return _edit_organization(config, change, node_ids)
         case formats.RotateGroupKey():
-            return config.request_rotation(change.group)
+            return config.for_task(change.task).request_rotation(change.group)
 
 
-def apply_changes(config: Config, round_config: Config, changes: Iterable[formats.Change]) -> Config:
-    """Return the result of the config changes among `changes`, in a round that has `round_config`."""
-    node_ids, round_code = _generate_node_ids(config), round_config.storage.code
+def apply_changes(config: Config, round_config: Config, changes: Sequence[formats.Change]) -> Config:
+    """Return the result of the config changes among `changes`, while `default` has `round_config`."""
+    previous, node_ids = config, _generate_node_ids(config)
     for change in changes:
         if isinstance(change, formats.ConfigChange):
-            config = _apply_change(config, change, node_ids)
+            config = _apply_change(config, change, node_ids).for_task(previous.task.name)
     if config.members_aggregate and config.aggregators != config.aggregator_candidates:
         config = replace(config, aggregators=config.aggregator_candidates)
-    if config.version > 1 and round_code not in (config.storage.code, *config.earlier_codes):
-        config = replace(config, earlier_codes=(*config.earlier_codes, round_code))
-    return config
+    # Another task may have opened a round with the code in force.
+    for item in (round_config, previous) if previous.tasks.others else (round_config,):
+        if config.version > 1 and item.storage.code not in (config.storage.code, *config.earlier_codes):
+            config = replace(config, earlier_codes=(*config.earlier_codes, item.storage.code))
+    return config.map_tasks(partial(task_changes.scale_min_updates, previous, changes))

@@ -7,11 +7,12 @@ from fedvault.formats.config import Config, GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import compute_record_digest
+from fedvault.formats.round_ids import build_round_id
 from fedvault.ledger.authorization import check_aggregator_signatures
 from fedvault.ledger.budgets import SHARE_BYTES, measure_record
 from fedvault.ledger.readers import list_entitled_readers, list_proposer_keys, list_reader_keys, list_readers
 from fedvault.ledger.tables import Table, Tables, build_key
-from fedvault.ledger.transition import Transition, find_config
+from fedvault.ledger.transition import Transition
 
 
 def build_group_key_row(key_id: KeyId) -> bytes:
@@ -26,8 +27,9 @@ def put_group_keys(tables: Tables, *keys: GroupKey) -> None:
 def find_parent_key_id(transition: Transition) -> KeyId | None:
     """Return the generation that encrypts the current round's parent."""
     parent = transition.state.round.parent
-    parent_round = parent and transition.find_round(parent.round_number)
-    config = parent_round and find_config(transition.tables, parent_round.config_digest)
+    config = parent and transition.find_round_config(
+        build_round_id(transition.state.task, parent.round_number)
+    )
     return config.get_group_key("models").key_id if config else None
 
 
@@ -49,6 +51,7 @@ def build_confirmation(config: Config, key: GroupKey) -> tuple[GroupKey, list[st
 
 def apply_key_generation(transition: Transition, record: KeyGenerationRecord) -> None:
     """The generation applies from the next round, or at once if the current round awaits it."""
+    transition.select_task(record.key.task)
     key, config, round_config = record.key, transition.config, transition.round_config
     transition.claim_unique(0, f"key_generation/{compute_record_digest(record).hex()}")
     check_next_generation(config, key)
@@ -75,12 +78,15 @@ def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> N
     additions: dict[KeyId, list[WrappedSecret]] = {}
     for share in record.shares:
         additions.setdefault(share.key_id, []).append(share.wrapped)
-    config, round_config, parent_key_id = (
-        transition.config,
-        transition.round_config,
-        find_parent_key_id(transition),
-    )
+    parent_key_ids = {name: find_parent_key_id(transition) for name in transition.iterate_tasks()}
     for key_id, wrapped_secrets in additions.items():
+        # A finished task's participants could not approve a later reader, so its keys are never shared.
+        transition.select_task(key_id.task)
+        config, round_config, parent_key_id = (
+            transition.config,
+            transition.round_config,
+            parent_key_ids[key_id.task],
+        )
         subject = f"generation {key_id.generation} of the {key_id.group} key"
         key = transition.tables.get(build_group_key_row(key_id), GroupKey)
         if key is None:

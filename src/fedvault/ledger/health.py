@@ -9,7 +9,7 @@ from fedvault.formats.storage_requests import BlobName, HealthPage, ScanBlobs
 from fedvault.ledger.config_rules import count_slots
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.store import LedgerStore
-from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.shards.geometry import Geometry
 
 # A page blocks the validator's event loop, so it is kept to about 10 ms.
@@ -30,16 +30,16 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
     unavailable = lost.union(request.unavailable_nodes)
     damaged = defaultdict(set)
     for node_id, name in request.damaged:
-        damaged[name.round_number, name.member].add(node_id)
-    start = build_key(Table.BLOB, request.first.round_number, request.first.member)
-    rows = store.scan_values(start, build_key(Table.BLOB, 2**63), PAGE_SIZE + 1)
+        damaged[name.round_id, name.member].add(node_id)
+    start = build_key(Table.BLOB, request.first.round_id, request.first.member)
+    rows = store.scan_values(start, build_end_key(Table.BLOB), PAGE_SIZE + 1)
     entries = [decode(value, BlobEntry) for _, value in rows]
     degraded_count = unreadable_count = missing_shard_count = pending_shard_count = pending_bytes = 0
     blocked_shard_count = 0
     for entry in entries[:PAGE_SIZE]:
         header = entry.blob.header
         missing, pending = unavailable.intersection(entry.holders), inactive.intersection(entry.holders)
-        if damaged_nodes := damaged.get((header.round_number, header.member)):
+        if damaged_nodes := damaged.get((header.round_id, header.member)):
             missing |= damaged_nodes.intersection(entry.holders)
             pending |= damaged_nodes.intersection(entry.holders)
         is_short = header.code.shard_count > slot_count
@@ -53,7 +53,7 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
             pending_bytes += len(pending) * Geometry(header).shard_bytes
     next_name = None
     if len(entries) > PAGE_SIZE:
-        next_name = BlobName(entries[-1].blob.header.round_number, entries[-1].blob.header.member)
+        next_name = BlobName(entries[-1].blob.header.round_id, entries[-1].blob.header.member)
     return HealthPage(
         min(len(entries), PAGE_SIZE),
         degraded_count,

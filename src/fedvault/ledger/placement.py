@@ -6,11 +6,12 @@ from blake3 import blake3
 
 from fedvault.formats.config import Config, StorageParameters
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.round_ids import RoundId
 
 
-def rank_nodes(config: Config, consortium_id: bytes, round_number: int, member: str) -> list[int]:
-    """Return the active nodes' ids, best first, for the blob of (round_number, member)."""
-    seed = compute_digest(Tag.PLACEMENT, (consortium_id, round_number, member))
+def rank_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: str) -> list[int]:
+    """Return the active nodes' ids, best first, for the blob of (round_id, member)."""
+    seed = compute_digest(Tag.PLACEMENT, (consortium_id, round_id, member))
     # A node's score is the 8 bytes at offset 8 * node_id of the seed's BLAKE3 output stream.
     scores = blake3(seed).digest(8 * (max(config.nodes, default=0) + 1))
     node_ids = [node.node_id for node in config.nodes.values() if node.state == "active"]

@@ -20,9 +20,11 @@ from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, compute_digest
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, compute_record_digest
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.state import RoundState, State
 from fedvault.formats.statements import ValidatorSignatures
+from fedvault.ledger.heads import Head, create_head
 
 
 class AcceptedBlock(Block, frozen=True):
@@ -46,6 +48,10 @@ def create_genesis_state(genesis: Genesis) -> State:
 def create_genesis_header(genesis: Genesis) -> Header:
     state_digest = create_genesis_state(genesis).compute_digest()
     return Header(0, 0, 0, genesis.consortium_id, 0, 0, ZERO_DIGEST, state_digest, ZERO_DIGEST)
+
+
+def create_genesis_head(genesis: Genesis) -> Head:
+    return create_head(create_genesis_header(genesis), create_genesis_state(genesis), [genesis.config])
 
 
 def compute_records_root(records: Sequence[Record]) -> bytes:
@@ -75,7 +81,7 @@ def verify_certificate(
 
 
 def verify_state(header: Header, state: State) -> None:
-    if state.compute_digest() != header.state_digest:
+    if state.task != DEFAULT_TASK or state.compute_digest() != header.state_digest:
         raise IntegrityError(f"the state does not match the header at height {header.height}")
 
 

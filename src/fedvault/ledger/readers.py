@@ -50,7 +50,18 @@ def list_entitled_readers(
 
 
 def request_due_rotations(previous: Config, config: Config) -> Config:
-    """Return `config`, which replaces `previous`, with the rotations that its readers require.
+    """Return `config`, which replaces `previous`, with the rotations that each task's readers require."""
+    return config.map_tasks(
+        lambda item: (
+            _request_task_rotations(previous.for_task(item.task.name), item)
+            if item.task.name in previous.task_names
+            else item
+        )
+    )
+
+
+def _request_task_rotations(previous: Config, config: Config) -> Config:
+    """Both configs select the task.
 
     A group rotates when a reader, its key or a proposer's key leaves. `updates` also rotates for a new reader
     other than an auditor, because the generation in force opens earlier rounds.

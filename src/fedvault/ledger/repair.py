@@ -231,10 +231,10 @@ def move_shards(
         raise InvalidInputError(f"a relocation record may have at most {MAX_RECORD_MOVES} moves")
     for relocation in relocations:
         entry, header = relocation.entry, relocation.entry.blob.header
-        key = build_key(Table.BLOB, header.round_number, header.member)
+        key = build_key(Table.BLOB, header.round_id, header.member)
         if transition.has_history:
             if transition.tables.get(key, BlobEntry) != entry:
-                subject = f"round_number={header.round_number}, member={header.member!r}"
+                subject = f"round {header.round_id}, member={header.member!r}"
                 raise RefusedError(f"the relocation for {subject} is outdated", "replay")
             if transition.verify_signatures:
                 check_relocation(transition.genesis.consortium_id, config, relocation)

@@ -5,12 +5,16 @@ from itertools import groupby
 
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.config import Config
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import BlobEntry
 
 
 def is_former_reader(config: Config, member: str, header: BlobHeader) -> bool:
     """Return whether `member` may have the key of a blob that it is no longer entitled to read."""
     is_foreign_update = not header.is_model and header.member != member
+    if header.task != DEFAULT_TASK:
+        # The config keeps no record of a finished task, so any such task and round count.
+        return is_foreign_update and member in config.tasks.former_readers
     return is_foreign_update and header.round_number <= config.last_read_rounds.get(member, -1)
 
 

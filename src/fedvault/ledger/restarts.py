@@ -23,8 +23,8 @@ def _build_nonce(nonce: bytes, sequence: int) -> bytes:
     return nonce[:RANDOM_NONCE_BYTES] + sequence.to_bytes(8)
 
 
-def get_restart_balance(tables: Tables, round_number: int, member_name: str, public_key: bytes) -> int:
-    return RESTARTS.get_balance(tables, round_number, _build_account(member_name, public_key))
+def get_restart_balance(tables: Tables, period: int, member_name: str, public_key: bytes) -> int:
+    return RESTARTS.get_balance(tables, period, _build_account(member_name, public_key))
 
 
 def create_restart_record(

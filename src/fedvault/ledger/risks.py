@@ -8,6 +8,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import Config, Member
 from fedvault.formats.governance import Change, Exposure, Redundancy, Risk
+from fedvault.formats.round_ids import describe_task
 from fedvault.ledger.config_rules import count_missing_slots
 
 # With fewer inputs, a member that subtracts its own update from the model gets another's exactly.
@@ -30,17 +31,14 @@ def compute_redundancy(config: Config, code: Code) -> Redundancy:
 def compute_exposure(config: Config, input_count: int | None = None) -> Exposure:
     """Return the members whose update a model of `input_count` inputs, by default min_updates, can reveal."""
     input_count = input_count or config.rounds.min_updates
-    weights = {
-        name: 1 if config.rule == "trimmed_mean" else member.weight
-        for name, member in config.trainers.items()
-    }
+    weights = {name: 1 if config.rule == "trimmed_mean" else config.weights[name] for name in config.trainers}
     # A member among the lightest is exposed only by `input_count`, so it need not be left out of these sums.
     lightest = sorted(weights.values())[: input_count - 1]
     other_weight, residual_weight = sum(lightest), sum(lightest[:-1])
     max_weight = min(MAX_WEIGHT_RATIO * other_weight, MAX_RESIDUAL_WEIGHT_RATIO * residual_weight)
     exposed = {name: weight for name, weight in weights.items() if weight > max_weight}
     percents = (-(-100 * weight // (weight + other_weight)) for weight in exposed.values())
-    return Exposure(tuple(exposed), max(percents, default=0))
+    return Exposure(tuple(exposed), max(percents, default=0), config.task.name)
 
 
 def is_risk_within(risk: Risk, bound: Change) -> bool:
@@ -48,6 +46,7 @@ def is_risk_within(risk: Risk, bound: Change) -> bool:
     if isinstance(risk, Exposure):
         return (
             isinstance(bound, Exposure)
+            and risk.task == bound.task
             and set(risk.members) <= set(bound.members)
             and risk.share_percent <= bound.share_percent
         )
@@ -82,17 +81,21 @@ def list_added_risks(previous: Config, round_config: Config, config: Config) -> 
     stored_codes = dict.fromkeys((*config.earlier_codes, round_config.storage.code))
 
     def list_risks(item: Config) -> list[Risk]:
-        return [*(compute_redundancy(item, code) for code in stored_codes), compute_exposure(item)]
+        exposures = (compute_exposure(task) for task in item.list_tasks() if task.task.state != "finished")
+        return [
+            *(compute_redundancy(item, code) for code in stored_codes),
+            *(exposure for exposure in exposures if exposure.members),
+        ]
 
-    pairs = zip(list_risks(config), list_risks(_undo_early_drains(previous, config)), strict=True)
-    return [risk for risk, bound in pairs if not is_risk_within(risk, bound)]
+    bounds = list_risks(_undo_early_drains(previous, config))
+    return [risk for risk in list_risks(config) if not any(is_risk_within(risk, bound) for bound in bounds)]
 
 
 def describe_risk(risk: Risk) -> str:
     if isinstance(risk, Exposure):
         return (
             f"members can recover the update of {', '.join(risk.members)} from a model of min_updates "
-            f"inputs, of which one update can make up {risk.share_percent}%"
+            f"inputs{describe_task(risk.task)}, of which one update can make up {risk.share_percent}%"
         )
     code = risk.code
     text = (

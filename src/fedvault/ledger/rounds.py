@@ -8,6 +8,7 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import Blob, Receipt, list_holders
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import (
     CloseRecord,
     ExclusionRecord,
@@ -27,10 +28,8 @@ from fedvault.ledger.transition import DuplicateRecordError, Transition
 class ConflictError(RefusedError):
     """The member has another certified update in this round, at `ledger_index`."""
 
-    def __init__(self, member: str, round_number: int, ledger_index: int) -> None:
-        super().__init__(
-            f"{member!r} already has another certified update in round {round_number}", "conflict"
-        )
+    def __init__(self, member: str, round_id: RoundId, ledger_index: int) -> None:
+        super().__init__(f"{member!r} already has another certified update in round {round_id}", "conflict")
         self.ledger_index = ledger_index
 
 
@@ -44,7 +43,7 @@ def _certify_blob(
         )
     holders = list_holders(receipts)
     entry = BlobEntry(transition.ledger_index, fingerprint, blob, holders, (0,) * len(holders))
-    transition.tables.put(build_key(Table.BLOB, blob.header.round_number, blob.header.member), entry)
+    transition.tables.put(build_key(Table.BLOB, blob.header.round_id, blob.header.member), entry)
 
 
 def certify_update(transition: Transition, record: UpdateRecord) -> None:
@@ -52,16 +51,17 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
     member, fingerprint = statement.member, statement.fingerprint
     if transition.verify_signatures:
         authorization.check_sender(transition.genesis, transition.config, record.signed)
-    if existing := tables.get(build_key(Table.BLOB, statement.round_number, member), BlobEntry):
+    if existing := tables.get(build_key(Table.BLOB, statement.round_id, member), BlobEntry):
         if existing.fingerprint == fingerprint:
             raise DuplicateRecordError(existing.ledger_index)
-        raise ConflictError(member, statement.round_number, existing.ledger_index)
+        raise ConflictError(member, statement.round_id, existing.ledger_index)
     authorization.check_statement(transition.genesis, round_state, transition.round_config, statement)
+    authorization.check_running(transition.config)
     fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
     if earlier := tables.get(fingerprint_key, FingerprintEntry):
         authorization.check_replay(earlier, member, fingerprint, statement.parent)
     _certify_blob(transition, statement.blob, fingerprint, record.receipts)
-    tables.put(fingerprint_key, FingerprintEntry(round_state.number, statement.parent, is_revoked=False))
+    tables.put(fingerprint_key, FingerprintEntry(round_state.round_id, statement.parent, is_revoked=False))
     entry = UpdateEntry(member, fingerprint, transition.ledger_index)
     transition.put_round(replace(round_state, updates=(*round_state.updates, entry)))
 
@@ -85,7 +85,7 @@ def _mark_revoked(transition: Transition, round_state: RoundState, member: str, 
     transition.put_round(replace(round_state, updates=updates))
 
 
-def revoke_update(transition: Transition, round_number: int, member: str, fingerprint: bytes) -> None:
+def revoke_update(transition: Transition, round_id: RoundId, member: str, fingerprint: bytes) -> None:
     """Mark a certified update as revoked. The caller has checked the authority."""
     if transition.config.version > 1:
         # Also for a proposal that repeats a revocation: without history, a replay could not tell.
@@ -93,14 +93,15 @@ def revoke_update(transition: Transition, round_number: int, member: str, finger
             transition.tables, transition.state.last_revocation, transition.ledger_index, member, fingerprint
         )
         transition.state = replace(transition.state, last_revocation=link)
-    round_state = transition.find_round(round_number)
-    # After a round without a model, the same update may have been certified again in the current round.
-    _mark_revoked(transition, transition.state.round, member, fingerprint)
+    round_state = transition.find_round(round_id)
+    # The same update may have been certified again: after a round without a model, or in another task.
+    for current in transition.state.current_rounds.values():
+        _mark_revoked(transition, current, member, fingerprint)
     if round_state is None and not transition.has_history:
         return
     entry = round_state and round_state.find_update(member)
     if not round_state or not entry or entry.fingerprint != fingerprint:
-        raise RefusedError(f"{member!r} has no such certified update in round {round_number}", "not_found")
+        raise RefusedError(f"{member!r} has no such certified update in round {round_id}", "not_found")
     if entry.revoked_index is not None:
         raise DuplicateRecordError(entry.revoked_index)
     _mark_revoked(transition, round_state, member, fingerprint)
@@ -115,7 +116,7 @@ def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
     transition.check_signature(
         [member.submit_key, member.admin_key], Tag.REVOCATION, revocation, record.signature
     )
-    revoke_update(transition, revocation.round_number, revocation.member, revocation.fingerprint)
+    revoke_update(transition, revocation.round_id, revocation.member, revocation.fingerprint)
 
 
 def find_missing_members(round_state: RoundState, round_config: Config, config: Config) -> set[str]:
@@ -131,6 +132,7 @@ def is_round_complete(round_state: RoundState, round_config: Config, config: Con
 def apply_close(transition: Transition, record: CloseRecord) -> None:
     state = transition.state
     authorization.check_round_open(state.round, record.round_number)
+    authorization.check_running(transition.config)
     if record.epoch != state.epoch:
         raise InvalidInputError(f"the close votes are from epoch {record.epoch}, expected {state.epoch}")
     if record.is_complete and not is_round_complete(state.round, transition.round_config, transition.config):
@@ -138,7 +140,7 @@ def apply_close(transition: Transition, record: CloseRecord) -> None:
     if transition.verify_signatures:
         keys, value = (
             transition.config.validator_keys,
-            (record.epoch, record.round_number, record.is_complete),
+            (record.epoch, record.round_id, record.is_complete),
         )
         verify_quorum(keys, Tag.CLOSE, transition.genesis.consortium_id, value, record.votes)
     transition.put_round(replace(state.round, phase="closed", close_index=transition.ledger_index))
@@ -146,7 +148,7 @@ def apply_close(transition: Transition, record: CloseRecord) -> None:
 
 def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
     round_state = transition.state.round
-    transition.claim_unique(record.round_number, f"exclusion/{record.member}")
+    transition.claim_unique(record.round_id, f"exclusion/{record.member}")
     authorization.check_round_closed(round_state, record.round_number)
     if record.member not in (entry.member for entry in round_state.get_input_set()):
         raise RefusedError(f"{record.member!r} has no input in round {record.round_number}", "not_found")
@@ -155,7 +157,7 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
             transition.genesis,
             transition.config,
             Tag.EXCLUSION,
-            (record.round_number, record.member),
+            (record.round_id, record.member),
             record.signatures,
         )
     members = tuple(sorted((*round_state.unreadable_members, record.member)))
@@ -164,7 +166,7 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
 
 def certify_model(transition: Transition, record: ModelRecord) -> None:
     manifest, round_state = record.attested.manifest, transition.state.round
-    transition.claim_unique(manifest.round_number, "model")
+    transition.claim_unique(manifest.round_id, "model")
     authorization.check_manifest(transition.genesis, round_state, transition.round_config, manifest)
     if transition.verify_signatures:
         authorization.check_aggregator_signatures(
@@ -178,7 +180,7 @@ def certify_model(transition: Transition, record: ModelRecord) -> None:
     else:
         next_parent = round_state.parent
     summary = (compute_digest(Tag.ATTESTATION, manifest), manifest.unreadable_members)
-    transition.tables.put(build_key(Table.MANIFEST, manifest.round_number), summary)
+    transition.tables.put(build_key(Table.MANIFEST, manifest.round_id), summary)
     transition.end_round(next_parent)
 
 

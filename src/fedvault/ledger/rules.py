@@ -7,9 +7,11 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats import round_records
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
-from fedvault.formats.records import Record, get_record_kind
+from fedvault.formats.records import Record, get_record_kind, get_record_round
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
-from fedvault.ledger import decisions, evidence, governance, group_keys, repair, restarts, rounds
+from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.ledger import decisions, evidence, governance, group_keys, repair, restarts, rounds, tasks
+from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
 
@@ -34,11 +36,21 @@ RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
         round_records.AbsenceRecord: decisions.apply_absence,
         round_records.DecisionRecord: decisions.apply_decision,
         round_records.PartitionEvidenceRecord: evidence.apply_partition_evidence,
+        round_records.TickRecord: tasks.apply_tick,
         RelocationRecord: repair.apply_relocation,
         KeyGenerationRecord: group_keys.apply_key_generation,
         SecretSharesRecord: group_keys.apply_secret_shares,
     },
 }
+# The rules of these records run with the task of their round selected, which must not have finished.
+RUNNING_TASK_TYPES = (
+    round_records.UpdateRecord,
+    round_records.CloseRecord,
+    round_records.ExclusionRecord,
+    round_records.AbsenceRecord,
+    round_records.DecisionRecord,
+    round_records.ModelRecord,
+)
 
 
 def apply_record(transition: Transition, record: Record) -> None:
@@ -47,7 +59,12 @@ def apply_record(transition: Transition, record: Record) -> None:
     if (rule := RULES_BY_VERSION[version].get(type(record))) is None:
         raise InvalidInputError(f"a version {version} ledger takes no {get_record_kind(record)} record")
     attempt = dataclasses.replace(transition, tables=transition.tables.create_overlay())
+    if isinstance(record, RUNNING_TASK_TYPES):
+        attempt.select_task(get_record_round(record)[0] or DEFAULT_TASK)
+        check_unfinished(attempt.state.round)
     rule(attempt, record)
+    attempt.select_task(DEFAULT_TASK)
+    tasks.remove_finished_tasks(attempt)
     transition.state = replace(attempt.state, record_count=attempt.state.record_count + 1)
-    transition.config, transition.round_config = attempt.config, attempt.round_config
+    transition.config, transition.round_configs = attempt.config, attempt.round_configs
     transition.tables.writes.update(attempt.tables.writes)

@@ -5,6 +5,7 @@ from enum import Enum
 from typing import Self, TypeVar
 
 from fedvault.formats.encoding import decode, encode
+from fedvault.formats.round_ids import TaskRound
 
 T = TypeVar("T")
 
@@ -22,18 +23,36 @@ class Table(Enum):
     OPENING = b"o"  # round: State
     ROUND = b"r"  # round: RoundState, once ended
     BUDGET = b"s"  # budget and account: the credit that the account has used
+    TASK = b"t"  # name in lower case: FinishedTask
     UNIQUE = b"u"  # round, record kind and subject: ledger index
     EPOCH = b"v"  # epoch: validator keys
     SHARE = b"w"  # digest of generation, reader key and signer: ledger index
     REVOCATION = b"x"  # digest: RevocationEntry
 
 
-def build_key(table: Table, *parts: int | str | bytes) -> bytes:
-    """Integers are big-endian, so keys sort by them. Only the last part may have a variable length."""
+def build_key(table: Table, *parts: int | TaskRound | str | bytes) -> bytes:
+    """Integers are big-endian, so keys sort by them. Only the last part may be text or have any length.
+
+    The rounds of other tasks sort after those of `default`.
+    """
     key = table.value
     for part in parts:
-        key += part.to_bytes(8) if isinstance(part, int) else part.encode() if isinstance(part, str) else part
+        if isinstance(part, TaskRound):
+            key += b"\xff" + part.task.encode() + b"\0" + part.number.to_bytes(8)
+        else:
+            key += (
+                part.to_bytes(8)
+                if isinstance(part, int)
+                else part.encode()
+                if isinstance(part, str)
+                else part
+            )
     return key
+
+
+def build_end_key(table: Table) -> bytes:
+    """Return a key above every key of `table`."""
+    return bytes([table.value[0] + 1])
 
 
 class Tables:

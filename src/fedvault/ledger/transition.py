@@ -1,18 +1,20 @@
 """The context in which one record is applied."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, ClassVar, TypeAlias
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import GROUPS, Config, Identity
 from fedvault.formats.encoding import Tag, decode
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id, split_round_id
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.formats.state import ModelReference, RoundState, State
+from fedvault.formats.state import FinishedTask, ModelReference, RoundState, State, TaskState
+from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
 
@@ -24,7 +26,7 @@ class DuplicateRecordError(FedvaultError):
         self.ledger_index = ledger_index
 
 
-@lru_cache(maxsize=8)
+@lru_cache(maxsize=32)
 def _decode_config(data: bytes) -> Config:
     return decode(data, Config)
 
@@ -34,9 +36,18 @@ def find_config(tables: Tables, digest: bytes) -> Config | None:
     return None if data is None else _decode_config(data)
 
 
+def put_config_row(tables: Tables, config: Config) -> None:
+    tables.put(build_key(Table.CONFIG, config.digest), config.for_task(DEFAULT_TASK))
+
+
+def find_finished_task(tables: Tables, name: str) -> FinishedTask | None:
+    """Return the finished task whose name equals `name` but for letter case."""
+    return tables.get(build_key(Table.TASK, name.lower()), FinishedTask)
+
+
 @dataclass(slots=True)
 class Transition:
-    """The state and tables while a block's records are applied. `round_config` is that of `state.round`.
+    """The state and tables while a block's records are applied. Between records, it selects `default`.
 
     A rule changes it in place. If the rule raises FedvaultError, the caller discards the whole Transition.
     """
@@ -45,9 +56,13 @@ class Transition:
     height: int
     state: State
     config: Config
-    round_config: Config
+    round_configs: Mapping[str, Config]
     tables: Tables
     verify_signatures: ClassVar[bool] = True
+
+    @property
+    def round_config(self) -> Config:
+        return self.round_configs[self.state.task]
 
     @property
     def has_history(self) -> bool:
@@ -79,30 +94,62 @@ class Transition:
         self.check_signature([signer_key], tag, value, signature)
         return signer
 
-    def check_unique(self, round_number: int, subject: str) -> None:
-        """Raise DuplicateRecordError if an earlier record holds (round_number, subject)."""
-        ledger_index = self.tables.get(build_key(Table.UNIQUE, round_number, subject), int)
+    def select_task(self, name: str) -> None:
+        """Raise RefusedError unless `name` is `default` or an unfinished task."""
+        if name not in self.round_configs and (finished := find_finished_task(self.tables, name)):
+            check_unfinished(finished.state.round)
+        self.state, self.config = self.state.for_task(name), self.config.for_task(name)
+
+    def iterate_tasks(self) -> Iterator[str]:
+        """Select each task in turn, and then `default`."""
+        for name in self.state.task_names:
+            self.select_task(name)
+            yield name
+        self.select_task(DEFAULT_TASK)
+
+    def get_task(self, name: str) -> tuple[State, Config]:
+        """Return the state and config that select any task, also a finished one; raise RefusedError."""
+        state, config = self.state, self.config
+        if name not in self.round_configs and (finished := find_finished_task(self.tables, name)):
+            state, config = state.add_task(finished.state), config.add_task(finished.config)
+        return state.for_task(name), config.for_task(name)
+
+    def check_unique(self, round_id: RoundId, subject: str) -> None:
+        """Raise DuplicateRecordError if an earlier record holds (round_id, subject)."""
+        ledger_index = self.tables.get(build_key(Table.UNIQUE, round_id, subject), int)
         if ledger_index is not None:
             raise DuplicateRecordError(ledger_index)
 
-    def put_unique(self, round_number: int, subject: str) -> None:
-        self.tables.put(build_key(Table.UNIQUE, round_number, subject), self.ledger_index)
+    def put_unique(self, round_id: RoundId, subject: str) -> None:
+        self.tables.put(build_key(Table.UNIQUE, round_id, subject), self.ledger_index)
 
-    def claim_unique(self, round_number: int, subject: str) -> None:
-        """Make this record the only one for (round_number, subject); raise if there is an earlier one."""
-        self.check_unique(round_number, subject)
-        self.put_unique(round_number, subject)
+    def claim_unique(self, round_id: RoundId, subject: str) -> None:
+        """Make this record the only one for (round_id, subject); raise if there is an earlier one."""
+        self.check_unique(round_id, subject)
+        self.put_unique(round_id, subject)
 
-    def find_round(self, round_number: int) -> RoundState | None:
-        if round_number == self.state.round.number:
-            return self.state.round
-        return self.tables.get(build_key(Table.ROUND, round_number), RoundState)
+    def _find_current_round(self, round_id: RoundId) -> RoundState | None:
+        current = self.state.current_rounds.get(split_round_id(round_id)[0])
+        return current if current and current.round_id == round_id else None
+
+    def find_round(self, round_id: RoundId) -> RoundState | None:
+        """Return a round of any task, also of a finished one."""
+        return self._find_current_round(round_id) or self.tables.get(
+            build_key(Table.ROUND, round_id), RoundState
+        )
+
+    def find_round_config(self, round_id: RoundId) -> Config | None:
+        round_state = self.find_round(round_id)
+        config = round_state and find_config(self.tables, round_state.config_digest)
+        return config.for_task(split_round_id(round_id)[0]) if config else None
 
     def put_round(self, round_state: RoundState) -> None:
-        if round_state.number == self.state.round.number:
-            self.state = replace(self.state, round=round_state)
+        if self._find_current_round(round_state.round_id):
+            self.state = replace(self.state.for_task(round_state.task), round=round_state).for_task(
+                self.state.task
+            )
         else:
-            self.tables.put(build_key(Table.ROUND, round_state.number), round_state)
+            self.tables.put(build_key(Table.ROUND, round_state.round_id), round_state)
 
     def put_config(self, config: Config) -> None:
         """Replace the config. Other validator keys, or another version, end the epoch and the block."""
@@ -112,24 +159,28 @@ class Transition:
             self.tables.put(build_key(Table.EPOCH, epoch), config.validator_keys)
         self.config = config
         self.state = replace(self.state, epoch=epoch, config_digest=config.digest)
-        self.tables.put(build_key(Table.CONFIG, config.digest), config)
+        put_config_row(self.tables, config)
 
     def put_round_config(self, config: Config) -> None:
         """Replace the config of the current round, which must have no update yet."""
-        self.round_config = config
+        self.round_configs = {**self.round_configs, config.task.name: config}
         self.put_round(replace(self.state.round, config_digest=config.digest))
-        self.tables.put(build_key(Table.CONFIG, config.digest), config)
+        put_config_row(self.tables, config)
 
-    def end_round(self, next_parent: ModelReference) -> None:
-        """End the round, and the block, with this record, and open the next round on `next_parent`."""
-        ended = replace(self.state.round, phase="ended", end_index=self.ledger_index)
-        opened = RoundState(ended.number + 1, self.config.digest, next_parent, self.height)
-        self.state = replace(self.state, round=opened, decision=None, absent_aggregators=())
-        self.round_config = self.config
+    def end_round(self, next_parent: ModelReference | None) -> None:
+        """End the round with this record, and open the next on `next_parent`, unless the task is finished."""
+        config, ended = self.config, replace(self.state.round, phase="ended", end_index=self.ledger_index)
+        opened = RoundState(
+            build_round_id(ended.task, ended.number + 1), config.digest, next_parent, self.height
+        )
+        if config.task.state == "finished":
+            opened = replace(opened, phase="ended")
+        self.state = replace(self.state, **asdict(TaskState(opened)))
+        self.round_configs = {**self.round_configs, ended.task: config}
         self.put_round(ended)
-        if self.config.version > 1 and opened.number % self.config.rounds.key_rotation_rounds == 0:
+        if config.version > 1 and opened.number % config.rounds.key_rotation_rounds == 0:
             # The opened round keeps the old generations, so the aggregators have a round to replace them.
-            self.put_config(self.config.request_rotation(*GROUPS))
+            self.put_config(config.request_rotation(*GROUPS))
 
 
 class AcceptedTransition(Transition):

@@ -4,10 +4,11 @@ import asyncio
 from collections import Counter, OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, suppress
+from copy import copy
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
@@ -17,29 +18,30 @@ from fedvault.formats.config import Config, Endpoint, compute_quorum
 from fedvault.formats.encoding import encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, get_record_kind, get_record_subject
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
-from fedvault.formats.state import State
+from fedvault.formats.state import FinishedTask, State
 from fedvault.ledger import proofs
+from fedvault.ledger.heads import Head as Head
+from fedvault.ledger.heads import create_head
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.remote.head_cache import HeadCache
 from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorPool
-from fedvault.runtime.tasks import ConditionWaiters, set_stage
+from fedvault.runtime.tasks import ConditionWaiters, gather_all, set_stage
 
 T = TypeVar("T")
 
 HEDGE_SECONDS = 0.75
 QUERY_ATTEMPT_SECONDS = 15.0
-MAX_CACHED_CONFIGS = 16
+MAX_CACHED_CONFIGS = 40
 
 
-@dataclass(frozen=True, slots=True)
-class Head:
-    """A committed header, the state after it, and the configs that the state names."""
+@dataclass(slots=True)
+class SharedHead:
+    """The newest head of a LedgerClient and of its copies for other tasks. It selects `default`."""
 
-    header: Header
-    state: State
-    config: Config
-    round_config: Config
+    head: Head
+    stored_config_digest: bytes
 
 
 def _is_equivalent(submitted: Record, committed: Record) -> bool:
@@ -84,6 +86,7 @@ class LedgerClient:
 
     `head` is the newest head seen so far. It may be stale: only `read_barrier` proves that it is not.
     `cache_path` keeps the latest config between runs, because the addresses in the genesis become outdated.
+    Heads select `task`, and round numbers are those of `task`.
     """
 
     def __init__(
@@ -93,17 +96,66 @@ class LedgerClient:
         self._cache = HeadCache(cache_path, genesis.consortium_id, pool.signing_key) if cache_path else None
         self.verifier = proofs.Verifier(genesis)
         config = genesis.config
-        self.head = Head(
-            proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis), config, config
-        )
+        self.shared = SharedHead(proofs.create_genesis_head(genesis), config.digest)
+        self.task = DEFAULT_TASK
+        # The newest head that selects `task`, and the task's last state once it has left the heads.
+        self._task_head: Head | None = None
+        self._finished: FinishedTask | None = None
         self.validators = ValidatorPool(pool, organization, config, self._refresh_config)
         # The least recently used config is first.
         self._configs = OrderedDict({config.digest: config})
-        self._stored_config_digest = config.digest
         self._head_waiters = ConditionWaiters()
         if self._cache:
             with suppress(OSError, FedvaultError):
                 self._load_head(self._cache)
+
+    def for_task(self, task: str) -> Self:
+        """Return a client of `task` with the same connections. Call `open_task` before any other method."""
+        client = copy(self)
+        client.task, client._task_head, client._finished = task, None, None
+        client._find_task_head()
+        return client
+
+    def get_round_id(self, round_number: int) -> RoundId:
+        return build_round_id(self.task, round_number)
+
+    def _find_task_head(self) -> Head | None:
+        """Return the newest head with `task` selected; None if that needs a query."""
+        head, known = self.shared.head, self._task_head
+        if self.task == DEFAULT_TASK:
+            return head
+        if known is None or known.header is not head.header:
+            known = head.restore_task(self._finished) if self._finished else head.find_task(self.task)
+            self._task_head = known or self._task_head
+        return known
+
+    @property
+    def head(self) -> Head:
+        head = self._find_task_head() or self._task_head
+        if head is None:
+            raise AssertionError(f"open_task has not been called for the task {self.task!r}")
+        return head
+
+    async def _resolve_task(self) -> Head:
+        """Return the newest head with `task` selected; raise RefusedError if it has no such task."""
+        while (head := self._find_task_head()) is None:
+            query, newest = requests.FinishedTasksQuery(self.task, 1), self.shared.head
+            page: list[FinishedTask] = await self.run_query(query, list[FinishedTask], newest)
+            if page and page[0].config.task.name == self.task:
+                self._finished = page[0]
+            elif newest is self.shared.head:
+                names = ", ".join(newest.config.task_names)
+                raise RefusedError(
+                    f"no task is named {self.task!r}; the current ones are {names}", "not_found"
+                )
+        return head
+
+    async def open_task(self) -> None:
+        """Return once `head` selects the task. Only a finished or unknown one needs a quorum."""
+        if not (self._task_head or self._find_task_head()):
+            await self.for_task(DEFAULT_TASK).wait_for_head(self.shared.head.header.height)
+            if not self._find_task_head():
+                await self.read_barrier()
 
     def _load_head(self, cache: HeadCache) -> None:
         cached = cache.read_head()
@@ -111,10 +163,9 @@ class LedgerClient:
             for proof in cached.proof.anchor.epochs:
                 self.verifier.adopt_epoch(proof)
         self._verify_head(cached.proof)
-        _require([config.digest for config in cached.configs] == _list_config_digests(cached.proof.state))
         self._set_head(cached.proof, cached.configs)
         if is_authentic:
-            self._stored_config_digest = self.head.config.digest
+            self.shared.stored_config_digest = self.shared.head.config.digest
 
     def _verify_head(self, proof: requests.HeadProof) -> Header:
         header = self.verifier.verify_anchor(proof.anchor)
@@ -122,8 +173,10 @@ class LedgerClient:
         return header
 
     def _set_head(self, proof: requests.HeadProof, configs: list[Config]) -> None:
-        self.head = Head(proof.anchor.commit.header, proof.state, *map(self._remember_config, configs))
-        self.validators.set_config(self.head.config)
+        self.shared.head = create_head(
+            proof.anchor.commit.header, proof.state, map(self._remember_config, configs)
+        )
+        self.validators.set_config(self.shared.head.config)
         self._head_waiters.notify()
 
     def _remember_config(self, config: Config) -> Config:
@@ -133,18 +186,20 @@ class LedgerClient:
             self._configs.popitem(last=False)
         return config
 
-    async def _adopt_head(self, proof: requests.HeadProof) -> Head:
+    async def _adopt_head(self, proof: requests.HeadProof) -> None:
         self._verify_head(proof)
         proof = requests.HeadProof(
             Anchor(tuple(self.verifier.epoch_proofs), proof.anchor.commit), proof.state
         )
-        configs = [await self.get_config(digest) for digest in _list_config_digests(proof.state)]
-        if proof.anchor.commit.header.height > self.head.header.height:
-            if self._cache and proof.state.config_digest != self._stored_config_digest:
-                self._stored_config_digest = proof.state.config_digest
+        shared, digests = self.shared, proof.state.list_config_digests()
+        if missing := set(digests) - self._configs.keys():
+            await gather_all(map(self.get_config, missing))
+        configs = [await self.get_config(digest) for digest in digests]
+        if proof.anchor.commit.header.height > shared.head.header.height:
+            if self._cache and proof.state.config_digest != shared.stored_config_digest:
+                shared.stored_config_digest = proof.state.config_digest
                 self._cache.store_head(proof, configs)
             self._set_head(proof, configs)
-        return self.head
 
     async def _refresh_config(self, address: str) -> None:
         """Adopt the head of whichever server has `address`. Every known validator key may be outdated."""
@@ -158,11 +213,11 @@ class LedgerClient:
                 lambda: call(requests.GetHead(self.verifier.epoch), requests.HeadProof),
                 self._verify_head,
             )
-            if proof.anchor.commit.header.height <= self.head.header.height:
+            if proof.anchor.commit.header.height <= self.shared.head.header.height:
                 return
-            for digest in set(_list_config_digests(proof.state)) - self._configs.keys():
+            for digest in set(proof.state.list_config_digests()) - self._configs.keys():
                 config = await call(requests.GetConfig(digest), Config)
-                _require(config.digest == digest)
+                _verify_config(digest, config)
                 self._remember_config(config)
             await self._adopt_head(proof)
 
@@ -189,7 +244,7 @@ class LedgerClient:
 
     async def get_config(self, digest: bytes) -> Config:
         config = self._configs.get(digest) or await self._fetch(
-            lambda _: requests.GetConfig(digest), Config, lambda config: _require(config.digest == digest)
+            lambda _: requests.GetConfig(digest), Config, partial(_verify_config, digest)
         )
         return self._remember_config(config)
 
@@ -201,9 +256,13 @@ class LedgerClient:
         decided_round: int | None = None,
     ) -> Head:
         """Fetch a head that satisfies a GetHead with these fields from any validator."""
+        if self.task != DEFAULT_TASK:
+            min_height = max(min_height, self.head.state.round.open_height)
 
         def create_request(wait_ms: int) -> requests.GetHead:
-            return requests.GetHead(self.verifier.epoch, min_height, min_round, wait_ms, decided_round)
+            return requests.GetHead(
+                self.verifier.epoch, min_height, min_round, wait_ms, decided_round, self.task
+            )
 
         def verify(proof: requests.HeadProof) -> None:
             _require(create_request(0).is_satisfied(self._verify_head(proof).height, proof.state))
@@ -212,16 +271,18 @@ class LedgerClient:
             proof = await self._fetch(create_request, requests.HeadProof, verify, hedge_seconds)
             # A concurrent request can advance the epoch, which outdates this proof.
             with suppress(IntegrityError):
-                return await self._adopt_head(proof)
+                await self._adopt_head(proof)
+                return await self._resolve_task()
 
     async def wait_for_known_height(self, min_height: int, timeout: float) -> None:
         """Wait for another task to fetch such a head. A peer may choose `min_height`: nothing is sent."""
-        await self._head_waiters.wait_until(lambda: self.head.header.height >= min_height, timeout)
+        await self._head_waiters.wait_until(lambda: self.shared.head.header.height >= min_height, timeout)
 
     async def read_barrier(self) -> Head:
         """Return a head that includes everything committed before this call. Needs a quorum."""
+        shared = self.shared
         while True:
-            config = self.head.config
+            config = shared.head.config
             quorum = compute_quorum(len(config.validators))
             replies: list[requests.HeadProof] = []
             set_stage(f"waiting for a quorum of {quorum} of {len(config.validators)} validators", "no_quorum")
@@ -238,20 +299,20 @@ class LedgerClient:
                             if self.verifier.epoch > epoch:
                                 # `reply` had one page of epoch proofs, and the others have the same page.
                                 break
-                    if len(replies) == quorum or _get_endpoints(self.head.config) != _get_endpoints(config):
+                    if len(replies) == quorum or _get_endpoints(shared.head.config) != _get_endpoints(config):
                         break
             for reply in sorted(replies, key=lambda reply: -reply.anchor.commit.header.height):
                 with suppress(IntegrityError):
                     await self._adopt_head(reply)
                     break
-            is_current = self.head.state.epoch == request.epoch == self.verifier.epoch
+            is_current = shared.head.state.epoch == request.epoch == self.verifier.epoch
             if (
                 is_current
                 and len(replies) == quorum
-                and self.head.config.validator_keys == config.validator_keys
+                and shared.head.config.validator_keys == config.validator_keys
             ):
                 set_stage("reading the ledger")
-                return self.head
+                return await self._resolve_task()
 
     async def run_query(self, query: requests.Query, answer_type: Any, head: Head) -> Any:
         """Return the answer on which f + 1 validators agree, about the records up to `head`."""
@@ -301,15 +362,16 @@ class LedgerClient:
 
         A validator's `holders` have no proof, so they replace only the certified holders that are not active.
         """
+        round_id = self.get_round_id(round_number)
         expected = (ModelRecord, None) if member == MODEL_MEMBER else (UpdateRecord, member)
 
         def verify(located: requests.LocatedRecord) -> None:
             self.verifier.verify_record(located.proof)
             record = located.proof.record
-            _require((type(record), *get_record_subject(record)) == (expected[0], round_number, expected[1]))
+            _require((type(record), *get_record_subject(record)) == (expected[0], round_id, expected[1]))
 
         located: requests.LocatedRecord = await self._fetch(
-            lambda wait_ms: requests.FindRecord(round_number, member, self.verifier.epoch, wait_ms),
+            lambda wait_ms: requests.FindRecord(round_id, member, self.verifier.epoch, wait_ms),
             requests.LocatedRecord,
             verify,
         )
@@ -334,7 +396,7 @@ class LedgerClient:
     async def get_opening_state(self, round_number: int, header: Header) -> State:
         """Return the state after `header`, the verified header of the block that opened the round."""
         state: State = await self._fetch(
-            lambda _: requests.GetOpeningState(round_number),
+            lambda _: requests.GetOpeningState(self.get_round_id(round_number)),
             State,
             lambda state: proofs.verify_state(header, state),
         )
@@ -365,8 +427,8 @@ class LedgerClient:
                 first_height += 1
 
 
-def _list_config_digests(state: State) -> list[bytes]:
-    return [state.config_digest, state.round.config_digest]
+def _verify_config(digest: bytes, config: Config) -> None:
+    _require(config.task.name == DEFAULT_TASK and config.digest == digest)
 
 
 def _require(condition: bool) -> None:

@@ -43,7 +43,7 @@ def test_bundle_shows_the_retractions_within_and_after_its_rounds(
         lambda proof: replace(proof, revocations=proof.revocations[1:]),
         lambda proof: replace(proof, revocations=proof.revocations[:-1]),
         lambda proof: replace(proof, revocations=()),
-        lambda proof: replace(proof, state=replace(proof.state, rollbacks=())),
+        lambda proof: replace(proof, state=replace(proof.state, all_rollbacks=())),
     ],
     ids=["proof", "newest-revocation", "oldest-revocation", "revocations", "rollback"],
 )

@@ -32,6 +32,6 @@ def test_validator_replaces_only_holders_that_are_not_active(drained_count):
 
     pool = SimpleNamespace(call=call, get_round_trip=lambda _: 0.0)
     client = LedgerClient(scenario.consortium.genesis, pool, MEMBER)
-    client.head = scenario.ledger.head
+    client.shared.head = scenario.ledger.head
     located = asyncio.run(client.find_record(1, MEMBER))
     assert located.holders == hint[:drained_count] + holders[drained_count:]

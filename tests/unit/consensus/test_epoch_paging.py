@@ -93,7 +93,7 @@ def test_export_holds_the_epochs_that_one_member_can_start_in_2_million_rounds()
     consortium = Consortium(40)
     ledger = consortium.create_ledger()
     consortium.commit(ledger, create_key_rotation(consortium, ledger.head, "member-00", "validator"))
-    epoch_count = KEY_ROTATIONS.capacity + 2_000_000 // KEY_ROTATIONS.refill_rounds * KEY_ROTATIONS.refill
+    epoch_count = KEY_ROTATIONS.capacity + 2_000_000 // KEY_ROTATIONS.refill_periods * KEY_ROTATIONS.refill
     assert epoch_count * len(encode(ledger.verifier.epoch_proofs[0])) < MAX_PROOF_BYTES
 
 

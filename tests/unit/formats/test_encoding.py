@@ -38,6 +38,13 @@ def test_tags_are_versioned_distinct_and_prefix_free():
     assert not any(left.value.startswith(right.value) for left, right in permutations(Tag, 2))
 
 
+def test_no_map_needs_the_long_header():
+    """msgspec chooses a map's header before it leaves out the defaults."""
+    documents = [item for item in ENCODED_TYPES if issubclass(item, Document)]
+    sizes = {item: len(item.__struct_fields__) + bool(item.__struct_config__.tag) for item in documents}
+    assert [item for item, size in sizes.items() if size > 15] == []
+
+
 def test_known_encodings():
     assert encode(BlobHeader(300, "a", 70_000, Code(10, 4))).hex() == "94cd012ca161ce00011170930a04ce00040000"
     record = RestartRecord("a", bytes(32), bytes(64))
@@ -100,7 +107,7 @@ def generate_value(info, generator):
         case inspect.BytesType():
             return generator.randbytes(info.min_length or 3)
         case inspect.StrType():
-            return generator.choice(["a", "é"]) * (info.min_length or 1)
+            return generator.choice(["a", "b" if info.pattern else "é"]) * (info.min_length or 1)
         case inspect.BoolType():
             return generator.random() < 0.5
         case inspect.VarTupleType() | inspect.ListType():

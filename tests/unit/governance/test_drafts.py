@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Code
+from fedvault.formats.config import Task, TaskParticipant
+from fedvault.formats.definitions import TaskDefinition
 from fedvault.governance.descriptions import describe_change
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
@@ -127,6 +129,8 @@ def test_invalid_parameter_is_named(assignments):
 def test_every_kind_of_change_shows_its_keys_and_fingerprints():
     member, value = create_member(7), bytes(range(32))
     endpoint = replace(member.validator, public_key=value)
+    genesis = create_genesis(4)
+    config, definition = genesis.config, TaskDefinition.from_spec(genesis.spec, value)
     changes = [
         formats.AddMember(replace(member, validator=endpoint)),
         formats.AddAuditor(replace(create_auditor("other"), decryption_key=value)),
@@ -138,6 +142,7 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.EditOrganization("north", (formats.RegisterValidator(endpoint),)),
         formats.RevokeUpdate(1, "north", value),
         formats.RollBack(1, value),
+        formats.CreateTask(replace(config.selected_task, task=Task("b", definition=definition))),
     ]
     assert all(value.hex() in "".join(describe_change(change)) for change in changes)
     others = {
@@ -167,6 +172,15 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.SetLinkRate("north", 200): ["set the link_mbit of north to 200"],
         formats.SetWeight("north", 2): ["set the weight of north to 2"],
         formats.SetParameters(close_early=False): ["set close_early = False"],
+        formats.SetTaskParameters("b", formats.SetParameters(rule="mean")): [
+            "set rule = mean in the task 'b'"
+        ],
+        formats.SetTaskState("b", "paused"): ["pause the task b"],
+        formats.SetParticipants("b", (TaskParticipant("north", 2),), ("south",)): [
+            "change the participants, which read the models in the task 'b'",
+            "add the participant north with weight 2",
+            "remove south",
+        ],
         formats.RotateGroupKey("models"): ["rotate the models key"],
         formats.SetAggregators(("north",)): [
             "change the aggregators, which read updates in plaintext",

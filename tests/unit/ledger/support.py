@@ -14,7 +14,7 @@ def get_outcome(ledger, record):
     head = ledger.head
     tables = Tables(ledger.store.read_value)
     transition = Transition(
-        ledger.genesis, head.header.height + 1, head.state, head.config, head.round_config, tables
+        ledger.genesis, head.header.height + 1, head.state, head.config, head.round_configs, tables
     )
     try:
         apply_record(transition, record)

@@ -181,7 +181,7 @@ def test_decision_and_absences_end_with_their_round(decided, is_rollback):
     )
     decided.commit(decided.consortium.create_close(decided.ledger.head))
     assert decided.get_outcome(late_absence) == "round_closed"
-    assert decided.get_outcome(replace(late_absence, round_number=2)) == "integrity"
+    assert decided.get_outcome(replace(late_absence, round_id=2)) == "integrity"
 
 
 def test_absence_needs_a_quorum_of_votes_for_that_aggregator(closed):
@@ -241,7 +241,7 @@ def test_two_aggregators_cannot_frame_a_correct_one(decided):
 def test_attestation_of_another_claim_is_no_evidence(decided):
     claim = decided.create_claim()
     for changes in (
-        {"header": replace(claim.header, round_number=0)},
+        {"header": replace(claim.header, round_id=0)},
         {"header": replace(claim.header, code=Code(1, 1))},
         {"key_generation": 1},
         {"decision": bytes(32)},
@@ -262,6 +262,6 @@ def test_replaced_key_gives_no_partition_evidence(decided):
 def test_round_without_a_decision_has_no_partition_evidence(decided):
     """Colluding aggregators could otherwise add a record for every future round at once."""
     claim = decided.create_claim()
-    claim = replace(claim, header=replace(claim.header, round_number=2))
+    claim = replace(claim, header=replace(claim.header, round_id=2))
     record = decided.create_evidence(claim, replace(claim, rows_hash=bytes(32)))
     assert decided.get_outcome(record) == "round_not_open"

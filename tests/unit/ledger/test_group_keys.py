@@ -145,7 +145,7 @@ def test_rotations_of_a_decryption_key_are_limited_and_do_not_grow_the_config(sc
     assert len(sizes) == 1
     scenario.run_round()
     for key_name in ("decryption", "aggregator-decryption", "aggregator", "validator"):
-        scenario.assert_refused(scenario.create_key_rotation("member-06", key_name), match="in round 144")
+        scenario.assert_refused(scenario.create_key_rotation("member-06", key_name), match="in period 144")
 
 
 def test_new_aggregator_rotates_the_updates_key_and_new_auditor_does_not(scenario):

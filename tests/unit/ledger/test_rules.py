@@ -36,8 +36,8 @@ def create_exclusion(consortium, ledger, member, signers=None):
         ({"parent": bytes(32)}, {}, "replay"),
         ({"spec_digest": bytes(32)}, {}, "invalid_input"),
         ({"key_generation": 1}, {}, "invalid_input"),
-        ({}, {"round_number": 0}, "round_closed"),
-        ({}, {"round_number": 2}, "round_not_open"),
+        ({}, {"round_id": 0}, "round_closed"),
+        ({}, {"round_id": 2}, "round_not_open"),
         ({}, {"code": Code(1, 1)}, "invalid_input"),
         ({}, {"size": PayloadShape(128, 2**28, 4)}, "invalid_input"),
         ({}, {"size": 192}, "invalid_input"),
@@ -135,7 +135,7 @@ def test_revocation_also_covers_the_same_update_resubmitted_in_the_open_round(
     fingerprint = update.signed.statement.fingerprint
     head = consortium.commit(ledger, consortium.create_update(ledger.head, MEMBER, fingerprint=fingerprint))
     tables = Tables(ledger.store.read_value) if has_history else PartialTables({}.get)
-    transition = Transition(ledger.genesis, 9, head.state, head.config, head.config, tables)
+    transition = Transition(ledger.genesis, 9, head.state, head.config, head.round_configs, tables)
     apply_record(transition, consortium.create_revocation(head, update))
     assert transition.state.round.get_input_set() == []
 
@@ -178,7 +178,7 @@ def test_close_needs_a_quorum_for_this_epoch_round_and_condition(consortium, led
             replace(close, epoch=1, votes=consortium.sign_quorum(keys, Tag.CLOSE, (1, 1, False))),
             "invalid_input",
         ),
-        (replace(close, round_number=2), "round_not_open"),
+        (replace(close, round_id=2), "round_not_open"),
     ]
     assert [get_outcome(ledger, record) for record, _ in cases] == [expected for _, expected in cases]
     commit_updates(consortium, ledger, MEMBERS)

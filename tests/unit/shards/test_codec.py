@@ -159,7 +159,7 @@ def test_unused_inconsistent_parity_passes_only_in_a_model(size):
         update.decode(range(6))
 
 
-@pytest.mark.parametrize("change", [{"member": "member-04"}, {"round_number": 8}])
+@pytest.mark.parametrize("change", [{"member": "member-04"}, {"round_id": 8}])
 @large_sizes
 def test_ciphertext_is_bound_to_its_header(size, change):
     blob = encode_blob(size)

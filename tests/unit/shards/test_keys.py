@@ -22,7 +22,7 @@ from fedvault.shards.keys import (
 CONSORTIUM_ID, SECRET, OTHER, FINGERPRINT = (bytes([value]) * 32 for value in range(1, 5))
 HEADER = BlobHeader(7, "member-03", 1000, Code(10, 4))
 OTHER_HEADERS = [
-    replace(HEADER, round_number=8),
+    replace(HEADER, round_id=8),
     replace(HEADER, member="member-04"),
     replace(HEADER, size=1001),
     replace(HEADER, size=PayloadShape(200, 200, 4)),

@@ -59,7 +59,7 @@ def test_member_does_not_repair_only_its_own_shard():
     ("changes", "expected"),
     [
         ({}, [4, 6, 8]),
-        ({"round_number": 6}, [2, 4, 6, 8]),
+        ({"round_id": 6}, [2, 4, 6, 8]),
         ({"member": "member-01"}, [2, 4, 6, 8]),
         ({"member": MODEL_MEMBER}, [2, 4, 6, 8]),
     ],
@@ -112,6 +112,6 @@ def test_upgrade_finds_the_former_readers_of_version_1():
     tables.put(build_key(Table.CONFIG, state.round.config_digest), consortium.genesis.config)
     tables.put(build_key(Table.ROUND, 6), state.round)
     state = replace(state, round=RoundState(7, config.digest, ModelReference(6, bytes(32)), 0))
-    transition = Transition(consortium.genesis, 1, state, config, config, tables)
+    transition = Transition(consortium.genesis, 1, state, config, {"default": config}, tables)
     apply_record(transition, derive_upgrade_record(transition.tables, state.round))
     assert transition.config.last_read_rounds == {"member-00": 7, "member-04": 7}

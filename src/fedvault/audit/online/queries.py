@@ -14,7 +14,7 @@ from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import Block
 from fedvault.formats.config import Endpoint, Member
-from fedvault.formats.records import get_record_kind, get_record_subject
+from fedvault.formats.records import get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import Manifest
@@ -76,7 +76,7 @@ def _list_block_signatures(
     consortium_id: bytes, block: Block, name: str, versions: list[Member]
 ) -> Iterator[SignatureReport]:
     for ledger_index, record in enumerate(block.records, block.header.first_index):
-        round_number, member = get_record_subject(record)
+        round_number, member = get_record_round(record)[1], get_record_subject(record)[1]
         if member != name or round_number is None:
             continue
         for tag, value, signature, fingerprint in list_submit_signatures(record):

@@ -50,6 +50,7 @@ def run_operation(
 
 
 def _format_status(status: "ProposalStatus") -> Iterator[str]:
+    from fedvault.formats.round_ids import describe_task
     from fedvault.governance.descriptions import describe_change
 
     proposal = status.proposal
@@ -60,12 +61,12 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         yield from (f"      {line}" for line in details)
     if status.state == "open":
         yield f"Approved by {len(status.approvers)} of {status.threshold}: {', '.join(status.approvers)}"
-        if trainers := status.approvals.trainers:
+        for task, trainers in status.approvals.participants.items():
             yield (
-                f"It widens access to updates. Approved by {len(trainers.approvers)} of {trainers.threshold} "
-                f"trainers: {', '.join(trainers.approvers)}"
+                f"It widens access to updates{describe_task(task)}. Approved by {len(trainers.approvers)} "
+                f"of {trainers.threshold} trainers: {', '.join(trainers.approvers)}"
             )
-        yield f"Until round {proposal.expiry_round} opens: fedvault governance approve {status.number}"
+        yield f"Until period {proposal.expiry_round} begins: fedvault governance approve {status.number}"
     elif status.state == "executed":
         yield f"Executed at ledger index {status.executed_index}."
     else:

@@ -88,7 +88,10 @@ def apply_upgrade(transition: Transition, record: UpgradeRecord) -> None:
         earlier_codes=tuple(code for code in codes if code != config.storage.code),
     )
     transition.state = replace(
-        transition.state, pending_keys=(), last_revocation=record.last_revocation, rollbacks=record.rollbacks
+        transition.state,
+        pending_keys=(),
+        last_revocation=record.last_revocation,
+        all_rollbacks=record.rollbacks,
     )
     transition.put_config(config.request_rotation(*GROUPS))
     if parent:

@@ -10,9 +10,10 @@ from contextlib import suppress
 from enum import Enum, auto
 
 from fedvault.formats.config import Config
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repair import compute_next_generation
-from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.node_probes import find_confirming_holders
 from fedvault.runtime.tasks import wait_uninterrupted
 from fedvault.services.storage.challenges import verify_copy
@@ -124,7 +125,7 @@ class Collector:
             if consortium_id != node.consortium_id:
                 logger.warning("keeping %s, which belongs to another consortium", key.file_name)
                 return None, Verdict.KEEP
-        head = Head(replica.header, replica.state, replica.config, replica.round_config)
+        head = replica.for_task(DEFAULT_TASK)
         entry = await node.fetch_entry(ledger, head, key)
         return entry, decide_collection(key, node.node_id, entry, head.config, head.state.round.number)
 

@@ -9,6 +9,7 @@ from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import ReadModelSlice
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import Head
@@ -97,7 +98,7 @@ class Relay:
     def observe_ledger(self) -> None:
         """Call after each batch of blocks, once the node is ready."""
         node, replica = self._node, self._node.replica
-        head = Head(replica.header, replica.state, replica.config, replica.round_config)
+        head = replica.for_task(DEFAULT_TASK)
         config, number, storage = head.config, head.state.round.number, head.round_config.storage
         may_close = len(head.state.round.updates) >= head.round_config.rounds.min_updates
         if number == (self._decided_round if head.state.decision else self._prepared_round) or not (

@@ -1,7 +1,7 @@
 """The part of the ledger that one storage node keeps: the current state and its own assignments."""
 
 import sqlite3
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
@@ -9,9 +9,11 @@ from fedvault.formats.blocks import Header
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.state import BlobEntry, State
+from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.state import BlobEntry, FinishedTask, State
 from fedvault.ledger import proofs
 from fedvault.ledger.executor import apply_block
+from fedvault.ledger.heads import ChainHead, create_head
 from fedvault.ledger.tables import PartialTables, Table
 from fedvault.remote.ledger_client import Head
 from fedvault.services.storage.assignments import (
@@ -36,11 +38,16 @@ def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> in
     return entry.blob.header.code.parity_shards - states.count("lost") - is_damaged
 
 
-class LedgerReplica:
+class LedgerReplica(ChainHead):
     """Applies committed blocks with the ledger's own rules, and records their effect on this node.
 
     A node's name outlasts its keys. `node_id` is None until the ledger has a node with `node_name`.
     """
+
+    header: Header
+    state: State
+    config: Config
+    round_configs: Mapping[str, Config]
 
     def __init__(
         self,
@@ -51,25 +58,34 @@ class LedgerReplica:
     ) -> None:
         self.genesis, self.database = genesis, database
         self._node_name, self._get_file_size = node_name, get_file_size
-        self.header, self.state = proofs.create_genesis_header(genesis), proofs.create_genesis_state(genesis)
-        self.config = self.round_config = genesis.config
+        self._set_head(proofs.create_genesis_head(genesis))
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)
         self.node_id = self._find_node_id(self.config)
 
+    def _set_head(self, head: Head) -> None:
+        self.header, self.state = head.header, head.state
+        self.config, self.round_configs = head.config, head.round_configs
+
     def _restore_checkpoint(self, checkpoint: bytes) -> None:
         try:
-            owner, self.header, self.state = decode(checkpoint, tuple[tuple[bytes, str], Header, State])
-            if (configs := self.database.get_property("configs")) is not None:
-                self.config, self.round_config = decode(configs, tuple[Config, Config])
-            proofs.verify_state(self.header, self.state)
+            owner, header, state = decode(checkpoint, tuple[tuple[bytes, str], Header, State])
+            proofs.verify_state(header, state)
+            configs = self.database.get_property("configs")
+            if is_own := owner == (self.genesis.consortium_id, self._node_name):
+                self._set_head(
+                    create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
+                )
         except FedvaultError as error:
             raise sqlite3.DatabaseError(f"the checkpoint is corrupt: {error}") from error
-        if owner != (self.genesis.consortium_id, self._node_name):
+        if not is_own:
             raise ForeignDatabaseError(f"{owner[1]} of consortium {owner[0].hex()[:16]}")
-        digests = self.state.config_digest, self.state.round.config_digest
-        if (self.config.digest, self.round_config.digest) != digests:
-            raise sqlite3.DatabaseError("the stored configs do not match the checkpoint")
+
+    def find_any_task(self, name: str) -> Head | None:
+        """Like `find_task`, but also for a finished task."""
+        if (head := self.find_task(name)) or not (row := self.database.get_property(f"task/{name}")):
+            return head
+        return self.restore_task(decode(row, FinishedTask))
 
     def _find_node_id(self, config: Config) -> int | None:
         nodes = config.nodes.values()
@@ -79,16 +95,19 @@ class LedgerReplica:
         """Apply, atomically, committed blocks that start just above `header`."""
         if blocks[0].header.parent != self.header.compute_digest():
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
-        head, node_id = Head(self.header, self.state, self.config, self.round_config), self.node_id
+        head, node_id = self.for_task(DEFAULT_TASK), self.node_id
         with self.database.open_transaction():
             for block in blocks:
                 transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
-                head = Head(block.header, transition.state, transition.config, transition.round_config)
+                head = Head(block.header, transition.state, transition.config, transition.round_configs)
                 if node_id is None:
                     node_id = self._find_node_id(head.config)
                 for key, value in transition.tables.writes.items():
                     if key.startswith(Table.BLOB.value):
                         self._record_entry(head.config, node_id, decode(value, BlobEntry))
+                    elif key.startswith(Table.TASK.value):
+                        finished = decode(value, FinishedTask)
+                        self.database.put_property(f"task/{finished.config.task.name}", finished)
             try:
                 proofs.verify_state(head.header, head.state)
             except IntegrityError as error:
@@ -97,10 +116,10 @@ class LedgerReplica:
                 ) from error
             owner = (self.genesis.consortium_id, self._node_name)
             self.database.put_property("checkpoint", (owner, head.header, head.state))
-            if head.config is not self.config or head.round_config is not self.round_config:
-                self.database.put_property("configs", (head.config, head.round_config))
-        self.header, self.state, self.node_id = head.header, head.state, node_id
-        self.config, self.round_config = head.config, head.round_config
+            if head.state.list_config_digests() != self.state.list_config_digests():
+                self.database.put_property("configs", head.list_configs())
+        self._set_head(head)
+        self.node_id = node_id
 
     def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:
         database, header = self.database, entry.blob.header

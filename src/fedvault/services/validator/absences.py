@@ -27,20 +27,21 @@ class AbsenceVoter:
 
     async def answer_report(self, sender: bytes, report: ReportAbsence) -> AbsenceVote | None:
         head, name, now = self._ledger.head, report.member, time.monotonic()
-        config, round_state = head.config, head.state.round
+        config, round_state = head.config, head.state.current_rounds.get(report.task)
         if (peer := config.identities.get(sender)) is None or peer.role != "aggregator":
             raise RefusedError("only an aggregator may report an absence")
         if (
-            (round_state.number, round_state.phase) != (report.round_number, "closed")
-            or name not in config.active_aggregators
+            round_state is None
+            or (round_state.round_id, round_state.phase) != (report.round_id, "closed")
+            or name not in config.all_aggregators
             or self._key.public_key not in config.validator_keys
         ):
             return None
         if name not in self._probes or now > self._probes[name][0] + PROBE_TIMEOUT_SECONDS:
-            probe = is_aggregator_ready(self._pool, config.active_aggregators[name])
+            probe = is_aggregator_ready(self._pool, config.all_aggregators[name])
             self._probes[name] = now, asyncio.create_task(probe)
         if await asyncio.shield(self._probes[name][1]):
             return None
-        value = (head.state.epoch, report.round_number, name)
+        value = (head.state.epoch, report.round_id, name)
         signature = self._key.sign(Tag.ABSENCE, self._ledger.genesis.consortium_id, value)
         return AbsenceVote(config.validator_keys.index(self._key.public_key), signature)

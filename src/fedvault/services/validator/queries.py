@@ -10,12 +10,12 @@ from fedvault.errors import UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
-from fedvault.formats.state import BlobEntry, EvidenceEntry, FingerprintEntry, RoundState, State
+from fedvault.formats.state import BlobEntry, EvidenceEntry, FingerprintEntry, FinishedTask, RoundState, State
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.retractions import iterate_revocations
-from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.ledger.transition import find_config
 from fedvault.runtime.tasks import ConditionWaiters
 
@@ -62,8 +62,8 @@ class LedgerQueries:
             case requests.GetBlocks(first_height, epoch, wait_ms, last_height, max_bytes):
                 await self.wait_until(lambda: ledger.head.header.height >= first_height, wait_ms)
                 return prover.create_batch(ledger, first_height, epoch, max_bytes, last_height, Raw)
-            case requests.GetOpeningState(round_number):
-                return ledger.tables.get(build_key(Table.OPENING, round_number), State)
+            case requests.GetOpeningState(round_id):
+                return ledger.tables.get(build_key(Table.OPENING, round_id), State)
             case requests.GetAncestorProof(height, epoch):
                 return prover.create_ancestor_proof(ledger, height, epoch)
             case requests.GetRevocations(link, first_index):
@@ -81,7 +81,9 @@ class LedgerQueries:
         ledger, round_number = self.ledger, request.round_number
 
         def is_decided() -> bool:
-            current = ledger.head.state.round
+            current = ledger.head.state.current_rounds.get(request.task)
+            if current is None or current.phase == "ended":
+                return True
             # Every trainer polls for the model, so that case must not scan the updates.
             return current.number > round_number or (
                 current.number == round_number
@@ -90,10 +92,10 @@ class LedgerQueries:
             )
 
         await self.wait_until(is_decided, request.wait_ms)
-        entry = ledger.tables.get(build_key(Table.BLOB, round_number, request.member), BlobEntry)
+        entry = ledger.tables.get(build_key(Table.BLOB, request.round_id, request.member), BlobEntry)
         ledger_index = entry.ledger_index if entry else None
         if entry is None and request.member == MODEL_MEMBER:
-            ended = ledger.tables.get(build_key(Table.ROUND, round_number), RoundState)
+            ended = ledger.tables.get(build_key(Table.ROUND, request.round_id), RoundState)
             ledger_index = ended.end_index if ended else None
         if ledger_index is None:
             return None
@@ -115,8 +117,8 @@ class LedgerQueries:
     def _run_query(self, query: requests.Query, record_count: int) -> object:
         tables = self.ledger.tables
         match query:
-            case requests.RoundQuery(round_number):
-                ended = tables.get(build_key(Table.ROUND, round_number), RoundState)
+            case requests.RoundQuery(round_id):
+                ended = tables.get(build_key(Table.ROUND, round_id), RoundState)
                 if ended is None or (ended.end_index or 0) >= record_count:
                     return None
                 updates = tuple(
@@ -124,14 +126,21 @@ class LedgerQueries:
                     for entry in ended.updates
                 )
                 return replace(ended, updates=updates)
-            case requests.BlobQuery(round_number, member):
-                entry = tables.get(build_key(Table.BLOB, round_number, member), BlobEntry)
+            case requests.BlobQuery(round_id, member):
+                entry = tables.get(build_key(Table.BLOB, round_id, member), BlobEntry)
                 return entry if entry and entry.ledger_index < record_count else None
             case requests.FingerprintQuery(member, fingerprint):
                 return tables.get(build_key(Table.FINGERPRINT, fingerprint, member), FingerprintEntry)
             case requests.ProposalQuery(digest):
                 index = tables.get(build_key(Table.UNIQUE, 0, f"executed/{digest.hex()}"), int)
                 return index if index is not None and index < record_count else None
+            case requests.FinishedTasksQuery(first_name, limit):
+                start, end = build_key(Table.TASK, first_name.lower()), build_end_key(Table.TASK)
+                tasks = (
+                    decode(value, FinishedTask)
+                    for _, value in self.ledger.store.scan_values(start, end, limit)
+                )
+                return [task for task in tasks if task.ledger_index < record_count]
             case requests.GroupKeyQuery():
                 return self._read_group_keys(query)
             case requests.EvidenceQuery(first_index):

@@ -195,7 +195,7 @@ class Validator:
                 self._driver.add_event(MessageReceived(sender, message))
             return None
         if isinstance(request, requests.GetStatus):
-            return self._get_status()
+            return self._get_status(request.task)
         # Blocks verify themselves, and may be what the others need to learn this validator's new key.
         if not self._replica.is_ready and not (
             isinstance(request, requests.GetBlocks) and sender in self._replica.validators.indexes
@@ -203,9 +203,9 @@ class Validator:
             raise UnavailableError(f"the validator of {self._options.home.name!r} is recovering")
         return self._answer_request(sender, request)
 
-    def _get_status(self) -> requests.Status:
-        replica, head, now = self._replica, self._ledger.head, time.time()
-        deadline_ms = replica.deadline_ms
+    def _get_status(self, task: str) -> requests.Status:
+        replica, head, now = self._replica, self._ledger.head.for_task(task), time.time()
+        deadline_ms = replica.get_deadline_ms(task)
         return requests.Status(
             "ready" if replica.is_ready else "recovering",
             head.header.height,
