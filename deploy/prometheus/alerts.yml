@@ -1,3 +1,4 @@
+# Generated from fedvault.monitor.conditions; `fedvault monitor` serves it as /alerts.yml.
 groups:
   - name: fedvault
     rules:
@@ -5,80 +6,159 @@ groups:
         expr: up{job="fedvault"} == 0
         for: 2m
         labels: {severity: critical}
-        annotations:
-          summary: "fedvault monitor does not answer, so no other alert can fire."
+        annotations: {summary: "The monitor does not answer, so no other alert can fire."}
+      - alert: FedvaultConditionUnknown
+        expr: sum without (condition) (fedvault_condition_unknown) > 0 unless ignoring (condition) fedvault_condition{condition=~"no_quorum|access_refused"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The monitor cannot evaluate some conditions. Run fedvault doctor."}
+      - alert: FedvaultAccessRefused
+        expr: fedvault_problem{condition="access_refused"}
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The validators refuse this home's key{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultNoQuorum
-        expr: fedvault_ledger_quorum == 0
+        expr: fedvault_problem{condition="no_quorum"}
         for: 2m
         labels: {severity: critical}
-        annotations:
-          summary: "No quorum of validators answers. Run fedvault doctor."
+        annotations: {summary: "No quorum of validators answers{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultQuorumAtRisk
-        expr: fedvault_validator_down_validators >= on(instance) group_left fedvault_ledger_fault_limit
+        expr: fedvault_problem{condition="quorum_at_risk"}
         for: 5m
         labels: {severity: warning}
-        annotations:
-          summary: "One more failed validator stops the ledger."
+        annotations: {summary: "One more failed validator stops the ledger{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultServerDown
-        expr: fedvault_server_up == 0
+        expr: fedvault_problem{condition="server_down"}
         for: 2m
         labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.server }} does not answer."
+        annotations: {summary: "An own server does not answer{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultServerRecovering
-        expr: fedvault_server_up == 1 and fedvault_server_ready == 0
+        expr: fedvault_problem{condition="server_recovering"}
         for: 20m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.server }} has not caught up."
+        labels: {severity: critical}
+        annotations: {summary: "An own server has not caught up{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultServerLagging
-        expr: fedvault_server_lag_blocks > 20 and fedvault_server_ready == 1
+        expr: fedvault_problem{condition="server_lagging"}
         for: 5m
         labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.server }} is {{ $value }} blocks behind."
+        annotations: {summary: "An own server is over 20 blocks behind{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultServerUnreachable
+        expr: fedvault_problem{condition="server_unreachable"}
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Other members cannot reach an own server that runs{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultLostNodeRunning
+        expr: fedvault_problem{condition="lost_node_running"}
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "An own storage node runs, but is declared lost{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultDiskFault
+        expr: fedvault_problem{condition="disk_fault"}
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "An own server cannot write, or its disk was replaced{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultDiskAlmostFull
+        expr: fedvault_problem{condition="disk_almost_full"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An own validator or aggregator has under 1 GB free{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultStorageAlmostFull
+        expr: fedvault_problem{condition="storage_almost_full"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An own storage node refuses updates, or has under 10% free{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultShardsDamaged
+        expr: fedvault_problem{condition="shards_damaged"}
+        for: 60m
+        labels: {severity: warning}
+        annotations: {summary: "An own storage node has missing or corrupt shards{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultClockSkew
+        expr: fedvault_problem{condition="clock_skew"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An own clock is over 2 s from the validators' median{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultPeerDown
+        expr: fedvault_problem{condition="peer_down"}
+        for: 60m
+        labels: {severity: warning}
+        annotations: {summary: "Another member's server is not ready, or cannot write{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultTooFewNodes
+        expr: fedvault_problem{condition="too_few_nodes"}
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Too few storage nodes can take a new blob{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultTooFewAggregators
+        expr: fedvault_problem{condition="too_few_aggregators"}
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Too few aggregators are ready to certify a model{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultBlobsUnreadable
+        expr: fedvault_problem{condition="blobs_unreadable"}
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Stored updates or models are unreadable{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultBlobsDegraded
+        expr: fedvault_problem{condition="blobs_degraded"}
+        for: 60m
+        labels: {severity: warning}
+        annotations: {summary: "Stored updates or models lack shards{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultRoundOverdue
-        expr: fedvault_round_age_seconds > 2 * fedvault_round_deadline_seconds and fedvault_round_closed == 0
+        expr: fedvault_problem{condition="round_overdue"}
         for: 1m
         labels: {severity: warning}
-        annotations:
-          summary: "The round is still open after two deadlines, so too few members have submitted."
+        annotations: {summary: "A round is still open a whole deadline after it was due{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultModelOverdue
-        expr: fedvault_round_closed == 1 and changes(fedvault_round_number[5m]) == 0
+        expr: fedvault_problem{condition="model_overdue"}
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A round has no model half a deadline after its close{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultRoundsMissed
+        expr: fedvault_problem{condition="rounds_missed"}
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "This member had no usable update in the last 3 rounds{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultPeerRoundsMissed
+        expr: fedvault_problem{condition="peer_rounds_missed"}
+        for: 0m
+        labels: {severity: info}
+        annotations: {summary: "Another member had no usable update in the last 3 rounds{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultClientKeyOutdated
+        expr: fedvault_problem{condition="client_key_outdated"}
         for: 2m
         labels: {severity: critical}
-        annotations:
-          summary: "The round is closed but has no model. Check the aggregators' logs and disks, and storage capacity."
-      - alert: FedvaultEvidenceAgainstUs
-        expr: fedvault_ledger_own_evidence_records > min_over_time(fedvault_ledger_own_evidence_records[1h])
-        labels: {severity: critical}
-        annotations:
-          summary: "A key of this member signed conflicting statements. It may be stolen."
-      - alert: FedvaultNewEvidence
-        expr: fedvault_ledger_evidence_records > min_over_time(fedvault_ledger_evidence_records[1h])
+        annotations: {summary: "The ledger has another client key than this home{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultProposalOpen
+        expr: fedvault_problem{condition="proposal_open"}
+        for: 0m
+        labels: {severity: info}
+        annotations: {summary: "A proposal awaits approvals{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultOwnKeyChanged
+        expr: fedvault_problem{condition="own_key_changed"}
+        for: 0m
         labels: {severity: warning}
-        annotations:
-          summary: "The ledger has new evidence. Run fedvault evidence list."
+        annotations: {summary: "An own key or address has changed{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultPeerKeyChanged
+        expr: fedvault_problem{condition="peer_key_changed"}
+        for: 0m
+        labels: {severity: info}
+        annotations: {summary: "Another organization has joined, or changed a key or address{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultNewReader
+        expr: fedvault_problem{condition="new_reader"}
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "Another party was given access to updates{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultNodeDeclaredLost
-        expr: fedvault_ledger_own_storage_nodes{state="lost"} > min_over_time(fedvault_ledger_own_storage_nodes{state="lost"}[1h])
+        expr: fedvault_problem{condition="node_declared_lost"}
+        for: 0m
         labels: {severity: warning}
-        annotations:
-          summary: "A storage node of this member was declared lost. Add a replacement."
-      - alert: FedvaultStorageAlmostFull
-        expr: fedvault_storage_free_bytes <= 0.1 * (fedvault_storage_free_bytes + fedvault_storage_used_bytes)
-        for: 10m
+        annotations: {summary: "An own storage node was declared lost{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultEvidenceAgainstUs
+        expr: fedvault_problem{condition="evidence_against_us"}
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "An own key signed conflicting statements{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultNewEvidence
+        expr: fedvault_problem{condition="new_evidence"}
+        for: 0m
         labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.server }} has under 10% of its capacity free."
-      - alert: FedvaultShardsDamaged
-        expr: fedvault_storage_damaged_shards > 0
-        for: 1h
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.server }} has had damaged shards for an hour."
-      - alert: FedvaultClockSkew
-        expr: abs(fedvault_server_clock_offset_seconds) > 2
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "The clocks of {{ $labels.server }} and the monitor differ."
+        annotations: {summary: "Another member's key signed conflicting statements{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}

@@ -46,11 +46,16 @@ def test_monitor_and_doctor_follow_a_machine_that_fails_and_moves(create_cluster
     members = [{"name": f"member-{index:02}", "aggregator_machines": 2} for index in range(4)]
     cluster = create_cluster(members, aggregation={"aggregators": [OWNER]})
     with run_monitor(cluster.get_home(OWNER)) as url, ExitStack() as stack:
-        assert fetch_metrics(url)["fedvault_server_ready", MACHINE] == 1
+        wait_until(lambda: fetch_metrics(url)["fedvault_server_ready", MACHINE] == 1)
         cluster.kill(MACHINE)
-        assert [fetch(url, f"/readyz/{name}")[0] for name in ("aggregator", "aggregator-1")] == [200, 503]
+        wait_until(
+            lambda: (
+                [fetch(url, f"/readyz/{name}")[0] for name in ("aggregator", "aggregator-1")] == [200, 503]
+            )
+        )
         assert f"{MACHINE} is down" in fetch(url, "/")[1]
-        assert MACHINE in run_doctor(cluster, "member-00", 1)["reachability", "error"]
+        exit_status, problems = run_doctor(cluster, "member-00")
+        assert exit_status == 1 and MACHINE in problems["too_few_aggregators"]["message"]
 
         address = f"127.0.0.1:{cluster.spare_ports[0]}"
         cluster.run_cli("governance", "set-address", MACHINE, address, home=OWNER)

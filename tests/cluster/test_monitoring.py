@@ -1,132 +1,166 @@
-"""`fedvault monitor` and `doctor`."""
+"""The metrics, `/readyz`, the page and `doctor` agree about real failures."""
 
 import json
-import re
 import shutil
-from pathlib import Path
 
 import pytest
 
-from fedvault.doctor.checks import check_clocks
-from fedvault.errors import RefusedError
-from fedvault.formats.requests import Status
-from fedvault.remote.status_probes import Probe, ServerEntry
-from tests.cluster.harness import ADAPTERS, wait_until
-from tests.cluster.monitoring_support import fetch, fetch_metrics, run_doctor, run_monitor
+from tests.cluster.governance_support import approve_proposal, execute_proposal
+from tests.cluster.harness import run_cli, wait_until
+from tests.cluster.monitoring_support import (
+    fetch,
+    fetch_metrics,
+    fetch_samples,
+    run_doctor,
+    run_monitor,
+    wait_for_conditions,
+)
+from tests.support.faulty_monitoring import hide_failures, refuse_other_members
+from tests.support.faulty_servers import run_faulty
+from tests.support.storage import set_node_states, wait_for_full_redundancy
 
-DEPLOY = Path(__file__).parents[2] / "deploy"
-MARKUP = """<img src=x onerror="alert(1)"><script>alert(2)</script>&amp;'"""
+MEMBER, NODE = "member-00", "member-00-storage-1"
 
 
-def test_metrics_health_and_doctor_follow_failures(cluster):
-    with run_monitor(cluster.get_home("member-00")) as url:
-        cluster.run_round()
-        metrics = fetch_metrics(url)
-        assert (metrics["fedvault_ledger_quorum"], metrics["fedvault_round_number"]) == (1, 2)
-        assert metrics["fedvault_server_ready", "member-00-aggregator"] == 1
-        alerting_names = set(re.findall(r"fedvault_\w+", (DEPLOY / "prometheus" / "alerts.yml").read_text()))
-        assert alerting_names <= {key[0] if isinstance(key, tuple) else key for key in metrics}
-        assert [fetch(url, path)[0] for path in ("/healthz", "/readyz", "/readyz/validator")] == [200] * 3
-        assert [fetch(url, path)[0] for path in ("/readyz/storage-9", "/rounds/9", "/keys/admin.key")] == [
-            404
-        ] * 3
-        assert fetch(url, "/", "POST")[0] == 501
-        assert fetch(url, "/", Host="other.example")[0] == 403
-        assert run_doctor(cluster, "member-00", 0) == run_doctor(cluster, "auditor-0", 0) == {}
+@pytest.fixture
+def url(cluster):
+    with run_monitor(cluster.get_home(MEMBER)) as monitor_url:
+        yield monitor_url
 
-        cluster.kill("member-00-storage-1")
-        assert fetch_metrics(url)["fedvault_server_up", "member-00-storage-1"] == 0
-        status, body = fetch(url, "/healthz")
-        assert (status, json.loads(body)["storage-1"], fetch(url, "/readyz/storage-0")[0]) == (
-            503,
-            "down",
-            200,
+
+@pytest.fixture
+def expect(cluster, url):
+    """Wait for exactly these conditions. `is_failure` is whether `doctor` and `/readyz` then fail."""
+    return lambda *names, is_failure=False: wait_for_conditions(cluster, MEMBER, url, names, is_failure)
+
+
+def acknowledge_changes(cluster, member=MEMBER):
+    wait_until(lambda: "acknowledge" not in run_doctor(cluster, member, "--acknowledge")[1])
+
+
+def test_metrics_health_and_doctor_follow_failures(cluster, url, expect):
+    cluster.run_round()
+    assert expect() == {}
+    wait_until(lambda: run_doctor(cluster, "auditor-0") == (0, {}))
+    wait_until(lambda: fetch_metrics(url).items() >= {("fedvault_round_number", 2), ("fedvault_blobs", 6)})
+    wait_until(lambda: fetch_metrics(url).get(("fedvault_validator_disk_free_bytes", f"{MEMBER}-validator")))
+    for path in ("/readyz/storage-9", "/rounds/9", "/keys/admin.key"):
+        wait_until(lambda path=path: fetch(url, path)[0] == 404)
+    assert (fetch(url, "/", "POST")[0], fetch(url, "/", Host="other.example")[0]) == (501, 403)
+
+    cluster.kill(NODE)
+    assert NODE in expect("server_down", "blobs_degraded", is_failure=True)["server_down"]["message"]
+    status, body = fetch(url, "/healthz")
+    assert (status, json.loads(body)["storage-1"], fetch(url, "/readyz/storage-1")[0]) == (503, "down", 503)
+    wait_until(lambda: fetch(url, "/readyz/storage-0")[0] == 200)
+    wait_until(lambda: run_doctor(cluster, "member-01")[1].get("peer_down", {}).get("subject") == NODE)
+
+    set_node_states(cluster, [NODE], "lost")
+    expect("node_declared_lost")
+    cluster.start(NODE)
+    assert (
+        f"node reinstate {NODE}" in expect("lost_node_running", is_failure=True)["lost_node_running"]["fix"]
+    )
+    assert fetch(url, "/readyz/storage-1")[0] == 503
+    set_node_states(cluster, [NODE], "active")
+    expect()
+
+    cluster.kill("member-03-validator")
+    expect("quorum_at_risk", "peer_down")
+    cluster.kill("member-02-validator")
+    problems = expect("no_quorum", "peer_down", is_failure=True)
+    assert "expected 3; not" in problems["no_quorum"]["message"]
+    samples = [(item.name, item.labels.get("condition"), item.value) for item in fetch_samples(url)]
+    assert ("fedvault_condition_unknown", "blobs_unreadable", 1) in samples
+    assert not {"fedvault_round_number", "fedvault_blobs_unreadable"} & {name for name, _, _ in samples}
+
+    home = cluster.get_home("member-01")
+    (home / "keys" / "admin.key").chmod(0o644)
+    (home / "genesis.json").unlink()
+    exit_status, problems = run_doctor(cluster, "member-01")
+    assert (exit_status, set(problems)) == (1, {"genesis", "permissions"})
+    assert problems["genesis"]["fix"].startswith("Copy genesis.json")
+
+
+def test_disk_faults_and_unreachable_servers_are_found(cluster, url, expect, tmp_path):
+    cluster.run_round()
+    wait_for_full_redundancy(cluster)
+    directory = cluster.get_data_directory(NODE)
+    # A regular file in place of a directory also stops root from writing.
+    bucket = (directory / "shards" / "0").rename(tmp_path / "bucket")
+    (directory / "shards" / "0").touch()
+    cluster.run_round()
+    wait_until(
+        lambda: (
+            "cannot write a shard file"
+            in run_doctor(cluster, MEMBER)[1].get("disk_fault", {}).get("message", "")
         )
-        assert "member-00-storage-1" in run_doctor(cluster, "member-00", 1)["servers", "error"]
-        assert "member-00-storage-1" in run_doctor(cluster, "member-01", 0)["reachability", "warning"]
+    )
+    assert fetch(url, "/readyz/storage-1")[0] == 503
+    assert "cannot write" in cluster.read_log(NODE)
+    wait_until(
+        lambda: (
+            "cannot write"
+            in run_cli("storage", "status", "--home", cluster.get_home(), expected_status=None).stdout
+        )
+    )
+    (directory / "shards" / "0").unlink()
+    bucket.rename(directory / "shards" / "0")
+    expect()
 
-        cluster.kill("member-02-validator", "member-03-validator")
-        assert fetch_metrics(url)["fedvault_ledger_quorum"] == 0
-        wait_until(lambda: "No quorum" in fetch(url, "/")[1])
-        home = cluster.get_home("member-01")
-        (home / "keys" / "admin.key").chmod(0o644)
-        (home / "keys" / "submit.key").write_text("ab" * 32)
-        problems = run_doctor(cluster, "member-01", 1)
-        assert "2 validators are ready, expected 3" in problems["ledger", "error"]
-        assert "admin.key" in problems["permissions", "error"]
-        assert "another key for submit" in problems["keys", "error"]
-        (home / "genesis.json").unlink()
-        assert ("genesis", "error") in run_doctor(cluster, "member-01", 1)
+    validator_directory = cluster.get_data_directory(f"{MEMBER}-validator")
+    moved = validator_directory.rename(validator_directory.with_name("unmounted"))
+    validator_directory.mkdir()
+    assert "replaced or emptied" in expect("disk_fault", is_failure=True)["disk_fault"]["message"]
+    moved.replace(validator_directory)
+    foreign_directory = cluster.get_data_directory("member-01-storage-0")
+    problems = run_doctor(cluster, MEMBER, "--data-directory", foreign_directory)[1]
+    assert "belongs to member-01-storage-0" in problems["disk"]["message"]
 
-
-def test_doctor_compares_clocks_with_the_median():
-    def get_levels(offsets):
-        probes = [
-            Probe(
-                ServerEntry(f"{index}-validator", "validator", str(index), "", None),
-                Status("ready", 0, 0, 0),
-                None,
-                offset,
-            )
-            for index, offset in enumerate(offsets)
-        ]
-        return [(finding.level, finding.message) for finding in check_clocks(probes, "0")]
-
-    assert get_levels([0, 0, 0, 900])[0][0] == "ok"
-    assert get_levels([30, 30, 30, 30]) == [
-        ("warning", "the clock of this machine differs from the validators' by -30.0 s")
-    ]
-    assert get_levels([5, 0, 0, 0]) == [
-        ("warning", "the clock of 0-validator differs from the validators' by +5.0 s")
-    ]
+    with (
+        run_faulty(cluster, hide_failures, ["member-01-validator"]),
+        run_faulty(cluster, refuse_other_members, [f"{MEMBER}-aggregator"], MEMBER),
+    ):
+        problems = expect("server_unreachable", is_failure=True)
+        assert problems["server_unreachable"]["subject"] == f"{MEMBER}-aggregator"
+        # Without a validator of its own, the auditor depends on the others' counts.
+        cluster.kill(*cluster.list_names("storage")[1:])
+        for _ in range(3):
+            assert cluster.run_cli("storage", "status", expected_status=1)["unreadable_count"] > 0
 
 
-@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
-def test_status_page_in_a_browser(create_cluster):
-    """A member's name cannot hold markup at all, so the other texts of a member carry it."""
-    from playwright.sync_api import sync_playwright
+def test_key_changes_readers_and_suspension_are_reported(cluster, url, expect, tmp_path):
+    thief_home = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "thief")
+    run_cli("keys", "rotate", "submit", "--home", thief_home)
+    cluster.run_cli("keys", "rotate", "submit", home="member-01")
+    exit_status, problems = wait_until(
+        lambda: (result := run_doctor(cluster, MEMBER)) and "keys" in result[1] and result
+    )
+    assert exit_status == 1 and "stolen" in problems["keys"]["fix"]
+    shutil.copy(thief_home / "keys" / "submit.key", cluster.get_home(MEMBER) / "keys")
+    problems = expect("own_key_changed", "peer_key_changed")
+    assert problems["own_key_changed"]["message"] == f"{MEMBER} has a new submit key"
 
-    members = [{"name": f"member-{index:02}"} for index in range(5)]
-    members[0]["region"] = MARKUP
-    cluster = create_cluster(members, name=f"</title>{MARKUP}")
-    sender, revoker, diverged, *others = cluster.members
-    with run_monitor(cluster.get_home(sender)) as url, sync_playwright() as playwright:
-        trained = ADAPTERS / "llama_f32" / "trained"
-        cluster.get_client(revoker).submit_update(trained, 1)
-        cluster.get_client(revoker).revoke_update(1, MARKUP)
-        cluster.get_client(diverged).submit_update(ADAPTERS / "llama_f32" / "diverged", 1, skip_checks=True)
-        model = cluster.run_round([sender, *others])
-        cluster.get_client(sender).submit_update(trained, 2)
-        with pytest.raises(RefusedError):
-            cluster.get_client(sender).submit_update(cluster.create_update(sender, 2), 2, skip_checks=True)
-        cluster.kill("member-00-storage-0")
+    options = ("--add-aggregator", "member-03", "--reason", "test")
+    status = cluster.run_cli("governance", "propose", *options, home="member-01")
+    acknowledge_changes(cluster)
+    assert expect("proposal_open")["proposal_open"]["subject"] == str(status["number"])
+    approve_proposal(cluster, status)
+    run_cli("cluster", "start", cluster.directory)
+    assert expect("new_reader")["new_reader"]["subject"] == "member-03"
+    acknowledge_changes(cluster)
 
-        page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
-        requests, problems = [], []
-        page.on("request", lambda request: requests.append(request.url))
-        page.on("dialog", lambda dialog: problems.append(dialog.message))
-        page.on("console", lambda message: problems.append(message.text))
-        page.goto(url)
+    run_cli("keys", "rotate", "client", "--home", thief_home)
+    expect("client_key_outdated", "own_key_changed", is_failure=True)
+    run_cli("keys", "rotate", "admin", "--home", thief_home)
+    problem = expect("access_refused", is_failure=True)["access_refused"]
+    assert "replaced" in problem["message"] and "stolen" in problem["fix"]
 
-        def get_rows(section):
-            return [row.split("\t") for row in page.locator(f"#{section} tbody tr").all_inner_texts()]
-
-        assert page.inner_text("h1") == f"</title>{MARKUP}"
-        assert page.inner_text("#current h2") == "Round 2"
-        assert page.locator("#current li.saved").all_inner_texts() == [sender]
-        outcomes = {row[0]: (row[1], row[4]) for row in get_rows("model")}
-        assert outcomes[revoker] == ("revoked", MARKUP)
-        assert (outcomes[diverged], outcomes[sender]) == (("excluded", "non_finite"), ("input", ""))
-        assert model.fingerprint[:16] in page.inner_text("#timeline")
-        assert get_rows("evidence")[0][:3] == [sender, "conflicting_updates", "2"]
-        assert get_rows("regions")[0][:2] == [MARKUP, "1 of 2"]
-        assert page.locator("img, script, form").count() == 0
-        assert page.evaluate("getComputedStyle(document.querySelector('main')).display") == "grid"
-        page.wait_for_selector("#repair progress", timeout=120_000)
-        assert "of 8 blobs have all their shards" in page.inner_text("#repair")
-        cluster.get_client(revoker).submit_update(cluster.create_update(revoker, 2), 2)
-        page.wait_for_selector(f"#current li.saved >> text={revoker}", timeout=120_000)
-        page.click("#timeline a >> text=0")
-        assert page.inner_text("#model h2") == "Model of round 0"
-        assert problems == []
-        assert all(request.startswith(url) for request in requests)
+    shutil.copytree(thief_home / "keys", cluster.get_home(MEMBER) / "keys", dirs_exist_ok=True)
+    execute_proposal(cluster, "--suspend", MEMBER)
+    problems = expect("access_refused", is_failure=True)
+    assert (
+        list(problems) == ["access_refused"]
+        and problems["access_refused"]["message"] == f"{MEMBER} is suspended"
+    )
+    wait_until(lambda: fetch(url, "/healthz")[0] == 200)

@@ -1,1 +1,1 @@
-"""The status page and the metrics that a member or auditor serves for itself."""
+"""What a member or auditor observes of the consortium: conditions, metrics, alerts and the status page."""

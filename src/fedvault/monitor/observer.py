@@ -1,94 +1,196 @@
-"""What a long-running monitor remembers about the ledger."""
+"""Fetches observations. Nothing is probed unless somebody asks, and concurrent callers share one fetch."""
 
 import asyncio
+import math
+import os
 import time
+from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import replace
 
-from fedvault.client import ledger_reads, results
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
+from fedvault.formats.config import Config, compute_fault_limit
+from fedvault.formats.requests import ProbeOwnServers
+from fedvault.ledger.refusals import RefusalCause
+from fedvault.monitor.acknowledgement import read_acknowledgement
+from fedvault.monitor.blob_counter import BlobCounter
+from fedvault.monitor.history import History, fetch_optional
+from fedvault.monitor.observation import (
+    Baseline,
+    BlobCount,
+    Observation,
+    TaskObservation,
+    compute_validator_median,
+)
 from fedvault.remote.ledger_client import Head
-from fedvault.remote.status_probes import PROBE_TIMEOUT_SECONDS, Probe, list_servers, probe_servers
-from fedvault.runtime.tasks import run_with_timeout
+from fedvault.remote.status_probes import (
+    PROBE_TIMEOUT_SECONDS,
+    Probe,
+    ServerEntry,
+    fetch_head,
+    list_servers,
+    probe_servers,
+)
+from fedvault.runtime.files import create_directory, create_empty_file
+from fedvault.runtime.tasks import gather_all
 
-FOLLOW_INTERVAL_SECONDS = 0.2
-MAX_TIMED_ROUND_COUNT = 200
+MAX_AGE_SECONDS = 2.0
+MISSED_ROUND_COUNT = 3
+PROBING_VALIDATOR_COUNT = 5
+# Its modification time is when a quorum last answered a monitor or `doctor` of this home.
+CONFIRMATION_FILE_NAME = "cache/confirmed"
 
 
-@dataclass(slots=True)
-class RoundTimes:
-    """When this monitor saw each event, in Unix time. The ledger itself has no clock.
+def _find_refusal(config: Config, probes: Sequence[Probe]) -> RefusalCause | None:
+    """Return None unless f + 1 validators refuse the home's keys. Only as many can establish a cause."""
+    errors = [probe.error for probe in probes if probe.server.role == "validator" and probe.is_refused]
+    if len(errors) <= (fault_limit := compute_fault_limit(len(config.validators))):
+        return None
+    causes = (cause for cause in RefusalCause if sum(cause in str(error) for error in errors) > fault_limit)
+    return next(causes, RefusalCause.UNKNOWN_KEY)
 
-    A time is None if the event has not happened, or happened while the monitor was not following.
-    """
 
-    first_seen: float
-    opened: float | None = None
-    closed: float | None = None
-    ended: float | None = None
-    saved: dict[str, float] = field(default_factory=dict)
+def _compute_remaining_seconds(head: Head, probes: Sequence[Probe]) -> float | None:
+    """A validator that is not waiting for this round's deadline counts as one for which it is not due."""
+    return compute_validator_median(
+        head.config,
+        (
+            status.deadline_at - status.time
+            if status.deadline_at is not None and status.round_number == head.state.round.number
+            else math.inf
+            for probe in probes
+            if probe.server.role == "validator" and (status := probe.status)
+        ),
+    )
 
 
 class Observer:
-    """Belongs to the session's event loop."""
+    """Belongs to the session's event loop.
 
-    def __init__(self, session: Session) -> None:
-        self.session, self.ledger = session, session.ledger
-        self.round_times: dict[int, RoundTimes] = {}
-        self._evidence: list[results.Evidence] = []
-        self._evidence_record_count = 0
-        self._evidence_lock = asyncio.Lock()
+    An observation takes at most 2 `step_timeout` and 1 `count_timeout`.
+    The defaults fit Prometheus's scrape timeout of 10 s.
+    """
 
-    def get_round_times(self, round_number: int) -> RoundTimes:
-        return self.round_times.setdefault(round_number, RoundTimes(time.time()))
+    def __init__(
+        self, session: Session, step_timeout: float = PROBE_TIMEOUT_SECONDS, count_timeout: float = 2.0
+    ) -> None:
+        self.session, self.history, self._ledger = session, History(session.ledger), session.ledger
+        self._step_timeout, self._count_timeout = step_timeout, count_timeout
+        self._blob_counter = BlobCounter(session)
+        self._lock = asyncio.Lock()
+        self._observation: Observation | None = None
+        self._confirmed_time: float | None = None
 
-    def _record_times(self, previous: Head | None, head: Head) -> None:
-        now, current = time.time(), head.state.round
-        earlier = previous.state.round if previous else None
-        times = self.get_round_times(current.number)
-        if earlier is None or current.number > earlier.number + 1:
-            return
-        if current.number > earlier.number:
-            ended = self.get_round_times(earlier.number)
-            times.opened = ended.ended = now
-            if earlier.phase == "open":
-                ended.closed = now
-        elif current.phase == "closed" and earlier.phase == "open":
-            times.closed = now
-        for entry in current.updates:
-            if current.number > earlier.number or not earlier.find_update(entry.member):
-                times.saved[entry.member] = now
+    def _update_confirmed_time(self, has_quorum: bool) -> float | None:
+        path = self.session.home.directory / CONFIRMATION_FILE_NAME
+        with suppress(OSError):
+            if has_quorum:
+                self._confirmed_time = time.time()
+                create_directory(path.parent)
+                create_empty_file(path)
+                os.utime(path)
+            elif self._confirmed_time is None:
+                self._confirmed_time = path.stat().st_mtime
+        return self._confirmed_time
 
-    async def follow_ledger(self) -> None:
-        """Fill `round_times` until cancelled."""
-        previous = None
-        while True:
-            with suppress(FedvaultError):
-                head = await self.ledger.wait_for_head(previous.header.height + 1 if previous else 0)
-                self._record_times(previous, head)
-                previous = head
-            if len(self.round_times) > MAX_TIMED_ROUND_COUNT:
-                del self.round_times[min(self.round_times)]
-            await asyncio.sleep(FOLLOW_INTERVAL_SECONDS)
-
-    async def probe_own_servers(self) -> list[Probe]:
-        servers = [
-            item for item in list_servers(self.ledger.head.config) if item.member == self.session.home.name
-        ]
-        return await probe_servers(self.session.pool, servers)
-
-    async def list_evidence(self, head: Head) -> list[results.Evidence]:
-        """Return the evidence up to `head`; if too few validators answer, what is known so far."""
-
-        async def fetch_new_entries() -> None:
-            async with self._evidence_lock:
-                if head.state.record_count > self._evidence_record_count:
-                    self._evidence += await ledger_reads.list_evidence(
-                        self.ledger, self._evidence_record_count, head
-                    )
-                    self._evidence_record_count = head.state.record_count
-
+    def _is_client_key_outdated(self) -> bool:
+        """A home without that key, such as one with only the monitor's, has none that could be outdated."""
         with suppress(FedvaultError):
-            await run_with_timeout(fetch_new_entries(), PROBE_TIMEOUT_SECONDS)
-        return self._evidence
+            self.session.check_client_key()
+            return False
+        return os.access(self.session.home.get_key_path("client"), os.R_OK)
+
+    async def _probe(self, servers: Sequence[ServerEntry]) -> list[Probe]:
+        return await probe_servers(self.session.query_pool, servers, self._step_timeout, checks_disk=True)
+
+    async def _probe_lost_nodes(self, config: Config) -> list[Probe]:
+        member = config.members_by_name.get(self.session.home.name)
+        return await self._probe(
+            [
+                ServerEntry(node.name, "storage", member.name, member.region, node.endpoint)
+                for node in member.storage_nodes
+                if node.state == "lost"
+            ]
+            if member
+            else []
+        )
+
+    async def _fetch_unreachable(self, config: Config) -> list[str] | None:
+        """Return the own servers that at least half of some other members' validators cannot reach.
+
+        With two or more answers, one liar cannot hide a server.
+        """
+        viewer, pool = self.session.home.name, self.session.query_pool
+        own_names = [server.name for server in list_servers(config) if server.member == viewer]
+        if not own_names:
+            return []
+        # Each member asks the validators whose names follow its own, which spreads the load.
+        others = sorted(config.validator_endpoints.items(), key=lambda item: (item[0] < viewer, item[0]))
+        endpoints = [endpoint for name, endpoint in others if name != viewer and not pool.is_down(endpoint)]
+        replies = await gather_all(
+            fetch_optional(pool.call(endpoint, ProbeOwnServers(), list[str]), 1.5 * self._step_timeout)
+            for endpoint in endpoints[:PROBING_VALIDATOR_COUNT]
+        )
+        answers = [set(reply) for reply in replies if reply is not None]
+        counts = Counter(name for answer in answers for name in answer)
+        return [name for name in own_names if 2 * counts[name] >= len(answers)] if len(answers) > 1 else None
+
+    async def _fetch_baseline(self) -> Baseline:
+        acknowledgement = read_acknowledgement(self.session.home)
+        config = await self._ledger.get_config(acknowledgement.config_digest)
+        return Baseline(acknowledgement.record_count, config)
+
+    async def _observe_task(self, head: Head, probes: Sequence[Probe]) -> TaskObservation:
+        rounds = self.history.list_rounds(head, head.state.round.number - 1, MISSED_ROUND_COUNT)
+        return TaskObservation(
+            head, _compute_remaining_seconds(head, probes), await fetch_optional(rounds, self._count_timeout)
+        )
+
+    async def _observe_servers(
+        self, head: Head
+    ) -> tuple[list[Probe], list[TaskObservation], BlobCount | None]:
+        probes = await self._probe(list_servers(head.config))
+        tasks, blobs = await asyncio.gather(
+            gather_all(self._observe_task(item, probes) for item in [head]),
+            self._blob_counter.get_count(head.config, probes, self._count_timeout),
+        )
+        return probes, tasks, blobs
+
+    async def _fetch_observation(self) -> Observation:
+        head, has_quorum = await fetch_head(self._ledger, self._step_timeout)
+        confirmed_time = self._update_confirmed_time(has_quorum)
+        observation = Observation(time.time(), self.session.home.name, head, has_quorum, confirmed_time, [])
+        if not has_quorum:
+            probes = await self._probe(list_servers(head.config))
+            return replace(observation, probes=probes, refusal=_find_refusal(head.config, probes))
+        (probes, tasks, blobs), lost_probes, unreachable, evidence, baseline = await asyncio.gather(
+            self._observe_servers(head),
+            self._probe_lost_nodes(head.config),
+            self._fetch_unreachable(head.config),
+            fetch_optional(self.history.list_evidence(head), self._step_timeout),
+            fetch_optional(self._fetch_baseline(), self._step_timeout),
+        )
+        return replace(
+            observation,
+            probes=probes,
+            is_client_key_outdated=self._is_client_key_outdated(),
+            lost_probes=lost_probes,
+            unreachable=unreachable,
+            tasks=tasks,
+            blobs=blobs,
+            evidence=evidence,
+            baseline=baseline,
+        )
+
+    async def get_observation(self) -> Observation:
+        """A caller that had to wait for another's fetch gets that one."""
+        previous = self._observation
+        async with self._lock:
+            if self._observation is None or (
+                self._observation is previous
+                and not 0 <= time.time() - self._observation.time < MAX_AGE_SECONDS
+            ):
+                self._observation = await self._fetch_observation()
+            return self._observation

@@ -6,9 +6,10 @@ import logging
 import re
 import socket
 import threading
+import time
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
@@ -19,19 +20,24 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from fedvault.client.api import Client
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
-from fedvault.monitor.metrics import collect_metrics
+from fedvault.formats.config import DEFAULT_TASK
+from fedvault.monitor.alerts import format_alert_rules
+from fedvault.monitor.detection import assess_observation
+from fedvault.monitor.metrics import format_metrics
 from fedvault.monitor.observer import Observer
-from fedvault.monitor.overview import OverviewSource
-from fedvault.monitor.rendering import render_page
+from fedvault.monitor.pages import Page, Pages
+from fedvault.monitor.round_timer import RoundTimer
 from fedvault.network.sockets import parse_address
 from fedvault.runtime.tasks import start_background_task
 
-REQUEST_TIMEOUT_SECONDS = 20.0
+REQUEST_TIMEOUT_SECONDS = 30.0
+NUMBER = "[0-9]{1,15}"
+STATIC_FILES = {"/style.css": "text/css", "/refresh.js": "text/javascript"}
 MAX_CONNECTION_COUNT = 64
 RESPONSE_HEADERS = {
     "Cache-Control": "no-store",
-    "Content-Security-Policy": "default-src 'none'; style-src 'self'; img-src data:; base-uri 'none'; "
-    "form-action 'none'; frame-ancestors 'none'",
+    "Content-Security-Policy": "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; "
+    "img-src data:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'",
     "Referrer-Policy": "no-referrer",
     "X-Content-Type-Options": "nosniff",
 }
@@ -46,39 +52,68 @@ class HttpResponse:
     status: HTTPStatus = HTTPStatus.OK
 
 
+def _create_json_response(value: object, is_ok: bool) -> HttpResponse:
+    status = HTTPStatus.OK if is_ok else HTTPStatus.SERVICE_UNAVAILABLE
+    return HttpResponse(json.dumps(value).encode(), "application/json", status)
+
+
+def _read_number(query: str, name: str) -> int | None:
+    match = re.search(rf"(?:^|&){name}=({NUMBER})(?:&|$)", query)
+    return int(match[1]) if match else None
+
+
 class _Routes:
     """Runs on the client's event loop."""
 
-    def __init__(self, observer: Observer) -> None:
-        self._observer, self._overviews = observer, OverviewSource(observer)
+    def __init__(self, observer: Observer, timer: RoundTimer) -> None:
+        self._observer, self._timer, self._pages = observer, timer, Pages(observer)
 
-    async def _check_servers(self, short_name: str | None, accepted_states: Collection[str]) -> HttpResponse:
-        probes = await self._observer.probe_own_servers()
-        states = {
-            item.server.short_name: item.state
-            for item in probes
-            if short_name in (None, item.server.short_name)
-        }
-        if short_name and not states:
-            raise RefusedError(f"this member has no server {short_name}", "not_found")
-        is_accepted = all(state in accepted_states for state in states.values())
-        status = HTTPStatus.OK if is_accepted else HTTPStatus.SERVICE_UNAVAILABLE
-        return HttpResponse(json.dumps(states).encode(), "application/json", status)
-
-    async def respond(self, path: str) -> HttpResponse:
-        if match := re.fullmatch(r"/(?:rounds/([0-9]{1,15}))?", path):
-            overview = await self._overviews.get_overview()
-            details = await self._overviews.get_details(overview, int(match[1]) if match[1] else None)
-            return HttpResponse(render_page(overview, details).encode(), "text/html; charset=utf-8")
-        if match := re.fullmatch(r"/(healthz|readyz)(?:/([a-z0-9-]+))?", path):
-            return await self._check_servers(
-                match[2], ("ready",) if match[1] == "readyz" else ("ready", "recovering")
+    async def _check_health(self, is_readiness: bool, short_name: str | None) -> HttpResponse:
+        """Without `short_name`, readiness fails exactly when these conditions would fail `doctor`."""
+        observation = await self._observer.get_observation()
+        probes = [*observation.own_probes, *(item for item in observation.lost_probes if item.status)]
+        if short_name:
+            probes = [probe for probe in probes if probe.server.short_name == short_name]
+            if not probes and observation.has_quorum:
+                raise RefusedError(f"this member has no server {short_name}", "not_found")
+        if not is_readiness:
+            states = {probe.server.short_name: probe.state for probe in probes}
+            return _create_json_response(
+                states, "down" not in states.values() and bool(states or not short_name)
             )
+        findings = [
+            item
+            for item in assess_observation(observation).list_findings()
+            if item.level in ("error", "unknown")
+        ]
+        is_ready = True
+        if short_name:
+            findings = [item for item in findings if item.subject == f"{observation.viewer}-{short_name}"]
+            is_ready = [probe.state for probe in probes] == ["ready"]
+        return _create_json_response({"findings": [*map(asdict, findings)]}, is_ready and not findings)
+
+    async def _create_page(self, path: str, query: str) -> Page:
+        if not (match := re.fullmatch(rf"(?:/tasks/([^/]{{1,100}}))?(?:/rounds/({NUMBER}))?/?", path)):
+            return await self._pages.create_missing_page()
+        task, number = match[1], int(match[2]) if match[2] else _read_number(query, "round")
+        if number is None:
+            return await self._pages.create_task_page(task, _read_number(query, "last"))
+        return await self._pages.create_round_page(task or DEFAULT_TASK, number)
+
+    async def respond(self, target: str) -> HttpResponse:
+        path, _, query = target.partition("?")
+        if match := re.fullmatch(r"/(healthz|readyz)(?:/([a-z0-9-]+))?", path):
+            return await self._check_health(match[1] == "readyz", match[2])
         if path == "/metrics":
-            return HttpResponse(await collect_metrics(self._observer), CONTENT_TYPE_PLAIN_0_0_4)
-        if path == "/style.css":
-            return HttpResponse(files("fedvault.monitor").joinpath("style.css").read_bytes(), "text/css")
-        raise RefusedError("no such page", "not_found")
+            observation = await self._observer.get_observation()
+            text = format_metrics(observation, self._timer.get_timings(time.monotonic()))
+            return HttpResponse(text, CONTENT_TYPE_PLAIN_0_0_4)
+        if path == "/alerts.yml":
+            return HttpResponse(format_alert_rules().encode())
+        if content_type := STATIC_FILES.get(path):
+            return HttpResponse(files("fedvault.monitor").joinpath(path[1:]).read_bytes(), content_type)
+        page = await self._create_page(path, query)
+        return HttpResponse(page.html.encode(), "text/html; charset=utf-8", page.status)
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -98,7 +133,7 @@ class _Handler(BaseHTTPRequestHandler):
         if not self._is_host_allowed():
             return HttpResponse(b"unknown host name: pass it to --allow-host\n", status=HTTPStatus.FORBIDDEN)
         try:
-            operation = self.server.routes.respond(self.path.partition("?")[0])
+            operation = self.server.routes.respond(self.path)
             return self.server.client.run(operation, REQUEST_TIMEOUT_SECONDS)
         except FedvaultError as error:
             status = HTTPStatus.NOT_FOUND if error.code == "not_found" else HTTPStatus.SERVICE_UNAVAILABLE
@@ -130,8 +165,8 @@ class Monitor(ThreadingHTTPServer):
             host, port = parse_address(address)
         except InvalidInputError:
             raise InvalidInputError(f"--listen is {address!r}, expected HOST:PORT") from None
-        self.client, self.observer = client, Observer(client.session)
-        self.routes = _Routes(self.observer)
+        self.client, self.timer = client, RoundTimer()
+        self.routes = _Routes(Observer(client.session), self.timer)
         self.allowed_hosts = {name.lower() for name in ("localhost", host, *allowed_hosts)}
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._connection_slots = threading.Semaphore(MAX_CONNECTION_COUNT)
@@ -160,7 +195,7 @@ def open_monitor(client: Client, address: str, allowed_hosts: Collection[str] = 
     with Monitor(client, address, allowed_hosts) as monitor:
 
         async def start_following() -> None:
-            start_background_task(monitor.observer.follow_ledger())
+            start_background_task(monitor.timer.follow_ledger(client.session.ledger))
 
         client.run(start_following(), None)
         yield monitor

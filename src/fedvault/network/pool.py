@@ -7,7 +7,7 @@ from contextlib import suppress
 from itertools import islice
 from typing import Any, Protocol, TypeVar, overload
 
-from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Buffer, decode_typed
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
@@ -159,13 +159,20 @@ class ConnectionPool:
         """
         payload = frames.encode_message(request)
         deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout
+        first_refusal = None
         while True:
             try:
                 reply = await self._send_call(endpoint, payload, body, into, timeout, deadline, on_sent)
                 break
-            except KeyRefusedError:
+            except KeyRefusedError as error:
                 if len(body):
                     raise
+                first_refusal = first_refusal or str(error)
+            except RefusedError as error:
+                if first_refusal is None or error.code != "unauthorized":
+                    raise
+                # The preferred key's refusal has the cause. The last key may only be an old one.
+                raise RefusedError(f"{first_refusal}, which is refused too: {error}") from error
         try:
             return decode_typed(reply, response_type)
         except InvalidInputError as error:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.network.pool import ConnectionPool
@@ -43,7 +43,12 @@ class Probe:
 
     @property
     def state(self) -> str:
-        return self.status.state if self.status else "down"
+        return self.status.state if self.status else "unknown" if self.is_refused else "down"
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether the server runs, but does not accept the caller's key."""
+        return isinstance(self.error, RefusedError)
 
 
 def list_servers(config: Config) -> list[ServerEntry]:

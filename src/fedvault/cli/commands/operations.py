@@ -1,16 +1,32 @@
 """`fedvault monitor` and `doctor`."""
 
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
 from fedvault.cli.client import open_client
 from fedvault.cli.options import client_options, format_examples, home_option, json_option
 from fedvault.cli.output import print_result
+from fedvault.errors import UnavailableError
+
+if TYPE_CHECKING:
+    from fedvault.monitor.conditions import Finding
 
 DEFAULT_MONITOR_ADDRESS = "127.0.0.1:7390"
+
+
+def _format_findings(findings: "list[Finding]") -> Iterator[str]:
+    """The problems come last, where a terminal shows them."""
+    for finding in sorted(
+        findings, key=lambda item: ["ok", "unknown", "notice", "warning", "error"].index(item.level)
+    ):
+        yield f"{finding.level:9}{finding.check:14}{finding.message}"
+        if finding.fix:
+            yield f"{'':23}Fix: {finding.fix}"
 
 
 @click.command(
@@ -51,22 +67,24 @@ def monitor(home: Path, listen: str, allow_host: tuple[str, ...]) -> None:
     "data_directories",
     type=click.Path(path_type=Path, exists=True, file_okay=False),
     multiple=True,
-    help="Also check the free space there. Repeatable.",
+    help="Also check its free space and its owner. Repeatable.",
 )
-@client_options(15)
-def doctor(data_directories: tuple[Path, ...], home: Path, timeout: float) -> None:
-    """Check keys, reachability, clocks, disks and ledger lag.
+@click.option(
+    "--acknowledge",
+    is_flag=True,
+    help="Confirm that you have reviewed the key changes, readers, lost nodes and evidence that it reports.",
+)
+@client_options(30)
+def doctor(data_directories: tuple[Path, ...], acknowledge: bool, home: Path, timeout: float) -> None:
+    """Check keys, servers, disks, stored blobs and rounds.
 
-    Each warning or error comes with its fix. The exit status is 1 if there is an error.
+    Each problem comes with its fix. The exit status is 1 for an error, or else 4 for an unknown result.
     """
     from fedvault.doctor.checks import diagnose_home
 
-    findings = diagnose_home(home, data_directories, timeout)
-    lines = []
-    for finding in findings:
-        lines.append(f"{finding.level:9}{finding.check:14}{finding.message}")
-        if finding.fix:
-            lines.append(f"{'':23}Fix: {finding.fix}")
-    is_ok = all(finding.level != "error" for finding in findings)
-    print_result({"ok": is_ok, "findings": [asdict(finding) for finding in findings]}, lines)
-    click.get_current_context().exit(0 if is_ok else 1)
+    findings = diagnose_home(home, data_directories, timeout, acknowledges=acknowledge)
+    levels = {finding.level for finding in findings}
+    exit_status = 1 if "error" in levels else UnavailableError.exit_status if "unknown" in levels else 0
+    value = {"ok": not exit_status, "findings": [asdict(finding) for finding in findings]}
+    print_result(value, _format_findings(findings))
+    click.get_current_context().exit(exit_status)

@@ -1,0 +1,141 @@
+"""The conditions of keys, readers and evidence. Most compare the ledger with the acknowledged baseline."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from fedvault.client.results import Evidence
+from fedvault.formats.config import Config
+from fedvault.ledger.governance import get_open_proposals
+from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
+from fedvault.ledger.readers import list_readers
+from fedvault.monitor.acknowledgement import FILE_NAME
+from fedvault.monitor.conditions import Condition, Finding
+from fedvault.monitor.observation import Baseline, Observation
+from fedvault.monitor.server_detectors import REPLACED_KEY_FIX
+
+ACKNOWLEDGE_COMMAND = "`fedvault doctor --acknowledge`"
+
+
+def _get_baseline(observation: Observation) -> Baseline:
+    return observation.require_value(
+        observation.baseline, f"{FILE_NAME} is unreadable, or no validator has its config"
+    )
+
+
+def detect_outdated_client_key(observation: Observation) -> Iterator[Finding]:
+    observation.require_quorum()
+    if observation.is_client_key_outdated:
+        message = "the ledger has another client key, so this home cannot read or submit blobs"
+        yield Condition.CLIENT_KEY_OUTDATED.create_finding(None, message, REPLACED_KEY_FIX)
+
+
+def detect_open_proposals(observation: Observation) -> Iterator[Finding]:
+    observation.require_quorum()
+    for proposal in get_open_proposals(observation.head.state):
+        number, approvers = proposal.ledger_index, proposal.approvers
+        message = f"proposal {number} of {approvers[0]} is open, with {len(approvers)} approval(s)"
+        fix = f"Review it with `fedvault governance show {number}`"
+        yield Condition.PROPOSAL_OPEN.create_finding(str(number), message, fix)
+
+
+def _map_organizations(config: Config) -> dict[str, Organization]:
+    organizations: list[Organization] = [*config.members, *config.auditors]
+    return {item.name: item for item in organizations}
+
+
+def _describe_identity(organization: Organization) -> dict[str, object]:
+    keys = {f"{name} key": key for name, key in get_public_keys(organization).items()}
+    return keys | {f"{name} address": item.address for name, item in get_endpoints(organization).items()}
+
+
+def _describe_change(before: Organization | None, after: Organization) -> str | None:
+    if before is None:
+        return f"{after.name} has joined"
+    previous = _describe_identity(before)
+    if changed := [name for name, value in _describe_identity(after).items() if previous.get(name) != value]:
+        return f"{after.name} has a new {', '.join(changed)}"
+    if after != before and replace(after, sequence=before.sequence) == before:
+        change_count = after.sequence - before.sequence
+        return f"the admin key of {after.name} signed {change_count} changes that cancel each other"
+    return None
+
+
+def detect_key_changes(observation: Observation) -> Iterator[Finding]:
+    previous = _map_organizations(_get_baseline(observation).config)
+    for name, organization in _map_organizations(observation.head.config).items():
+        if (message := _describe_change(previous.get(name), organization)) is None:
+            continue
+        if name == observation.viewer:
+            fix = (
+                f"If your organization did this, run {ACKNOWLEDGE_COMMAND}. If not, see 'A lost or stolen "
+                "admin key' in docs/governance.md"
+            )
+            yield Condition.OWN_KEY_CHANGED.create_finding(name, message, fix)
+        else:
+            yield Condition.PEER_KEY_CHANGED.create_finding(
+                name, message, f"If it is expected, run {ACKNOWLEDGE_COMMAND}"
+            )
+
+
+def _list_update_readers(config: Config) -> set[str]:
+    """Return the names of the organizations."""
+    readers = list_readers(config, "updates")
+    return {
+        item.name.removesuffix("-aggregator") if item.role == "aggregator" else item.name for item in readers
+    }
+
+
+def detect_new_readers(observation: Observation) -> Iterator[Finding]:
+    previous, config = _get_baseline(observation).config, observation.head.config
+    known = _list_update_readers(previous)
+    # A reader that came and went remains as an inactive auditor, or as a former reader.
+    names = _list_update_readers(config) - known
+    names |= {item.name for item in config.auditors} - {item.name for item in previous.auditors}
+    names |= {item.member for item in config.former_readers if item not in previous.former_readers} - known
+    for name in sorted(names):
+        fix = f"If `fedvault ledger log` shows a proposal that you expected, run {ACKNOWLEDGE_COMMAND}"
+        yield Condition.NEW_READER.create_finding(
+            name, f"{name} was given access to every member's updates", fix
+        )
+
+
+def detect_lost_nodes(observation: Observation) -> Iterator[Finding]:
+    previous, config = _get_baseline(observation).config, observation.head.config
+    running = {probe.server.name for probe in observation.lost_probes if probe.status}
+    for node_id, node in config.nodes.items():
+        is_own = config.node_owners[node_id].name == observation.viewer
+        if (
+            is_own
+            and node.state == "lost"
+            and node != previous.nodes.get(node_id)
+            and node.name not in running
+        ):
+            fix = (
+                f"Start it and run `fedvault node reinstate {node.name}`. If it is gone for good, replace it "
+                f"with `fedvault governance add-node`, and run {ACKNOWLEDGE_COMMAND}"
+            )
+            yield Condition.NODE_DECLARED_LOST.create_finding(
+                node.name, f"{node.name} was declared lost", fix
+            )
+
+
+def describe_evidence(evidence: Evidence) -> str:
+    if evidence.kind == "conflicting_updates":
+        return f"{evidence.member} signed two different updates"
+    return f"the aggregator of {evidence.member} attested another model than the certified one"
+
+
+def detect_new_evidence(observation: Observation) -> Iterator[Finding]:
+    first_index = _get_baseline(observation).record_count
+    entries = observation.require_value(observation.evidence)
+    for name, item in {item.member: item for item in entries if item.ledger_index >= first_index}.items():
+        message = (
+            f"{describe_evidence(item)} in round {item.round_number}, at ledger index {item.ledger_index}"
+        )
+        if name == observation.viewer:
+            fix = f"The key may be stolen: see Runbooks in docs/governance.md, then run {ACKNOWLEDGE_COMMAND}"
+            yield Condition.EVIDENCE_AGAINST_US.create_finding(name, message, fix)
+        else:
+            fix = f"Review `fedvault evidence list`, then run {ACKNOWLEDGE_COMMAND}"
+            yield Condition.NEW_EVIDENCE.create_finding(name, message, fix)

@@ -1,0 +1,81 @@
+"""The one list of conditions. Alerts, metrics, `doctor`, `/readyz` and the status page all derive from it."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import Enum
+from typing import Literal, TypeAlias
+
+Level: TypeAlias = Literal["error", "warning", "unknown", "notice", "ok"]
+
+MAX_LISTED_NAMES = 5
+
+
+@dataclass(frozen=True, slots=True)
+class Finding:
+    """`condition` is None for a check that only `doctor` makes. `subject` is a server, task or member."""
+
+    check: str
+    level: Level
+    message: str
+    fix: str | None = None
+    condition: str | None = None
+    subject: str | None = None
+
+
+class Condition(Enum):
+    """`check` groups the conditions in `doctor`. An alert fires once one has held for `delay_minutes`."""
+
+    ACCESS_REFUSED = "membership", "error", 2, "The validators refuse this home's key"
+    NO_QUORUM = "ledger", "error", 2, "No quorum of validators answers"
+    QUORUM_AT_RISK = "ledger", "warning", 5, "One more failed validator stops the ledger"
+    SERVER_DOWN = "servers", "error", 2, "An own server does not answer"
+    SERVER_RECOVERING = "servers", "error", 20, "An own server has not caught up"
+    SERVER_LAGGING = "ledger lag", "warning", 5, "An own server is over 20 blocks behind"
+    SERVER_UNREACHABLE = "reachability", "error", 5, "Other members cannot reach an own server that runs"
+    LOST_NODE_RUNNING = "servers", "error", 5, "An own storage node runs, but is declared lost"
+    DISK_FAULT = "disk", "error", 1, "An own server cannot write, or its disk was replaced"
+    DISK_ALMOST_FULL = "disk", "warning", 10, "An own validator or aggregator has under 1 GB free"
+    STORAGE_ALMOST_FULL = "disk", "warning", 10, "An own storage node refuses updates, or has under 10% free"
+    SHARDS_DAMAGED = "disk", "warning", 60, "An own storage node has missing or corrupt shards"
+    CLOCK_SKEW = "clock", "warning", 10, "An own clock is over 2 s from the validators' median"
+    PEER_DOWN = "reachability", "warning", 60, "Another member's server is not ready, or cannot write"
+    TOO_FEW_NODES = "reachability", "error", 2, "Too few storage nodes can take a new blob"
+    TOO_FEW_AGGREGATORS = "reachability", "error", 2, "Too few aggregators are ready to certify a model"
+    BLOBS_UNREADABLE = "storage", "error", 2, "Stored updates or models are unreadable"
+    BLOBS_DEGRADED = "storage", "warning", 60, "Stored updates or models lack shards"
+    ROUND_OVERDUE = "rounds", "warning", 1, "A round is still open a whole deadline after it was due"
+    MODEL_OVERDUE = "rounds", "error", 1, "A round has no model half a deadline after its close"
+    ROUNDS_MISSED = "rounds", "warning", 0, "This member had no usable update in the last 3 rounds"
+    PEER_ROUNDS_MISSED = "rounds", "notice", 0, "Another member had no usable update in the last 3 rounds"
+    CLIENT_KEY_OUTDATED = "keys", "error", 2, "The ledger has another client key than this home"
+    PROPOSAL_OPEN = "governance", "notice", 0, "A proposal awaits approvals"
+    OWN_KEY_CHANGED = "keys", "warning", 0, "An own key or address has changed"
+    PEER_KEY_CHANGED = "keys", "notice", 0, "Another organization has joined, or changed a key or address"
+    NEW_READER = "privacy", "warning", 0, "Another party was given access to updates"
+    NODE_DECLARED_LOST = "servers", "warning", 0, "An own storage node was declared lost"
+    EVIDENCE_AGAINST_US = "evidence", "error", 0, "An own key signed conflicting statements"
+    NEW_EVIDENCE = "evidence", "warning", 0, "Another member's key signed conflicting statements"
+
+    def __init__(self, check: str, level: Level, delay_minutes: int, summary: str) -> None:
+        self.check, self.level, self.delay_minutes, self.summary = check, level, delay_minutes, summary
+
+    @property
+    def label(self) -> str:
+        return self.name.lower()
+
+    def create_finding(self, subject: str | None, message: str, fix: str) -> Finding:
+        return Finding(self.check, self.level, message, fix, self.label, subject)
+
+
+def join_names(names: Sequence[str]) -> str:
+    remainder = f" and {len(names) - MAX_LISTED_NAMES} more" if len(names) > MAX_LISTED_NAMES else ""
+    return ", ".join(names[:MAX_LISTED_NAMES]) + remainder
+
+
+def format_duration(seconds: float) -> str:
+    minutes, hours = seconds / 60, seconds / 3600
+    if seconds < 120:
+        return f"{seconds:.0f} s"
+    if hours < 48:
+        return f"{minutes:.0f} min" if minutes < 120 else f"{hours:.1f} h"
+    return f"{min(hours / 24, 1e6):.0f} days"

@@ -1,0 +1,89 @@
+"""Cached reads of the ledger's past. Callers bound them with `fetch_optional`."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Awaitable
+from contextlib import suppress
+from typing import TypeVar
+
+from fedvault.client import ledger_reads, results
+from fedvault.errors import FedvaultError
+from fedvault.formats.governance import ApprovalRecord, ProposalRecord
+from fedvault.formats.round_records import RevocationRecord
+from fedvault.monitor.observation import RoundSummary
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.tasks import gather_all, run_with_timeout
+
+T = TypeVar("T")
+
+MAX_CACHED_ROUNDS = 256
+MAX_CACHED_REASONS = 4096
+
+
+async def fetch_optional(operation: Awaitable[T], timeout: float) -> T | None:
+    with suppress(FedvaultError):
+        return await run_with_timeout(operation, timeout)
+    return None
+
+
+def _get_revision(head: Head) -> object:
+    """Return what differs after each record that can change an ended round."""
+    return head.state.last_revocation, head.state.rollbacks
+
+
+class History:
+    def __init__(self, ledger: LedgerClient) -> None:
+        self._ledger = ledger
+        self._rounds: OrderedDict[int, tuple[object, RoundSummary]] = OrderedDict()
+        self._reasons: dict[int, str] = {}
+        self._evidence: list[results.Evidence] = []
+        self._evidence_record_count = 0
+        self._evidence_lock = asyncio.Lock()
+
+    async def get_round(self, head: Head, number: int) -> RoundSummary:
+        """Return that round of the task that `head` selects; raise RefusedError if it has not opened."""
+        ledger, current = self._ledger, head.state.round
+        if number == current.number:
+            return RoundSummary(results.Round.from_state(current, None, None), head.round_config)
+        revision, summary = self._rounds.get(number, (None, None))
+        if summary is None or revision != _get_revision(head):
+            value = await ledger_reads.get_round(ledger, number, head)
+            if summary:
+                config = summary.config
+            else:
+                state = await ledger_reads.get_round_state(ledger, head, number)
+                config = await ledger.get_config(state.config_digest)
+            summary = RoundSummary(value, config)
+        self._rounds[number] = _get_revision(head), summary
+        self._rounds.move_to_end(number)
+        if len(self._rounds) > MAX_CACHED_ROUNDS:
+            self._rounds.popitem(last=False)
+        return summary
+
+    async def list_rounds(self, head: Head, last_number: int, count: int) -> list[RoundSummary]:
+        """Return up to `count` rounds from `last_number` down."""
+        numbers = range(last_number, max(last_number - count, -1), -1)
+        return await gather_all(self.get_round(head, number) for number in numbers)
+
+    async def get_reason(self, ledger_index: int) -> str:
+        """Return the reason that the revocation or the proposal at `ledger_index` gives."""
+        if (reason := self._reasons.get(ledger_index)) is None:
+            match (await self._ledger.get_record(ledger_index)).record:
+                case RevocationRecord(revocation=revocation):
+                    reason = revocation.reason
+                case ProposalRecord(proposal=proposal) | ApprovalRecord(proposal=proposal):
+                    reason = f"{proposal.reason} (proposed by {proposal.proposer})"
+                case _:
+                    reason = ""
+            if len(self._reasons) >= MAX_CACHED_REASONS:
+                self._reasons.clear()
+            self._reasons[ledger_index] = reason
+        return reason
+
+    async def list_evidence(self, head: Head) -> list[results.Evidence]:
+        async with self._evidence_lock:
+            if head.state.record_count > self._evidence_record_count:
+                entries = await ledger_reads.list_evidence(self._ledger, self._evidence_record_count, head)
+                self._evidence = [*self._evidence, *entries]
+                self._evidence_record_count = head.state.record_count
+        return self._evidence

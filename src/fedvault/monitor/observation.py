@@ -1,0 +1,132 @@
+"""What a home saw of the consortium at one time. Each value that could not be fetched is None."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from statistics import median_high
+from typing import TypeVar
+
+from fedvault.client import results
+from fedvault.client.storage_admin import StorageStatus
+from fedvault.formats.config import Config, compute_fault_limit
+from fedvault.ledger.refusals import RefusalCause
+from fedvault.remote.ledger_client import Head
+from fedvault.remote.status_probes import Probe
+
+T = TypeVar("T")
+
+
+class UnknownValueError(Exception):
+    """A detector needs a value that the observation lacks."""
+
+
+@dataclass(frozen=True, slots=True)
+class RoundSummary:
+    """A round, and the config with which it opened."""
+
+    round: results.Round
+    config: Config
+
+    def get_outcomes(self) -> dict[str, str]:
+        """Return each trainer's outcome. An update that was revoked after the close is still an input."""
+        value = self.round
+        outcomes = dict.fromkeys(self.config.trainers, "missing")
+        for entry in value.updates:
+            is_revoked = (entry.revoked_index or math.inf) < (value.close_index or math.inf)
+            outcomes[entry.member] = "revoked" if is_revoked else "saved"
+        outcomes |= {item.member: "excluded" for item in value.excluded}
+        for item in value.model.inputs if value.model else ():
+            outcomes[item.member] = "input" if item.clip_factor == 1 else "clipped"
+        return outcomes
+
+
+@dataclass(frozen=True, slots=True)
+class TaskObservation:
+    """`head` selects the task. `ended_rounds` are the latest ones, newest first.
+
+    `remaining_seconds` is the validators' median time until the open round is due to close.
+    """
+
+    head: Head
+    remaining_seconds: float | None = None
+    ended_rounds: list[RoundSummary] | None = None
+
+    @property
+    def name(self) -> str:
+        return "default"
+
+
+@dataclass(frozen=True, slots=True)
+class BlobCount:
+    """`is_outdated` if a node has changed since the count at the Unix time `time`."""
+
+    status: StorageStatus
+    time: float
+    is_outdated: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Baseline:
+    """The ledger as the operator last acknowledged it."""
+
+    record_count: int
+    config: Config
+
+
+@dataclass(frozen=True, slots=True)
+class Observation:
+    """Without `has_quorum`, `head` is only the newest that is known, and may be the genesis.
+
+    `confirmed_time` is when a quorum last answered this home. `probes` has every server that should run, and
+    `lost_probes` the member's own lost nodes. `unreachable` names its servers that others cannot reach.
+    """
+
+    time: float
+    viewer: str
+    head: Head
+    has_quorum: bool
+    confirmed_time: float | None
+    probes: list[Probe]
+    refusal: RefusalCause | None = None
+    is_client_key_outdated: bool = False
+    lost_probes: list[Probe] = field(default_factory=list)
+    unreachable: list[str] | None = None
+    tasks: list[TaskObservation] | None = None
+    blobs: BlobCount | None = None
+    evidence: list[results.Evidence] | None = None
+    baseline: Baseline | None = None
+
+    def require_access(self) -> None:
+        if self.refusal:
+            raise UnknownValueError("the validators refuse this home")
+
+    def require_quorum(self) -> None:
+        self.require_access()
+        if not self.has_quorum:
+            raise UnknownValueError("no quorum answers")
+
+    def require_value(self, value: T | None, cause: str = "too few validators answered in time") -> T:
+        """Return `value`, which needs a quorum; raise UnknownValueError with the cause if it is None."""
+        self.require_quorum()
+        if value is None:
+            raise UnknownValueError(cause)
+        return value
+
+    @property
+    def own_probes(self) -> list[Probe]:
+        return [probe for probe in self.probes if probe.server.member == self.viewer]
+
+    def select_probes(self, role: str) -> list[Probe]:
+        return [probe for probe in self.probes if probe.server.role == role]
+
+    @property
+    def clock_offset(self) -> float | None:
+        """The validators' median clock minus this machine's."""
+        offsets = (probe.clock_offset for probe in self.select_probes("validator") if probe.status)
+        return compute_validator_median(self.head.config, offsets)
+
+
+def compute_validator_median(config: Config, values: Iterable[float]) -> float | None:
+    """Return None for under 2f + 1 values, whose median f liars could choose. NaN counts as infinity."""
+    numbers = [math.inf if math.isnan(value) else value for value in values]
+    return median_high(numbers) if len(numbers) > 2 * compute_fault_limit(len(config.validators)) else None

@@ -1,0 +1,90 @@
+"""The conditions of each task's rounds."""
+
+from collections.abc import Iterator
+
+from fedvault.ledger.rounds import find_missing_members
+from fedvault.monitor.conditions import Condition, Finding, format_duration, join_names
+from fedvault.monitor.observation import Observation, TaskObservation
+from fedvault.monitor.observer import MISSED_ROUND_COUNT
+
+MIN_MODEL_WAIT_SECONDS = 10.0
+
+
+def describe_wait(task: TaskObservation) -> str:
+    """Return what the current round is waiting for."""
+    head, current, remaining = task.head, task.head.state.round, task.remaining_seconds
+    if head.round_config.awaits_keys:
+        return "It waits for the aggregators to confirm new group keys."
+    if current.phase != "open":
+        return "It waits for the aggregators' model." if current.number else "It waits for the initial model."
+    min_updates = head.round_config.rounds.min_updates
+    if (missing_count := min_updates - len(current.updates)) > 0:
+        text = f"It waits for {missing_count} more update{'s' * (missing_count > 1)}."
+        if remaining is None or remaining == float("inf"):
+            return text
+        tense = "is in {}" if remaining > 0 else "passed {} ago"
+        return f"{text} The deadline {tense.format(format_duration(abs(remaining)))}."
+    text = "It is about to close."
+    if remaining is not None and 0 < remaining < float("inf"):
+        text = f"It closes in {format_duration(remaining)}."
+    if (missing_count := min_updates - len(current.get_input_set())) > 0:
+        text += f" Revoked updates are not usable, so without {missing_count} more it ends without a model."
+    return text
+
+
+def _list_running_tasks(observation: Observation) -> list[TaskObservation]:
+    return observation.require_value(observation.tasks)
+
+
+def detect_overdue_rounds(observation: Observation) -> Iterator[Finding]:
+    for task in _list_running_tasks(observation):
+        head, current = task.head, task.head.state.round
+        if current.number == 0:
+            fix = "Start the aggregators, with the initial model in their homes"
+            yield Condition.ROUND_OVERDUE.create_finding(
+                task.name, f"task {task.name} has no model 0 yet", fix
+            )
+        elif current.phase == "open":
+            remaining = observation.require_value(task.remaining_seconds)
+            if -remaining > head.round_config.rounds.deadline_seconds:
+                missing = join_names(sorted(find_missing_members(current, head.round_config, head.config)))
+                message = f"round {current.number} of task {task.name} is stalled. {describe_wait(task)}"
+                fix = f"Ask {missing} to submit, or propose to pause the task"
+                yield Condition.ROUND_OVERDUE.create_finding(task.name, message, fix)
+
+
+def detect_overdue_models(observation: Observation) -> Iterator[Finding]:
+    for task in _list_running_tasks(observation):
+        current = task.head.state.round
+        if current.phase != "closed" or (closed_at := getattr(current, "closed_at", None)) is None:
+            continue
+        elapsed = observation.time + observation.require_value(observation.clock_offset) - closed_at
+        if elapsed > max(task.head.round_config.rounds.deadline_seconds / 2, MIN_MODEL_WAIT_SECONDS):
+            message = (
+                f"round {current.number} of task {task.name} is stalled: it closed "
+                f"{format_duration(elapsed)} ago, and has no model"
+            )
+            fix = (
+                "Have the aggregators' operators start them and check their logs. If an input is lost, see "
+                "'A round that cannot end' in docs/governance.md"
+            )
+            yield Condition.MODEL_OVERDUE.create_finding(task.name, message, fix)
+
+
+def detect_missed_rounds(observation: Observation) -> Iterator[Finding]:
+    """A round that a proposal ended before its close counts for nobody."""
+    for task in _list_running_tasks(observation):
+        rounds = observation.require_value(task.ended_rounds)
+        outcomes = [item.get_outcomes() for item in rounds if item.round.close_index is not None]
+        for name in task.head.config.trainers if len(outcomes) == MISSED_ROUND_COUNT else ():
+            if all(item.get(name) in ("missing", "excluded") for item in outcomes):
+                first, last = rounds[-1].round.round_number, rounds[0].round.round_number
+                message = f"{name} had no usable update in rounds {first} to {last} of task {task.name}"
+                is_own = name == observation.viewer
+                condition = Condition.ROUNDS_MISSED if is_own else Condition.PEER_ROUNDS_MISSED
+                fix = (
+                    f"Check the trainer's log, and `fedvault round show {last}`"
+                    if is_own
+                    else f"Tell the operator of {name}"
+                )
+                yield condition.create_finding(f"{task.name}/{name}", message, fix)

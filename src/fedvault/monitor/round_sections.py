@@ -1,0 +1,200 @@
+"""The status page's sections about one task's rounds."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from xml.etree.ElementTree import Element
+
+from fedvault.client.results import Round
+from fedvault.formats.state import RollbackEntry
+from fedvault.monitor.elements import (
+    Content,
+    create_badge,
+    create_element,
+    create_fingerprint,
+    create_note,
+    create_section,
+    create_table,
+    create_user_text,
+)
+from fedvault.monitor.layout import build_task_path, create_round_form, create_round_link
+from fedvault.monitor.observation import RoundSummary, TaskObservation
+from fedvault.monitor.round_detectors import describe_wait
+from fedvault.remote.ledger_client import Head
+
+PAGE_ROUND_COUNT = 10
+OUTCOMES = ("input", "clipped", "saved", "excluded", "revoked", "missing")
+UNKNOWN_TEXT = "Unknown: too few validators answer."
+
+
+def render_current_round(head: Head, summary: RoundSummary, task: TaskObservation | None) -> Element:
+    """`task` is None without a quorum, when `head` may be old."""
+    name, number = "default", summary.round.round_number
+    if task is None:
+        known: list[Content] = (
+            [" The last one seen is ", create_round_link(name, number), "."] if head.header.height else []
+        )
+        return create_section(
+            "current", "Current round", create_element("p", create_badge("unknown"), *known)
+        )
+    outcomes = summary.get_outcomes()
+    for member in head.config.members:
+        if member.state == "suspended" and outcomes.get(member.name, "missing") == "missing":
+            outcomes[member.name] = "suspended"
+    counts = Counter(outcomes.values())
+    revoked = f", {counts['revoked']} revoked" if counts["revoked"] else ""
+    expected_count = len(outcomes) - counts["suspended"]
+    progress = (
+        f" {counts['saved']} of {expected_count} saved{revoked}; {summary.config.rounds.min_updates} needed."
+    )
+    members = [
+        create_element(
+            "li",
+            f"{member}: {outcome}" if outcome in ("suspended", "revoked") else member,
+            css=f"badge {outcome}",
+            title=outcome,
+            aria_label=f"{member}: {outcome}",
+        )
+        for member, outcome in sorted(outcomes.items())
+    ]
+    return create_section(
+        "current",
+        f"Round {number}",
+        create_element(
+            "p", create_badge(summary.round.state), progress if number else None, " ", describe_wait(task)
+        ),
+        create_element("ul", *members, css="members") if number else None,
+    )
+
+
+def _render_result(value: Round) -> Content:
+    if value.model is None or value.model.fingerprint is None:
+        return create_badge("no model", "missing") if value.state == "ended" else create_badge(value.state)
+    mark = None if value.rolled_back_index is None else create_badge("abandoned")
+    return create_element("div", mark, create_fingerprint(value.model.fingerprint), css="result")
+
+
+def _render_strip(summary: RoundSummary) -> Content:
+    outcomes = sorted(summary.get_outcomes().items())
+    cells = [create_element("i", css=outcome, title=f"{name}: {outcome}") for name, outcome in outcomes]
+    counts = Counter(outcome for _, outcome in outcomes)
+    label = ", ".join(f"{count} {outcome}" for outcome, count in counts.items())
+    return create_element("div", *cells, css="strip", role="img", aria_label=label)
+
+
+def render_rounds(head: Head, last_number: int, rounds: Sequence[RoundSummary] | None) -> Element:
+    """`rounds` starts at `last_number`, and has one more than is shown, for the last row's duration."""
+    name, current_number = "default", head.state.round.number
+    rows = [
+        (
+            create_round_link(name, number, str(number)),
+            _render_strip(summary) if number else "initial model",
+            _render_result(summary.round),
+        )
+        for summary in (rounds or ())[:PAGE_ROUND_COUNT]
+        for number in [summary.round.round_number]
+    ]
+    table = create_table(["Round", "Members", "Model"], rows)
+    for row, summary in zip(table.findall("tbody/tr"), rounds or (), strict=False):
+        row.set("id", f"round-{summary.round.round_number}")
+    pages = {
+        "Newer": min(last_number + PAGE_ROUND_COUNT, current_number),
+        "Older": last_number - PAGE_ROUND_COUNT,
+    }
+    links = [
+        create_element("a", text, href=f"{build_task_path(name)}?last={number}")
+        for text, number in pages.items()
+        if number >= 0 and number != last_number
+    ]
+    return create_section(
+        "rounds",
+        "Rounds",
+        create_note(UNKNOWN_TEXT) if rounds is None else table,
+        create_element(
+            "div", create_round_form(name), *links, create_note(*map(create_badge, OUTCOMES)), css="tools"
+        ),
+    )
+
+
+def _render_reason(reasons: Mapping[int, str | None], ledger_index: int) -> Element:
+    return create_user_text("reason unknown" if (reason := reasons.get(ledger_index)) is None else reason)
+
+
+def render_rollbacks(
+    task: str, rollbacks: Sequence[RollbackEntry], reasons: Mapping[int, str | None]
+) -> Content:
+    rows = [
+        (
+            create_round_link(task, entry.ended_round),
+            create_round_link(task, entry.restored_round, f"model {entry.restored_round}"),
+            entry.ledger_index,
+            _render_reason(reasons, entry.ledger_index),
+        )
+        for entry in reversed(rollbacks)
+    ]
+    table = create_table(["Ended", "Restored", "Ledger index", "Reason"], rows)
+    return create_section("rollbacks", "Rollbacks", table) if rows else None
+
+
+def _render_updates(summary: RoundSummary, reasons: Mapping[int, str | None]) -> Element:
+    value, outcomes = summary.round, summary.get_outcomes()
+    inputs = {item.member: item for item in value.model.inputs} if value.model else {}
+    updates = {entry.member: entry for entry in value.updates}
+    exclusions = {item.member: item.reason for item in value.excluded}
+    rows = []
+    for member in sorted(outcomes, key=lambda member: (outcomes[member] == "input", member)):
+        item, entry = inputs.get(member), updates.get(member)
+        notes: list[Content] = [
+            f"scaled by {item.clip_factor:.3g}. " if item and item.clip_factor < 1 else None
+        ]
+        notes.append(f"{exclusions[member]}. " if member in exclusions else None)
+        if entry and entry.revoked_index is not None:
+            notes += [
+                None if outcomes[member] == "revoked" else "revoked after the close: ",
+                _render_reason(reasons, entry.revoked_index),
+            ]
+        fingerprint = create_fingerprint(entry.fingerprint) if entry else None
+        note = (
+            create_element("span", *notes, css="reason") if any(item is not None for item in notes) else None
+        )
+        rows.append(
+            (member, create_badge(outcomes[member]), item.weight if item else None, fingerprint, note)
+        )
+    return create_table(["Member", "Outcome", "Weight", "Update", "Note"], rows)
+
+
+def render_round(head: Head, summary: RoundSummary, reasons: Mapping[int, str | None]) -> Element:
+    name, value, model, number = "default", summary.round, summary.round.model, summary.round.round_number
+    facts: dict[str, list[Content]] = {"State": [create_badge(value.state)]}
+    if model and model.fingerprint:
+        facts["Model"] = [create_fingerprint(model.fingerprint)]
+    elif value.state == "ended":
+        facts["Model"] = ["none: too few usable updates, or a proposal ended the round"]
+    if value.rolled_back_index is not None:
+        text = f" by the rollback at ledger index {value.rolled_back_index}: "
+        facts["State"] = [create_badge("abandoned"), text, _render_reason(reasons, value.rolled_back_index)]
+    if model and model.parent:
+        facts["Parent"] = [create_fingerprint(model.parent)]
+        facts["Rule"] = [f"{model.rule} of {len(model.inputs)} inputs"]
+    terms = [
+        element
+        for term, content in facts.items()
+        for element in (create_element("dt", term), create_element("dd", *content))
+    ]
+    links = [
+        create_round_link(name, other, f"{text}: round {other}")
+        for text, other in (("Previous", number - 1), ("Next", number + 1))
+        if 0 <= other <= head.state.round.number
+    ]
+    return create_section(
+        "model",
+        f"Round {number}" if number else "Round 0: the initial model",
+        create_element("dl", *terms),
+        _render_updates(summary, reasons) if number else None,
+        create_element(
+            "div",
+            create_round_form(name),
+            *links,
+            create_element("a", "All rounds", href=build_task_path(name)),
+            css="tools",
+        ),
+    )
