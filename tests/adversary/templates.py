@@ -225,7 +225,11 @@ class Templates:
         return get_endpoints(self._view.genesis.config.members_by_name[self._view.name])
 
     def create_key_edit(self) -> governance.SetKey:
-        key_name = self._choice(list(self._signer.secrets)) if self._view.member.submit_key else "submit"
+        key_name = (
+            self._choice([*self._signer.secrets, "monitor"]) if self._view.member.submit_key else "submit"
+        )
+        if key_name == "monitor":
+            return governance.SetKey(key_name, self._generate_public_key())
         return governance.SetKey(key_name, self._select_public_key(key_name))
 
     def create_address_edit(self) -> governance.SetAddress:

@@ -9,7 +9,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.governance import own_keys
 from fedvault.runtime.tasks import gather_all
 from tests.cluster.governance_support import execute_proposal, read_head, read_shard
-from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 
 
@@ -37,6 +37,26 @@ def test_admin_key_stays_usable_after_the_client_key_moves_to_another_machine(cl
         "client",
         "submit",
     }
+
+
+def test_monitor_key_reads_the_ledger_but_no_blob_and_ends_with_a_suspension(cluster, tmp_path):
+    home = shutil.copytree(
+        cluster.get_home("member-03"), tmp_path / "monitor", ignore=shutil.ignore_patterns("*.key")
+    )
+    public_key = run_cli("keys", "create", "monitor", "--home", home).stdout.strip()
+    cluster.run_cli("keys", "rotate", "monitor", "--public-key", public_key, home="member-03")
+    options = ["--home", home, "--json", "--timeout", TIMEOUT]
+    wait_until(lambda: run_cli("round", "show", *options, expected_status=None).exit_status == 0)
+    shutil.copy(home / "keys" / "monitor.key", cluster.get_home("member-03") / "keys")
+
+    def is_read_refused():
+        with pytest.raises(RefusedError) as caught:
+            read_shard(cluster, "member-03", "monitor", 0, MODEL_MEMBER)
+        return "member-03-monitor may not read" in str(caught.value)
+
+    wait_until(is_read_refused)
+    execute_proposal(cluster, "--suspend", "member-03")
+    wait_until(lambda: run_cli("round", "show", *options, expected_status=None).exit_status == 3)
 
 
 def test_one_vote_recovers_a_lost_home(cluster):

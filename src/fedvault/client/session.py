@@ -38,7 +38,8 @@ MIN_ANNOUNCED_BYTES = 2**22
 
 def list_connection_key_names(home: Home) -> list[str]:
     """The admin key is the fallback, with which a home replaces a client key that it lacks."""
-    return [name for name in ("admin", "client") if os.access(home.get_key_path(name), os.R_OK)] or ["client"]
+    names = ("admin", "monitor", "client")
+    return [name for name in names if os.access(home.get_key_path(name), os.R_OK)] or ["client"]
 
 
 def _load_connection_keys(home: Home) -> list[SigningKey]:

@@ -17,7 +17,9 @@ from fedvault.formats.round_ids import TaskName
 
 Rule: TypeAlias = Literal["clipped_mean", "mean", "trimmed_mean"]
 Group: TypeAlias = Literal["updates", "models"]
-Role: TypeAlias = Literal["member", "operator", "auditor", "admin", "validator", "storage", "aggregator"]
+Role: TypeAlias = Literal[
+    "member", "operator", "auditor", "admin", "monitor", "validator", "storage", "aggregator"
+]
 MemberRole: TypeAlias = Literal["trainer", "validator", "storage"]
 MemberRoles: TypeAlias = Annotated[tuple[MemberRole, ...], Meta(max_length=3)]
 TaskStatus: TypeAlias = Literal["running", "paused", "finished"]
@@ -114,6 +116,7 @@ class Member(Document, frozen=True):
     sequence: Unsigned = 0
     link_mbit: Positive | None = None
     roles: MemberRoles = MEMBER_ROLES
+    monitor_key: PublicKey | None = None
 
     @property
     def aggregator_machines(self) -> dict[str, Endpoint]:
@@ -133,6 +136,7 @@ class Auditor(Document, frozen=True):
     decryption_key: PublicKey
     state: Literal["active", "suspended", "removed"] = "active"
     sequence: Unsigned = 0
+    monitor_key: PublicKey | None = None
 
 
 class WrappedSecret(Document, frozen=True):
@@ -412,7 +416,7 @@ class Config(Document, frozen=True, dict=True):
     def identities(self) -> dict[bytes, Identity]:
         """Every TLS key that may connect to a server.
 
-        An admin reads the ledger, but no blob. So does an operator: a member that does not train.
+        An admin or monitor reads the ledger, but no blob. So does an operator: a member that does not train.
         """
         identities = {}
         for member in self.active_members.values():
@@ -431,6 +435,10 @@ class Config(Document, frozen=True, dict=True):
             if auditor.state == "active":
                 identities[auditor.client_key] = Identity("auditor", auditor.name, auditor.name)
                 identities[auditor.admin_key] = Identity("admin", f"{auditor.name}-admin", auditor.name)
+        organizations: list[Member | Auditor] = [*self.members, *self.auditors]
+        for entry in organizations:
+            if entry.monitor_key and entry.state == "active":
+                identities[entry.monitor_key] = Identity("monitor", f"{entry.name}-monitor", entry.name)
         return identities
 
     def get_active_member(self, name: str) -> Member:

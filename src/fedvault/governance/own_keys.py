@@ -24,6 +24,7 @@ from fedvault.ledger.config_rules import check_address, check_name
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import (
     AGGREGATOR_DECRYPTION_KEY_NAME,
+    MONITOR_KEY_NAME,
     Organization,
     get_endpoints,
     get_organization,
@@ -155,8 +156,8 @@ async def rotate_keys(session: Session, public_keys: Mapping[str, NewKey | None]
     home, entry = session.home, await _read_own_entry(session)
     known = get_public_keys(entry)
     for key_name, public_key in public_keys.items():
-        if key_name not in known:
-            raise InvalidInputError(f"{home.name!r} has no key {key_name!r}, expected one of {list(known)}")
+        if key_name not in (names := list(known | {MONITOR_KEY_NAME: None})):
+            raise InvalidInputError(f"{home.name!r} has no key {key_name!r}, expected one of {names}")
         is_moved = (
             key_name == "admin" and public_key and not _has_secret(home, "admin", public_key.public_key)
         )
@@ -165,7 +166,7 @@ async def rotate_keys(session: Session, public_keys: Mapping[str, NewKey | None]
                 "this home has neither the new admin key nor the client key in force, so it could not "
                 "confirm the rotation: copy the client key file into it, or omit --public-key"
             )
-        if public_key is None and not home.get_key_path(key_name).exists():
+        if public_key is None and key_name in known and not home.get_key_path(key_name).exists():
             raise InvalidInputError(
                 f"this home has no {key_name} key: run `fedvault keys create {key_name}` on the machine that "
                 "uses the key, and pass its output as --public-key"

@@ -109,6 +109,8 @@ def count_missing_slots(config: Config, storage: StorageParameters, code: Code |
 def _list_signing_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:
     yield f"admin_key of {owner.name}", owner.admin_key
     yield f"client_key of {owner.name}", owner.client_key
+    if owner.monitor_key is not None:
+        yield f"monitor_key of {owner.name}", owner.monitor_key
     if isinstance(owner, Member):
         yield from ((f"the key of {name}", item.public_key) for name, item in _list_keyed_endpoints(owner))
         if owner.submit_key is not None:

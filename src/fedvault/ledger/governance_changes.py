@@ -26,6 +26,8 @@ D = TypeVar("D", bound=Document)
 
 MAX_NODES_PER_MEMBER = 64
 AGGREGATOR_DECRYPTION_KEY_NAME = "aggregator-decryption"
+# An organization has this key only once it has set one.
+MONITOR_KEY_NAME = "monitor"
 
 _KEY_FIELDS = {name: f"{name}_key" for name in ("admin", "submit", "client", "decryption")}
 
@@ -65,6 +67,8 @@ def get_public_keys(organization: Organization) -> dict[str, bytes | None]:
         for key_name, field in _KEY_FIELDS.items()
         if hasattr(organization, field)
     }
+    if organization.monitor_key:
+        keys[MONITOR_KEY_NAME] = organization.monitor_key
     keys |= {process: endpoint.public_key for process, endpoint in get_endpoints(organization).items()}
     if isinstance(organization, Member) and organization.aggregator:
         keys[AGGREGATOR_DECRYPTION_KEY_NAME] = organization.aggregator.decryption_key
@@ -97,11 +101,12 @@ def _set_address(organization: Organization, process: str, address: str) -> Memb
 
 
 def _set_key(organization: Organization, key_name: str, public_key: bytes | None) -> Organization:
-    keys = get_public_keys(organization)
-    if key_name not in keys:
+    if key_name not in (*get_public_keys(organization), MONITOR_KEY_NAME):
         raise RefusedError(f"{organization.name!r} has no key {key_name!r}", "not_found")
     if public_key is None and key_name != "submit":
         raise InvalidInputError(f"only the submit key can be disabled, not {key_name!r}")
+    if key_name == MONITOR_KEY_NAME:
+        return replace(organization, monitor_key=public_key)
     if key_name in _KEY_FIELDS:
         return replace(organization, **{_KEY_FIELDS[key_name]: public_key})
     if key_name == AGGREGATOR_DECRYPTION_KEY_NAME and isinstance(organization, Member):

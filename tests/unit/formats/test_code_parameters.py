@@ -13,5 +13,5 @@ def test_max_chunk_bytes_is_no_parameter():
     assert parse_parameters(config, [("data_shards", "3")]).code == replace(
         config.storage.code, data_shards=3
     )
-    with pytest.raises(InvalidInputError, match="there is no parameter 'max_chunk_bytes'"):
+    with pytest.raises(InvalidInputError, match="unknown key max_chunk_bytes"):
         parse_parameters(config, [("max_chunk_bytes", "4096")])

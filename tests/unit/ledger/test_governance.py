@@ -185,7 +185,8 @@ def test_revocation_and_rollback_open_a_round_on_the_earlier_model(scenario):
 @pytest.mark.parametrize(
     ("name", "key_name"),
     [("member-00", key_name) for key_name in get_public_keys(create_member(0))]
-    + [("auditor-0", key_name) for key_name in ("admin", "client", "decryption")],
+    + [("auditor-0", key_name) for key_name in ("admin", "client", "decryption", "monitor")]
+    + [("member-00", "monitor")],
 )
 def test_edit_rotates_exactly_one_key_and_is_not_replayable(scenario, name, key_name):
     before = get_public_keys(get_organization(scenario.config, name))

@@ -91,7 +91,10 @@ def decrypt(home: Path) -> None:
 @click.option("--public-key", type=parse_public_key, metavar="HEX", help="From `keys create` on the server.")
 @client_options()
 def rotate(names: tuple[str, ...], public_key: "NewKey | None", home: Path, timeout: float) -> None:
-    """Replace the named keys of `keys list`. Running servers and clients switch by themselves."""
+    """Replace the named keys of `keys list`. Running servers and clients switch by themselves.
+
+    The name `monitor` adds a key that reads the ledger, but no update or model.
+    """
     from fedvault.governance.own_keys import rotate_keys
 
     if public_key and len(names) > 1:
