@@ -1,0 +1,138 @@
+"""The units in deploy/systemd. Without a running systemd, a test executes their commands itself."""
+
+import ctypes
+import json
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+from collections import defaultdict
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+
+from tests.cluster.harness import TIMEOUT, wait_until
+
+UNIT_DIRECTORY = Path(__file__).parents[2] / "deploy" / "systemd"
+UNIT_NAMES = sorted(path.name for path in UNIT_DIRECTORY.glob("*.service"))
+MEMBER = "member-00"
+MAX_EXPOSURE = 20
+_PR_CAPBSET_DROP, _PR_SET_MDWE = 24, 65
+
+
+def read_unit(name, instance="0"):
+    """Return the values of each setting, with those of the shared drop-in."""
+    paths = [UNIT_DIRECTORY / name, *UNIT_DIRECTORY.glob("fedvault-.service.d/*.conf")]
+    settings = defaultdict(list)
+    for key, value in re.findall(r"^(\w+)=(.*)$", "".join(map(Path.read_text, paths)), re.MULTILINE):
+        settings[key].append(value.replace("%i", instance))
+    return settings
+
+
+def restrict_process():
+    """Apply MemoryDenyWriteExecute, and make file modes apply to root, where the kernel permits it."""
+    libc = ctypes.CDLL(None)
+    for option, value in ((_PR_SET_MDWE, 1), (_PR_CAPBSET_DROP, 1), (_PR_CAPBSET_DROP, 2)):
+        libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
+
+
+@contextmanager
+def run_unit(cluster, directory, organization, name, instance="0", extra_arguments=()):
+    """Run the unit's command with its credentials and a read-only home without keys. Yield the log's path."""
+    unit, source = read_unit(name, instance), cluster.get_home(organization)
+    home, credentials, log_path = directory / "home", directory / "credentials", directory / "log"
+    shutil.copytree(source, home, ignore=shutil.ignore_patterns("keys", "cache", "signed", "training"))
+    credentials.mkdir()
+    for identifier, path in (value.split(":") for value in unit["LoadCredential"]):
+        shutil.copy(source / Path(path).relative_to("/etc/fedvault"), credentials / identifier)
+
+    def replace_paths(text):
+        text = text.replace("/var/lib/fedvault/", f"{cluster.directory}/data/{organization}-")
+        return text.replace("/etc/fedvault", str(home)).replace("%d", str(credentials))
+
+    variables = dict(item.split("=") for item in replace_paths(" ".join(unit["Environment"])).split())
+    _, *arguments = shlex.split(replace_paths(unit["ExecStart"][0]))
+    with ExitStack() as stack:
+        for path in (home, credentials):
+            path.chmod(0o500)
+            stack.callback(path.chmod, 0o700)
+        log = stack.enter_context(open(log_path, "wb"))
+        process = subprocess.Popen(
+            [sys.executable, "-m", "fedvault", *arguments, *extra_arguments],
+            env=os.environ | variables,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            preexec_fn=restrict_process,
+        )
+        stack.callback(process.wait)
+        stack.callback(process.terminate)
+        stack.callback(lambda: print(name, log_path.read_text(), file=sys.stderr))
+        yield log_path
+        assert process.poll() is None
+
+
+def test_each_role_has_its_own_user_and_no_other_roles_key():
+    users = re.findall(r"^u (\S+)", (UNIT_DIRECTORY.parent / "sysusers.conf").read_text(), re.MULTILINE)
+    keys = defaultdict(set)
+    for unit in map(read_unit, UNIT_NAMES):
+        keys[unit["User"][0]] |= {value.partition(".")[0] for value in unit["LoadCredential"]}
+    assert set(users) == set(keys)
+    assert keys == {
+        "fedvault-validator": {"validator"},
+        "fedvault-storage": {"storage-0"},
+        "fedvault-aggregator": {"aggregator", "aggregator-decryption"},
+        "fedvault-monitor": {"monitor"},
+        "fedvault-auditor": {"client", "decryption"},
+    }
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd-analyze is not installed")
+def test_systemd_accepts_the_units_and_rates_them_as_confined(tmp_path):
+    version = subprocess.run(["systemd-analyze", "--version"], capture_output=True, text=True).stdout
+    if int(version.split()[1]) < 251:
+        pytest.skip("the units need systemd 251")
+    shutil.copytree(UNIT_DIRECTORY, tmp_path, dirs_exist_ok=True)
+    for name in UNIT_NAMES:
+        path = tmp_path / name
+        path.write_text(path.read_text().replace("/opt/fedvault/bin/fedvault", "/bin/true"))
+    paths = [str(tmp_path / name.replace("@", "@0")) for name in UNIT_NAMES]
+    for options in (["verify"], ["security", "--offline=true", f"--threshold={MAX_EXPOSURE}"]):
+        result = subprocess.run(["systemd-analyze", *options, *paths], capture_output=True, text=True)
+        assert result.returncode == 0 and str(tmp_path) not in result.stderr, result
+
+
+def test_units_complete_a_round_with_only_their_credentials(create_cluster, tmp_path):
+    cluster = create_cluster(start=False)
+    own_names = cluster.list_names(member=MEMBER)
+    # Without member-01's servers, the ledger, the store and the aggregators all need those of the units.
+    cluster.start(
+        *set(cluster.list_names()) - {*own_names, *cluster.list_names(member="member-01")}, wait=False
+    )
+    instances = [
+        (MEMBER, name, "0") for name in UNIT_NAMES if re.search("validator|storage|aggregator", name)
+    ]
+    with ExitStack() as stack:
+
+        def start_unit(organization, name, instance="0", *arguments):
+            directory = tmp_path / f"{name}{instance}"
+            return stack.enter_context(run_unit(cluster, directory, organization, name, instance, arguments))
+
+        for arguments in (*instances, (MEMBER, "fedvault-storage@.service", "1")):
+            start_unit(*arguments)
+        cluster.get_client().wait_for_model(0, timeout=TIMEOUT)
+        cluster.run_cli("keys", "rotate", "monitor", home=MEMBER)
+        log_path = start_unit(MEMBER, "fedvault-monitor.service", "0", "--listen", "127.0.0.1:0", "--json")
+        for name in UNIT_NAMES:
+            if read_unit(name)["User"] == ["fedvault-auditor"]:
+                start_unit("auditor-0", name)
+        assert len(cluster.run_round().manifest.inputs) == 4
+        url = json.loads(
+            wait_until(lambda: re.search(r'^{"url".*}$', log_path.read_text(), re.MULTILINE))[0]
+        )["url"]
+        opener = build_opener(ProxyHandler({}))
+        wait_until(lambda: b"fedvault_ledger_quorum 1" in opener.open(f"{url.rstrip('/')}/metrics").read())
