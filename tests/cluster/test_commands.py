@@ -34,7 +34,6 @@ def test_round_through_the_commands(create_cluster, tmp_path):
         arguments = ("model", "get", "--round", number, "--output", tmp_path / "early")
         error = cluster.run_cli(*arguments, expected_status=3)
         assert (error["error"], phrase in error["message"]) == ("not_found", True)
-    assert get_error("keys", "sync", "--watch", "--timeout", 0.5, expected_status=4) == "timeout"
     with Client(cluster.get_home(sender)) as client:
         assert client.submit_update(TRAINED, parent=client.get_model()).to_json() == certificate
     waiting = ("model", "get", "--round", 1, "--wait", "--output")

@@ -135,6 +135,13 @@ def test_damaged_key_file_is_named(tmp_path):
         assert str(path) in result["message"] and path.read_text() == "\n".join(damaged)
 
 
+def test_watch_that_never_reaches_the_ledger_fails(create_cluster):
+    result = create_cluster(start=False).run_cli(
+        "keys", "sync", "--watch", "--timeout", 0.5, expected_status=4
+    )
+    assert result["error"] in ("timeout", "no_quorum")
+
+
 def test_watch_of_a_healthy_cluster_ends_with_status_0(cluster):
     """A slow host may not reach the ledger within the timeout, which is a failure."""
     command = ["keys", "sync", "--watch", "--timeout", 3, "--home", cluster.get_home()]

@@ -55,7 +55,7 @@ def test_proposal_commands(cluster):
         assert run("approve", missing, home="member-01", expected_status=3)["error"] == "not_found"
     for invalid, expected in [
         ((), "no change"),
-        (("--set", "rules", "mean"), "no parameter 'rules'"),
+        (("--set", "rules", "mean"), "unknown key rules (did you mean rule?)"),
         (("--set", "min_updates", "many"), "min_updates=many"),
         (("--set", "min_updates", "5"), "from 1 to 4"),
         (("--set", "data_shards", "10"), "slots"),
