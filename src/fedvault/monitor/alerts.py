@@ -43,7 +43,7 @@ def format_alert_rules() -> str:
         subject = "{{ with $labels.subject }}: {{ . }}{{ end }}"
         rules.append(
             _format_rule(
-                condition.name.title().replace("_", ""),
+                condition.alert_name,
                 f'fedvault_problem{{condition="{condition.label}"}}',
                 condition.delay_minutes,
                 SEVERITIES[condition.level],

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from fedvault.client.results import Evidence
 from fedvault.formats.config import Config
+from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance import get_open_proposals
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
-from fedvault.ledger.readers import list_readers
 from fedvault.monitor.acknowledgement import FILE_NAME
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Baseline, Observation
@@ -78,25 +78,27 @@ def detect_key_changes(observation: Observation) -> Iterator[Finding]:
             )
 
 
-def _list_update_readers(config: Config) -> set[str]:
-    """Return the names of the organizations."""
-    readers = list_readers(config, "updates")
-    return {
-        item.name.removesuffix("-aggregator") if item.role == "aggregator" else item.name for item in readers
-    }
+def _list_former_readers(config: Config) -> set[str]:
+    return {*config.last_read_rounds, *config.tasks.former_readers}
 
 
 def detect_new_readers(observation: Observation) -> Iterator[Finding]:
+    """A reader that came and went remains as an inactive auditor, or as a former reader."""
     previous, config = _get_baseline(observation).config, observation.head.config
-    known = _list_update_readers(previous)
-    # A reader that came and went remains as an inactive auditor, or as a former reader.
-    names = _list_update_readers(config) - known
-    names |= {item.name for item in config.auditors} - {item.name for item in previous.auditors}
+    earlier = {item.task.name: list_reading_members(item) for item in previous.list_tasks()}
+    known = set[str]().union(*earlier.values())
+    names = {item.name for item in config.auditors} - {item.name for item in previous.auditors}
+    names |= {item.name for item in config.auditors if item.state == "active"} - {
+        item.name for item in previous.auditors if item.state == "active"
+    }
+    names |= _list_former_readers(config) - _list_former_readers(previous) - known
     names |= {item.member for item in config.former_readers if item not in previous.former_readers} - known
+    for item in config.list_tasks():
+        names |= list_reading_members(item) - earlier.get(item.task.name, known)
     for name in sorted(names):
         fix = f"If `fedvault ledger log` shows a proposal that you expected, run {ACKNOWLEDGE_COMMAND}"
         yield Condition.NEW_READER.create_finding(
-            name, f"{name} was given access to every member's updates", fix
+            name, f"{name} was given access to other members' updates", fix
         )
 
 

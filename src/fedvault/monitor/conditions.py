@@ -63,6 +63,10 @@ class Condition(Enum):
     def label(self) -> str:
         return self.name.lower()
 
+    @property
+    def alert_name(self) -> str:
+        return self.name.title().replace("_", "")
+
     def create_finding(self, subject: str | None, message: str, fix: str) -> Finding:
         return Finding(self.check, self.level, message, fix, self.label, subject)
 

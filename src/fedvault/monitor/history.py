@@ -7,8 +7,9 @@ from contextlib import suppress
 from typing import TypeVar
 
 from fedvault.client import ledger_reads, results
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
+from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.monitor.observation import RoundSummary
 from fedvault.remote.ledger_client import Head, LedgerClient
@@ -34,7 +35,7 @@ def _get_revision(head: Head) -> object:
 class History:
     def __init__(self, ledger: LedgerClient) -> None:
         self._ledger = ledger
-        self._rounds: OrderedDict[int, tuple[object, RoundSummary]] = OrderedDict()
+        self._rounds: OrderedDict[RoundId, tuple[object, RoundSummary]] = OrderedDict()
         self._reasons: dict[int, str] = {}
         self._evidence: list[results.Evidence] = []
         self._evidence_record_count = 0
@@ -42,20 +43,21 @@ class History:
 
     async def get_round(self, head: Head, number: int) -> RoundSummary:
         """Return that round of the task that `head` selects; raise RefusedError if it has not opened."""
-        ledger, current = self._ledger, head.state.round
+        ledger, current = self._ledger.for_task(head.state.task), head.state.round
+        round_id = ledger.get_round_id(number)
         if number == current.number:
             return RoundSummary(results.Round.from_state(current, None, None), head.round_config)
-        revision, summary = self._rounds.get(number, (None, None))
+        revision, summary = self._rounds.get(round_id, (None, None))
         if summary is None or revision != _get_revision(head):
             value = await ledger_reads.get_round(ledger, number, head)
             if summary:
                 config = summary.config
             else:
                 state = await ledger_reads.get_round_state(ledger, head, number)
-                config = await ledger.get_config(state.config_digest)
+                config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
             summary = RoundSummary(value, config)
-        self._rounds[number] = _get_revision(head), summary
-        self._rounds.move_to_end(number)
+        self._rounds[round_id] = _get_revision(head), summary
+        self._rounds.move_to_end(round_id)
         if len(self._rounds) > MAX_CACHED_ROUNDS:
             self._rounds.popitem(last=False)
         return summary
@@ -64,6 +66,17 @@ class History:
         """Return up to `count` rounds from `last_number` down."""
         numbers = range(last_number, max(last_number - count, -1), -1)
         return await gather_all(self.get_round(head, number) for number in numbers)
+
+    async def find_task(self, head: Head, name: str) -> Head | None:
+        """Return a head that selects the task, also if it has finished; None if there is no such task."""
+        if selected := head.find_task(name):
+            return selected
+        ledger = self._ledger.for_task(name)
+        try:
+            await ledger.open_task()
+        except RefusedError:
+            return None
+        return ledger.head
 
     async def get_reason(self, ledger_index: int) -> str:
         """Return the reason that the revocation or the proposal at `ledger_index` gives."""

@@ -50,10 +50,15 @@ class TaskObservation:
     head: Head
     remaining_seconds: float | None = None
     ended_rounds: list[RoundSummary] | None = None
+    closed_at: float | None = None
 
     @property
     def name(self) -> str:
-        return "default"
+        return self.head.state.task
+
+    @property
+    def is_running(self) -> bool:
+        return self.head.config.task.state == "running"
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,7 +11,7 @@ from dataclasses import replace
 
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import Config, compute_fault_limit
+from fedvault.formats.config import DEFAULT_TASK, Config, compute_fault_limit
 from fedvault.formats.requests import ProbeOwnServers
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.acknowledgement import read_acknowledgement
@@ -61,7 +61,7 @@ def _compute_remaining_seconds(head: Head, probes: Sequence[Probe]) -> float | N
             if status.deadline_at is not None and status.round_number == head.state.round.number
             else math.inf
             for probe in probes
-            if probe.server.role == "validator" and (status := probe.status)
+            if (status := probe.status)
         ),
     )
 
@@ -76,7 +76,8 @@ class Observer:
     def __init__(
         self, session: Session, step_timeout: float = PROBE_TIMEOUT_SECONDS, count_timeout: float = 2.0
     ) -> None:
-        self.session, self.history, self._ledger = session, History(session.ledger), session.ledger
+        self.session, self._ledger = session, session.ledger.for_task(DEFAULT_TASK)
+        self.history = History(self._ledger)
         self._step_timeout, self._count_timeout = step_timeout, count_timeout
         self._blob_counter = BlobCounter(session)
         self._lock = asyncio.Lock()
@@ -142,21 +143,27 @@ class Observer:
         config = await self._ledger.get_config(acknowledgement.config_digest)
         return Baseline(acknowledgement.record_count, config)
 
-    async def _observe_task(self, head: Head, probes: Sequence[Probe]) -> TaskObservation:
+    async def _fetch_remaining_seconds(self, head: Head) -> float | None:
+        if head.state.round.phase != "open":
+            return None
+        validators = [server for server in list_servers(head.config) if server.role == "validator"]
+        probes = await probe_servers(
+            self.session.query_pool, validators, self._step_timeout, task=head.state.task
+        )
+        return _compute_remaining_seconds(head, probes)
+
+    async def _observe_task(self, head: Head) -> TaskObservation:
         rounds = self.history.list_rounds(head, head.state.round.number - 1, MISSED_ROUND_COUNT)
         return TaskObservation(
-            head, _compute_remaining_seconds(head, probes), await fetch_optional(rounds, self._count_timeout)
+            head,
+            *await asyncio.gather(
+                self._fetch_remaining_seconds(head), fetch_optional(rounds, self._step_timeout)
+            ),
         )
 
-    async def _observe_servers(
-        self, head: Head
-    ) -> tuple[list[Probe], list[TaskObservation], BlobCount | None]:
-        probes = await self._probe(list_servers(head.config))
-        tasks, blobs = await asyncio.gather(
-            gather_all(self._observe_task(item, probes) for item in [head]),
-            self._blob_counter.get_count(head.config, probes, self._count_timeout),
-        )
-        return probes, tasks, blobs
+    async def _observe_servers(self, config: Config) -> tuple[list[Probe], BlobCount | None]:
+        probes = await self._probe(list_servers(config))
+        return probes, await self._blob_counter.get_count(config, probes, self._count_timeout)
 
     async def _fetch_observation(self) -> Observation:
         head, has_quorum = await fetch_head(self._ledger, self._step_timeout)
@@ -165,8 +172,9 @@ class Observer:
         if not has_quorum:
             probes = await self._probe(list_servers(head.config))
             return replace(observation, probes=probes, refusal=_find_refusal(head.config, probes))
-        (probes, tasks, blobs), lost_probes, unreachable, evidence, baseline = await asyncio.gather(
-            self._observe_servers(head),
+        (probes, blobs), tasks, lost_probes, unreachable, evidence, baseline = await asyncio.gather(
+            self._observe_servers(head.config),
+            gather_all(map(self._observe_task, head.list_tasks())),
             self._probe_lost_nodes(head.config),
             self._fetch_unreachable(head.config),
             fetch_optional(self.history.list_evidence(head), self._step_timeout),

@@ -5,14 +5,17 @@ from collections.abc import Iterable
 from http import HTTPStatus
 from typing import NamedTuple
 
+from fedvault.errors import FedvaultError
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.monitor import round_sections, server_sections
 from fedvault.monitor.elements import Content, create_element, create_note, create_section
 from fedvault.monitor.history import fetch_optional
 from fedvault.monitor.layout import create_round_form, create_round_link, render_page
-from fedvault.monitor.observation import Observation
+from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import Observer
+from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import PROBE_TIMEOUT_SECONDS
-from fedvault.runtime.tasks import gather_all
+from fedvault.runtime.tasks import gather_all, run_with_timeout
 
 
 class Page(NamedTuple):
@@ -29,14 +32,16 @@ class Pages:
     ) -> Page:
         return Page(render_page(observation, self._observer.session.genesis.name, title, *sections), status)
 
+    def _create_unknown_page(self, observation: Observation, title: str) -> Page:
+        section = create_section("absent", title, create_note(round_sections.UNKNOWN_TEXT))
+        return self._create_page(observation, title, section, status=HTTPStatus.SERVICE_UNAVAILABLE)
+
     def _create_absence_page(self, observation: Observation, title: str, *content: Content) -> Page:
         """Only a quorum proves that something does not exist."""
-        status = HTTPStatus.NOT_FOUND if observation.has_quorum else HTTPStatus.SERVICE_UNAVAILABLE
-        content = content if observation.has_quorum else (create_note(round_sections.UNKNOWN_TEXT),)
-        link = create_element("p", create_element("a", "Overview", href="/"))
-        return self._create_page(
-            observation, title, create_section("absent", title, *content, link), status=status
-        )
+        if not observation.has_quorum:
+            return self._create_unknown_page(observation, title)
+        section = create_section("absent", title, *content, create_element("a", "Overview", href="/"))
+        return self._create_page(observation, title, section, status=HTTPStatus.NOT_FOUND)
 
     async def _fetch_reasons(self, ledger_indexes: Iterable[int | None]) -> dict[int, str | None]:
         indexes = [index for index in ledger_indexes if index is not None]
@@ -50,11 +55,29 @@ class Pages:
         section = create_section("absent", "No such page", create_element("a", "Overview", href="/"))
         return self._create_page(observation, "no such page", section, status=HTTPStatus.NOT_FOUND)
 
+    async def _find_task(self, observation: Observation, name: str) -> Head | Page:
+        """Return a head that selects the task, or else the page that says why there is none."""
+        try:
+            head = await run_with_timeout(
+                self._history.find_task(observation.head, name), PROBE_TIMEOUT_SECONDS
+            )
+        except FedvaultError:
+            return self._create_unknown_page(observation, f"Task {name}")
+        return head or self._create_absence_page(
+            observation, f"Task {name}", create_note("There is no such task.")
+        )
+
     async def create_task_page(self, name: str | None, last_number: int | None) -> Page:
+        """Without `name`, show the first task that has not finished."""
         observation = await self._observer.get_observation()
-        head, name = observation.head, "default"
-        task = next((item for item in observation.tasks or () if item.name == name), None)
-        current_number = head.state.round.number
+        tasks = sorted(
+            observation.tasks or (), key=lambda item: (item.head.state.is_finished, item.name != DEFAULT_TASK)
+        )
+        name = name or (tasks[0].name if tasks else DEFAULT_TASK)
+        if isinstance(head := await self._find_task(observation, name), Page):
+            return head
+        task = next((item for item in tasks if item.name == name), TaskObservation(head) if tasks else None)
+        current_number = round_sections.get_last_round(head)
         last_number = current_number if last_number is None else min(last_number, current_number)
         rounds, reasons = await asyncio.gather(
             fetch_optional(
@@ -66,9 +89,10 @@ class Pages:
         is_known = observation.has_quorum or head.header.height > 0
         return self._create_page(
             observation,
-            f"round {current_number}" if task else "unknown",
+            f"{name}, round {current_number}" if task else "unknown",
+            round_sections.render_tasks(observation, (), name),
             round_sections.render_current_round(
-                head, await self._history.get_round(head, current_number), task
+                head, await self._history.get_round(head, head.state.round.number), task
             ),
             round_sections.render_rounds(head, last_number, rounds if is_known else None),
             round_sections.render_rollbacks(name, head.state.rollbacks, reasons),
@@ -84,17 +108,17 @@ class Pages:
 
     async def create_round_page(self, name: str, number: int) -> Page:
         observation = await self._observer.get_observation()
-        head, title = observation.head, f"Round {number}"
-        current_number = head.state.round.number
+        if isinstance(head := await self._find_task(observation, name), Page):
+            return head
+        title, current_number = f"Round {number} of task {name}", round_sections.get_last_round(head)
         if number > current_number or (number == current_number and not observation.has_quorum):
             text = create_element(
-                "p", "It has not opened. The current one is ", create_round_link(name, current_number), "."
+                "p", "It has not opened. The latest one is ", create_round_link(name, current_number), "."
             )
             return self._create_absence_page(observation, title, text, create_round_form(name))
         summary = await fetch_optional(self._history.get_round(head, number), PROBE_TIMEOUT_SECONDS)
         if summary is None:
-            section = create_section("absent", title, create_note(round_sections.UNKNOWN_TEXT))
-            return self._create_page(observation, title, section, status=HTTPStatus.SERVICE_UNAVAILABLE)
+            return self._create_unknown_page(observation, title)
         value = summary.round
         reasons = await self._fetch_reasons(
             [value.rolled_back_index, *(entry.revoked_index for entry in value.updates)]

@@ -13,6 +13,8 @@ MIN_MODEL_WAIT_SECONDS = 10.0
 def describe_wait(task: TaskObservation) -> str:
     """Return what the current round is waiting for."""
     head, current, remaining = task.head, task.head.state.round, task.remaining_seconds
+    if not task.is_running and current.phase == "open":
+        return "The task is paused, so the round does not close."
     if head.round_config.awaits_keys:
         return "It waits for the aggregators to confirm new group keys."
     if current.phase != "open":
@@ -33,7 +35,7 @@ def describe_wait(task: TaskObservation) -> str:
 
 
 def _list_running_tasks(observation: Observation) -> list[TaskObservation]:
-    return observation.require_value(observation.tasks)
+    return [task for task in observation.require_value(observation.tasks) if task.is_running]
 
 
 def detect_overdue_rounds(observation: Observation) -> Iterator[Finding]:
@@ -56,7 +58,7 @@ def detect_overdue_rounds(observation: Observation) -> Iterator[Finding]:
 def detect_overdue_models(observation: Observation) -> Iterator[Finding]:
     for task in _list_running_tasks(observation):
         current = task.head.state.round
-        if current.phase != "closed" or (closed_at := getattr(current, "closed_at", None)) is None:
+        if current.phase != "closed" or (closed_at := task.closed_at) is None:
             continue
         elapsed = observation.time + observation.require_value(observation.clock_offset) - closed_at
         if elapsed > max(task.head.round_config.rounds.deadline_seconds / 2, MIN_MODEL_WAIT_SECONDS):

@@ -17,7 +17,7 @@ from fedvault.monitor.elements import (
     create_user_text,
 )
 from fedvault.monitor.layout import build_task_path, create_round_form, create_round_link
-from fedvault.monitor.observation import RoundSummary, TaskObservation
+from fedvault.monitor.observation import Observation, RoundSummary, TaskObservation
 from fedvault.monitor.round_detectors import describe_wait
 from fedvault.remote.ledger_client import Head
 
@@ -26,9 +26,34 @@ OUTCOMES = ("input", "clipped", "saved", "excluded", "revoked", "missing")
 UNKNOWN_TEXT = "Unknown: too few validators answer."
 
 
+def get_last_round(head: Head) -> int:
+    """A finished task's current round never opened."""
+    return head.state.round.number - head.state.is_finished
+
+
+def render_tasks(observation: Observation, finished_names: Sequence[str], selected: str) -> Content:
+    states = {item.task.name: item.task.state for item in observation.head.config.list_tasks()}
+    states |= dict.fromkeys(finished_names, "finished")
+    links = [
+        create_element(
+            "span",
+            create_element(
+                "a",
+                name,
+                href=build_task_path(name),
+                **({"aria_current": "page"} if name == selected else {}),
+            ),
+            " ",
+            create_badge(state if observation.has_quorum else "unknown"),
+        )
+        for name, state in states.items()
+    ]
+    return create_section("tasks", "Tasks", create_element("nav", *links)) if len(links) > 1 else None
+
+
 def render_current_round(head: Head, summary: RoundSummary, task: TaskObservation | None) -> Element:
     """`task` is None without a quorum, when `head` may be old."""
-    name, number = "default", summary.round.round_number
+    name, number = head.state.task, summary.round.round_number
     if task is None:
         known: list[Content] = (
             [" The last one seen is ", create_round_link(name, number), "."] if head.header.height else []
@@ -36,9 +61,24 @@ def render_current_round(head: Head, summary: RoundSummary, task: TaskObservatio
         return create_section(
             "current", "Current round", create_element("p", create_badge("unknown"), *known)
         )
+    if head.state.is_finished:
+        parent = head.state.round.parent
+        last_model: list[Content] = (
+            [" Its last model is that of ", create_round_link(name, parent.round_number), "."]
+            if parent
+            else []
+        )
+        return create_section(
+            "current", f"Task {name}", create_element("p", create_badge("finished"), *last_model)
+        )
     outcomes = summary.get_outcomes()
     for member in head.config.members:
-        if member.state == "suspended" and outcomes.get(member.name, "missing") == "missing":
+        if (
+            member.state == "suspended"
+            and member.name in head.config.weights
+            and "trainer" in member.roles
+            and outcomes.get(member.name, "missing") == "missing"
+        ):
             outcomes[member.name] = "suspended"
     counts = Counter(outcomes.values())
     revoked = f", {counts['revoked']} revoked" if counts["revoked"] else ""
@@ -58,9 +98,13 @@ def render_current_round(head: Head, summary: RoundSummary, task: TaskObservatio
     ]
     return create_section(
         "current",
-        f"Round {number}",
+        f"Round {number} of task {name}",
         create_element(
-            "p", create_badge(summary.round.state), progress if number else None, " ", describe_wait(task)
+            "p",
+            create_badge(summary.round.state if task.is_running else "paused"),
+            progress if number else None,
+            " ",
+            describe_wait(task),
         ),
         create_element("ul", *members, css="members") if number else None,
     )
@@ -83,7 +127,7 @@ def _render_strip(summary: RoundSummary) -> Content:
 
 def render_rounds(head: Head, last_number: int, rounds: Sequence[RoundSummary] | None) -> Element:
     """`rounds` starts at `last_number`, and has one more than is shown, for the last row's duration."""
-    name, current_number = "default", head.state.round.number
+    name, current_number = head.state.task, get_last_round(head)
     rows = [
         (
             create_round_link(name, number, str(number)),
@@ -163,7 +207,12 @@ def _render_updates(summary: RoundSummary, reasons: Mapping[int, str | None]) ->
 
 
 def render_round(head: Head, summary: RoundSummary, reasons: Mapping[int, str | None]) -> Element:
-    name, value, model, number = "default", summary.round, summary.round.model, summary.round.round_number
+    name, value, model, number = (
+        head.state.task,
+        summary.round,
+        summary.round.model,
+        summary.round.round_number,
+    )
     facts: dict[str, list[Content]] = {"State": [create_badge(value.state)]}
     if model and model.fingerprint:
         facts["Model"] = [create_fingerprint(model.fingerprint)]
@@ -183,11 +232,11 @@ def render_round(head: Head, summary: RoundSummary, reasons: Mapping[int, str | 
     links = [
         create_round_link(name, other, f"{text}: round {other}")
         for text, other in (("Previous", number - 1), ("Next", number + 1))
-        if 0 <= other <= head.state.round.number
+        if 0 <= other <= get_last_round(head)
     ]
     return create_section(
         "model",
-        f"Round {number}" if number else "Round 0: the initial model",
+        f"Round {number} of task {name}",
         create_element("dl", *terms),
         _render_updates(summary, reasons) if number else None,
         create_element(

@@ -26,7 +26,8 @@ class RoundTimer:
     def __init__(self) -> None:
         self._times: dict[str, _RoundTimes] = {}
 
-    def record_round(self, task: str, current: RoundState, now: float) -> None:
+    def record_round(self, current: RoundState, now: float) -> None:
+        task = current.task
         times = self._times.setdefault(task, _RoundTimes(current, now))
         if current.number > times.state.number:
             is_observed = current.number == times.state.number + 1 and times.closed is not None
@@ -53,6 +54,7 @@ class RoundTimer:
             except FedvaultError:
                 await asyncio.sleep(RETRY_SECONDS)
                 continue
-            self.record_round("default", head.state.round, time.monotonic())
+            for current in head.state.current_rounds.values():
+                self.record_round(current, time.monotonic())
             min_height = head.header.height + 1
             await asyncio.sleep(FOLLOW_INTERVAL_SECONDS)

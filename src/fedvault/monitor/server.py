@@ -20,7 +20,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from fedvault.client.api import Client
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
-from fedvault.formats.config import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, TASK_NAME_PATTERN
 from fedvault.monitor.alerts import format_alert_rules
 from fedvault.monitor.detection import assess_observation
 from fedvault.monitor.metrics import format_metrics
@@ -93,7 +93,7 @@ class _Routes:
         return _create_json_response({"findings": [*map(asdict, findings)]}, is_ready and not findings)
 
     async def _create_page(self, path: str, query: str) -> Page:
-        if not (match := re.fullmatch(rf"(?:/tasks/([^/]{{1,100}}))?(?:/rounds/({NUMBER}))?/?", path)):
+        if not (match := re.fullmatch(rf"(?:/tasks/({TASK_NAME_PATTERN}))?(?:/rounds/({NUMBER}))?/?", path)):
             return await self._pages.create_missing_page()
         task, number = match[1], int(match[2]) if match[2] else _read_number(query, "round")
         if number is None:
@@ -195,7 +195,7 @@ def open_monitor(client: Client, address: str, allowed_hosts: Collection[str] = 
     with Monitor(client, address, allowed_hosts) as monitor:
 
         async def start_following() -> None:
-            start_background_task(monitor.timer.follow_ledger(client.session.ledger))
+            start_background_task(monitor.timer.follow_ledger(client.session.ledger.for_task(DEFAULT_TASK)))
 
         client.run(start_following(), None)
         yield monitor

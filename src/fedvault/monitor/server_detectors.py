@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from rich.filesize import decimal
 
-from fedvault.formats.config import compute_fault_limit, compute_quorum
+from fedvault.formats.config import Config, compute_fault_limit, compute_quorum
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition, Finding, format_duration, join_names
@@ -200,14 +200,24 @@ def detect_peer_failures(observation: Observation) -> Iterator[Finding]:
         yield Condition.TOO_FEW_NODES.create_finding(
             None, message, "Have their operators restore, reinstate or add nodes"
         )
-    # Each machine has its own slices, so an aggregator counts only with all of its machines.
-    failed = [probe for probe in observation.select_probes("aggregator") if probe.state != "ready"]
-    ready_count = len(config.active_aggregators.keys() - {probe.server.member for probe in failed})
+    for task_config in config.list_tasks():
+        if task_config.task.state == "running":
+            yield from _detect_aggregator_shortage(observation, task_config)
+
+
+def _detect_aggregator_shortage(observation: Observation, config: Config) -> Iterator[Finding]:
+    """Each machine has its own slices, so an aggregator counts only with all of its machines."""
+    failed = [
+        probe
+        for probe in observation.select_probes("aggregator")
+        if probe.state != "ready" and probe.server.member in config.active_aggregators
+    ]
+    ready_count = len(config.active_aggregators) - len({probe.server.member for probe in failed})
     if ready_count < config.aggregator_threshold:
-        message = f"{ready_count} aggregators are ready, expected {config.aggregator_threshold}"
-        message += f"; not {_list_names(failed)}"
-        fix = "Have their operators start them, or propose `--add-aggregator`"
-        yield Condition.TOO_FEW_AGGREGATORS.create_finding(None, message, fix)
+        message = f"task {config.task.name} has {ready_count} ready aggregators, "
+        message += f"expected {config.aggregator_threshold}"
+        fix = f"Have the operators start {_list_names(failed)}, or propose `--add-aggregator`"
+        yield Condition.TOO_FEW_AGGREGATORS.create_finding(config.task.name, message, fix)
 
 
 def detect_missing_shards(observation: Observation) -> Iterator[Finding]:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.config import DEFAULT_TASK, Config, Endpoint
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
@@ -74,13 +74,12 @@ async def probe_servers(
     timeout: float = PROBE_TIMEOUT_SECONDS,
     *,
     checks_disk: bool = False,
+    task: str = DEFAULT_TASK,
 ) -> list[Probe]:
     async def probe_server(server: ServerEntry) -> Probe:
         start_time = time.time()
         try:
-            status = await pool.call(
-                server.endpoint, GetStatus(checks_disk=checks_disk), Status, timeout=timeout
-            )
+            status = await pool.call(server.endpoint, GetStatus(checks_disk, task), Status, timeout=timeout)
         except FedvaultError as error:
             return Probe(server, None, error)
         return Probe(server, status, None, status.time - min(max(status.time, start_time), time.time()))
