@@ -48,9 +48,12 @@ def submit_shares(cluster, name, *shares):
     )
 
 
-def read_shard(cluster, organization, key_name, round_number, member):
+def read_shard(cluster, organization, key_name, round_number, member, task="default"):
     """Ask an active holder for its shard of a certified blob, with that key of `organization`."""
-    client, key = cluster.get_client(), Home(cluster.get_home(organization)).load_signing_key(key_name)
+    client, key = (
+        cluster.get_client(task=task),
+        Home(cluster.get_home(organization)).load_signing_key(key_name),
+    )
 
     async def call_holder():
         head, entry = await locate_blob(client.session.ledger, round_number, member)

@@ -85,13 +85,13 @@ class Cluster(ClusterDirectory):
         auditor_home = self.directory / "auditors" / name
         return auditor_home if auditor_home.exists() else self.get_member_home(name)
 
-    def get_client(self, name=AUDITOR_NAME):
-        """Return the one client of that member or auditor. It is closed with the cluster."""
+    def get_client(self, name=AUDITOR_NAME, task="default"):
+        """Return the one client of that member or auditor for `task`. It is closed with the cluster."""
         from fedvault import Client
 
-        if name not in self._clients:
-            self._clients[name] = self._stack.enter_context(Client(self.get_home(name)))
-        return self._clients[name]
+        if (name, task) not in self._clients:
+            self._clients[name, task] = self._stack.enter_context(Client(self.get_home(name), task=task))
+        return self._clients[name, task]
 
     def run_cli(self, *arguments, home=AUDITOR_NAME, expected_status=0):
         """Run a command with that name's --home and --json, and return the decoded output."""
@@ -151,16 +151,16 @@ class Cluster(ClusterDirectory):
         """Return deterministic tensors near `parent`, which is by default the latest model."""
         parent = parent or self.get_client().get_model()
         member_index = self.members.index(member)
-        return generate_update(self.genesis.spec, parent.tensors, member_index, round_number)
+        return generate_update(parent.spec, parent.tensors, member_index, round_number)
 
-    def run_round(self, members=None):
+    def run_round(self, members=None, task="default"):
         """Submit an update for each of `members`, by default all, and return the round's model."""
-        parent = self.get_client().get_model()
+        parent = self.get_client(task=task).get_model()
         round_number = parent.next_round
         for member in members or self.members:
             update = self.create_update(member, round_number, parent)
-            self.get_client(member).submit_update(update, round_number=round_number, timeout=TIMEOUT)
-        return self.get_client().wait_for_model(round_number, timeout=TIMEOUT)
+            self.get_client(member, task).submit_update(update, round_number=round_number, timeout=TIMEOUT)
+        return self.get_client(task=task).wait_for_model(round_number, timeout=TIMEOUT)
 
     def print_problems(self, max_line_count=15):
         """Print the end of each log's warnings and errors, which pytest shows if the test failed."""

@@ -156,7 +156,7 @@ class Simulation:
         node = self.random.choice(self.nodes)
         state = node.replica.state
         # Every file is offered, also those of the open round, so that the rule alone must protect them.
-        for key, entry in node.database.list_collection_queue(NEVER, 2**40):
+        for key, entry in node.database.list_collection_queue(NEVER, ()):
             if key not in node.files:
                 node.database.delete_unassigned(key)
                 continue

@@ -16,6 +16,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import MAX_BLOCK_BYTES, Anchor, Block, Header, MerklePath, RecordProof
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Digest, Struct, decode, encode
+from fedvault.formats.round_ids import DEFAULT_TASK, TaskName
 from fedvault.formats.state import RevocationEntry, State
 from fedvault.runtime.files import RECOVERY_DIRECTORY_NAME
 
@@ -61,8 +62,8 @@ class Retractions(Struct, frozen=True):
 class BundleProof(Struct, frozen=True):
     """`history_path` leads from the last block to `anchor`, which has every epoch proof since genesis.
 
-    The blocks of kind "rounds" end with the end of a round. Those of kind "ledger" run from genesis to the
-    anchor, and the bundle has no payloads.
+    The blocks of kind "rounds" end with the end of a round of `task`. Those of kind "ledger" run from genesis
+    to the anchor, and the bundle has no payloads.
     """
 
     consortium_id: Digest
@@ -71,6 +72,7 @@ class BundleProof(Struct, frozen=True):
     history_path: MerklePath
     anchor: Anchor
     retractions: Retractions | None = None
+    task: TaskName = DEFAULT_TASK
 
 
 class RecordFile(Struct, frozen=True):
@@ -88,12 +90,12 @@ def encode_canonical(value: object) -> bytes:
             value, opening=replace(value.opening, state=value.opening.state.get_canonical_fields())
         )
     if isinstance(value, BundleProof | RecordFile):
-        *fields, retractions = astuple(value)
-        value = (
-            [*fields, (retractions.state.get_canonical_fields(), retractions.revocations)]
-            if retractions
-            else fields
-        )
+        fields, retractions = list(astuple(value)), value.retractions
+        index = value.__struct_fields__.index("retractions")
+        if retractions:
+            fields[index] = retractions.state.get_canonical_fields(), retractions.revocations
+        is_default = getattr(value, "task", DEFAULT_TASK) == DEFAULT_TASK
+        value = fields[: index + bool(retractions)] if is_default else fields
     return encode(value)
 
 

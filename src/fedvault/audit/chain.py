@@ -12,6 +12,7 @@ from fedvault.formats import merkle
 from fedvault.formats.blocks import Anchor, Block, Header
 from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.statements import Manifest
@@ -40,15 +41,15 @@ def create_genesis_opening(genesis: Genesis) -> Opening:
     return Opening(header, state, (genesis.config,), ())
 
 
-def verify_opening(opening: Opening) -> None:
+def verify_opening(opening: Opening, task: str = DEFAULT_TASK) -> None:
     """Check the state, configs and history peaks against `opening.header`."""
     header, state = opening.header, opening.state
     with run_check(Check.OPENING):
         proofs.verify_state(header, state)
-    if state.round.open_height != header.height:
+        head = create_head(header, state, opening.configs)
+    if task not in state.current_rounds or state.current_rounds[task].open_height != header.height:
         raise CheckError(Check.OPENING, f"the block at height {header.height} did not open a round")
-    expected_digests = sorted({state.config_digest, state.round.config_digest})
-    if [config.digest for config in opening.configs] != expected_digests:
+    if list(opening.configs) != head.list_configs():
         raise CheckError(Check.OPENING, "the configs are not those that the opening state names")
     peaks = opening.history_peaks
     if len(peaks) != header.height.bit_count() or merkle.combine_peaks(peaks) != header.history_root:
@@ -63,8 +64,8 @@ class ChainReplay:
     From genesis, every rule applies. From a later opening, the rules skip what needs earlier rounds.
     """
 
-    def __init__(self, genesis: Genesis, opening: Opening) -> None:
-        header, state = opening.header, opening.state
+    def __init__(self, genesis: Genesis, opening: Opening, task: str = DEFAULT_TASK) -> None:
+        header, state, self._task = opening.header, opening.state, task
         self._genesis, self._tables_type = genesis, PartialTables if header.height else Tables
         head = create_head(header, state, opening.configs)
         digest, peaks = header.compute_digest(), list(opening.history_peaks)
@@ -91,29 +92,36 @@ class ChainReplay:
         self._database.executemany("REPLACE INTO entries VALUES (?, ?)", tables.writes.items())
 
     def apply_block(self, block: Block) -> EndedRound | None:
-        """Execute the next block, and return the round that it ends, if any."""
+        """Execute the next block, and return the task's round that it ends, if any."""
         parent, tables = self.head, self._tables_type(self._read_value)
         with run_check(Check.RULES, f"the committed block at height {block.header.height} is invalid"):
             self.head = execute_block(self._genesis, parent, block, tables)
         self.head.parent = None
         self._store_writes(tables)
-        round_number = parent.state.round.number
-        if self.head.state.round.number == round_number:
+        before, after = (
+            parent.state.current_rounds.get(self._task),
+            self.head.state.current_rounds.get(self._task),
+        )
+        if before is None or (after and after.number == before.number):
             return None
-        ended = tables.get(build_key(Table.ROUND, round_number), RoundState)
-        if ended is None:
-            raise AssertionError(f"round {round_number} ended without a row in the round table")
-        last = block.records[-1]
+        ended, config = (
+            tables.get(build_key(Table.ROUND, before.round_id), RoundState),
+            parent.round_configs[self._task],
+        )
+        if ended is None or ended.end_index is None:
+            raise AssertionError(f"round {before.round_id} ended without a row in the round table")
+        last = block.records[ended.end_index - block.header.first_index]
         manifest = last.attested.manifest if isinstance(last, ModelRecord) else None
         blobs = {
-            entry.member: tables.get(build_key(Table.BLOB, round_number, entry.member), BlobEntry)
+            entry.member: tables.get(build_key(Table.BLOB, ended.round_id, entry.member), BlobEntry)
             for entry in ended.updates
         }
-        sizes = (self._genesis.update_length, self._genesis.update_shape)
+        definition = self._genesis.get_definition(config)
+        sizes = (definition.update_length, definition.update_shape)
         mismatched = (
             member for member, entry in blobs.items() if entry and entry.blob.header.size not in sizes
         )
-        return EndedRound(ended, parent.round_config, manifest, frozenset(mismatched))
+        return EndedRound(ended, config, manifest, frozenset(mismatched))
 
 
 def verify_links(parent: Header, blocks: Iterable[Block]) -> Iterator[Block]:
@@ -135,7 +143,11 @@ def _verify_inclusion(genesis: Genesis, proof: BundleProof, blocks: Iterable[Blo
         last = block.header
     with run_check(Check.INCLUSION, f"the block at height {last.height} is not proven committed"):
         proofs.verify_ancestor(last, proof.history_path, committed)
-    if proof.kind == "ledger" and (proof.opening.header.height != 0 or last != committed):
+    if proof.kind == "ledger" and (proof.opening.header.height, last, proof.task) != (
+        0,
+        committed,
+        DEFAULT_TASK,
+    ):
         raise CheckError(Check.INCLUSION, "a ledger export must run from genesis to its anchor")
     if proof.opening.header.height == 0 and proof.opening.header != proofs.create_genesis_header(genesis):
         raise CheckError(Check.INCLUSION, "the block at height 0 does not follow from the genesis file")
@@ -161,8 +173,9 @@ def verify_chain(
     The blocks are read twice, so that no rule runs on data that a quorum did not commit.
     """
     last = _verify_inclusion(genesis, proof, read_blocks())
-    verify_opening(proof.opening)
-    with closing(ChainReplay(genesis, proof.opening)) as replay:
+    verify_opening(proof.opening, proof.task)
+    ended = None
+    with closing(ChainReplay(genesis, proof.opening, proof.task)) as replay:
         for block in read_blocks():
             ended = replay.apply_block(block)
             _verify_epoch_change(proof.anchor, block.header)
@@ -171,8 +184,6 @@ def verify_chain(
         head = replay.head
     if head.header != last:
         raise CheckError(Check.INCLUSION, "the blocks changed during the verification")
-    if proof.kind == "rounds" and (
-        last == proof.opening.header or head.state.round.open_height != last.height
-    ):
+    if proof.kind == "rounds" and ended is None:
         raise CheckError(Check.RULES, f"the last block, at height {last.height}, does not end a round")
     return head

@@ -25,6 +25,7 @@ from fedvault.audit.bundle import open_regular_file
 from fedvault.audit.checks import Check, CheckError
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import get_parts
+from fedvault.formats.config import Config
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.runtime.host_resources import count_usable_cores
@@ -183,12 +184,16 @@ def _get_worker_count(requested_count: int | None) -> int:
     return requested_count or min(count_usable_cores(), MAX_WORKER_COUNT)
 
 
+def compute_round_bytes(genesis: Genesis, config: Config) -> int:
+    return genesis.get_definition(config).update_length * len(config.trainers)
+
+
 def start_processes(
-    genesis: Genesis, worker_count: int | None, initializer: Callable[[], None]
+    round_bytes: int | None, worker_count: int | None, initializer: Callable[[], None]
 ) -> ProcessPoolExecutor | None:
-    """Return None for a single worker, and if the consortium's rounds are too small to need processes."""
+    """Return None for a single worker, and if rounds of `round_bytes` are too small to need processes."""
     worker_count = _get_worker_count(worker_count)
-    if worker_count == 1 or genesis.update_length * len(genesis.config.trainers) < MIN_PARALLEL_BYTES:
+    if worker_count == 1 or (round_bytes is not None and round_bytes < MIN_PARALLEL_BYTES):
         return None
     # A fork saves every worker its imports, but is safe only on Linux and without other threads.
     can_fork = sys.platform == "linux" and threading.active_count() == 1
@@ -206,8 +211,8 @@ def create_lost_worker_error() -> UnavailableError:
 class Workers:
     """The threads and processes of one verification. Small rounds use no processes."""
 
-    def __init__(self, genesis: Genesis, worker_count: int | None = None) -> None:
-        self._processes = start_processes(genesis, worker_count, initialize_worker)
+    def __init__(self, round_bytes: int, worker_count: int | None = None) -> None:
+        self._processes = start_processes(round_bytes, worker_count, initialize_worker)
         self._threads = ThreadPoolExecutor(_get_worker_count(worker_count))
 
     def __enter__(self) -> Self:

@@ -74,7 +74,7 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
     verify_trust_root(genesis, file.consortium_id, proof.anchor)
     with run_check(Check.INCLUSION):
         Verifier(genesis).verify_record(proof)
-    round_number, member = get_record_round(proof.record)[1], get_record_subject(proof.record)[1]
+    (task, round_number), member = get_record_round(proof.record), get_record_subject(proof.record)[1]
     record, retractions, revoked_index, rolled_back_index = proof.record, file.retractions, None, None
     verify_retractions(genesis, proof.anchor, retractions, proof.ledger_index + 1)
     if retractions and isinstance(record, UpdateRecord):
@@ -83,9 +83,12 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
             retractions.revocations, statement.member, statement.fingerprint
         )
     if retractions and isinstance(record, ModelRecord) and (manifest := record.attested.manifest).model:
-        rolled_back_index = find_rollback_index(retractions.state.rollbacks, manifest.round_number)
+        rolled_back_index = find_rollback_index(
+            retractions.state.list_rollbacks(manifest.task), manifest.round_number
+        )
     return RecordReport(
         record_kind=get_record_kind(proof.record),
+        task=task,
         round=round_number,
         member=member,
         fingerprints=[fingerprint.hex() for fingerprint in _list_fingerprints(proof.record)],

@@ -6,6 +6,7 @@ import msgspec
 
 from fedvault.formats.blocks import Anchor
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_ids import DEFAULT_TASK
 
 
 class AnchorReport(msgspec.Struct, frozen=True):
@@ -65,6 +66,7 @@ class RoundReport(msgspec.Struct, frozen=True):
 class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="rounds"):
     """`round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead."""
 
+    task: str
     round: int
     fingerprint: str | None
     matches: bool = True
@@ -73,7 +75,7 @@ class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 
 
 class LedgerReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="ledger"):
-    """`record_counts` is by record kind."""
+    """`record_counts` is by record kind, and `ended_round_count` is that of the task `default`."""
 
     matches: bool = True
     block_count: int
@@ -88,6 +90,7 @@ class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 
     matches: bool = True
     record_kind: str
+    task: str | None
     round: int | None
     member: str | None
     fingerprints: list[str]
@@ -108,7 +111,7 @@ class ImpactReport(msgspec.Struct, frozen=True):
     affects_current_parent: bool
 
 
-class SignatureReport(msgspec.Struct, frozen=True):
+class SignatureReport(msgspec.Struct, frozen=True, omit_defaults=True):
     """`key` is the submit key that signed, or None if it was not in force after any of the blocks read."""
 
     ledger_index: int
@@ -116,6 +119,7 @@ class SignatureReport(msgspec.Struct, frozen=True):
     round: int
     fingerprint: str
     key: str | None
+    task: str = DEFAULT_TASK
 
 
 Report: TypeAlias = RoundsReport | LedgerReport | RecordReport

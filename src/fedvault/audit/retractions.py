@@ -35,7 +35,8 @@ def _add_retractions(report: RoundReport, ended: EndedRound, retractions: Retrac
         if entry.revoked_index is None
         and (index := find_revocation_index(retractions.revocations, entry.member, entry.fingerprint))
     ]
-    index = find_rollback_index(retractions.state.rollbacks, report.round) if report.fingerprint else None
+    rollbacks = retractions.state.list_rollbacks(ended.state.task)
+    index = find_rollback_index(rollbacks, report.round) if report.fingerprint else None
     return replace(report, revoked=report.revoked + later, rolled_back_index=index)
 
 
@@ -49,5 +50,9 @@ def create_rounds_report(
         reports = [_add_retractions(*pair, retractions) for pair in zip(reports, rounds, strict=True)]
     anchor = describe_anchor(genesis, proof.anchor, retractions is not None)
     return RoundsReport(
-        round=reports[-1].round, fingerprint=reports[-1].fingerprint, rounds=reports, anchor=anchor
+        task=proof.task,
+        round=reports[-1].round,
+        fingerprint=reports[-1].fingerprint,
+        rounds=reports,
+        anchor=anchor,
     )

@@ -15,6 +15,7 @@ from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Computation, FileResult, PayloadFile, Workers, hash_version_1_file
 from fedvault.audit.reports import ExclusionReport, InputReport, RevocationReport, RoundReport
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.definitions import Definition
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.statements import Manifest
 
@@ -59,10 +60,10 @@ class Recomputation:
 class BundleMeasurer:
     """Verifies the fingerprints of the payloads in the bundle `directory`, and computes on them."""
 
-    def __init__(self, genesis: Genesis, directory: Path, workers: Workers) -> None:
-        self._genesis, self._directory, self._workers = genesis, directory, workers
-        self._update_layout = PayloadLayout(genesis.spec)
-        self._model_layout = PayloadLayout(genesis.spec, "float32")
+    def __init__(self, definition: Definition, directory: Path, workers: Workers) -> None:
+        self._definition, self._directory, self._workers = definition, directory, workers
+        self._update_layout = PayloadLayout(definition.spec)
+        self._model_layout = PayloadLayout(definition.spec, "float32")
 
     def _get_file(self, key: PayloadKey, fingerprint: bytes) -> PayloadFile:
         layout = self._model_layout if key[1] == MODEL_MEMBER else self._update_layout
@@ -72,19 +73,19 @@ class BundleMeasurer:
         self, key: PayloadKey, fingerprint: bytes, result: FileResult, is_parent: bool
     ) -> bool:
         """Check a payload of a version 2 round, and return whether it has the spec's layout."""
-        file, genesis = self._get_file(key, fingerprint), self._genesis
+        file, definition = self._get_file(key, fingerprint), self._definition
         if (length := file.path.stat().st_size) != file.layout.length:
             raise _create_file_error(key, fingerprint, f"has {length} bytes, expected {file.layout.length}")
         # A bundle need not show in which version its first parent was certified. No payload has the length
         # of the input of a version 2 fingerprint, so a fingerprint fits in only one version.
-        if result.digest != fingerprint and is_parent and genesis.version == 1:
+        if result.digest != fingerprint and is_parent and is_from_version_1(definition):
             return _verify_version_1_file(key, fingerprint, result, hash_version_1_file(file))
         if result.digest != fingerprint:
             raise _create_file_error(key, fingerprint, f"has the fingerprint {result.digest.hex()}")
-        if key == (0, MODEL_MEMBER) and genesis.version == 1:
+        if key == (0, MODEL_MEMBER) and is_from_version_1(definition):
             digests = hash_version_1_file(file)
             _verify_same_bytes(key, fingerprint, result, digests[1])
-            verify_initial_model(genesis, digests[0])
+            verify_initial_model(definition, digests[0])
         return result.matches_header
 
     def measure_updates(self, ended: EndedRound, manifest: Manifest) -> Recomputation:
@@ -219,9 +220,14 @@ def _verify_version_1_file(
     return digests[1] is not None
 
 
-def verify_initial_model(genesis: Genesis, fingerprint: bytes) -> None:
+def is_from_version_1(definition: Definition) -> bool:
+    """Return whether the task may have rounds of version 1."""
+    return isinstance(definition.initial_model_size, int)
+
+
+def verify_initial_model(definition: Definition, fingerprint: bytes) -> None:
     """Check model 0's `fingerprint` in the genesis's version. After an upgrade in round 0, no rule can."""
-    if fingerprint != genesis.model_fingerprint:
+    if fingerprint != definition.model_fingerprint:
         raise CheckError(Check.MODEL, "the model of round 0 is not the one that the genesis names")
 
 

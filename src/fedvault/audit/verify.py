@@ -8,7 +8,7 @@ from pathlib import Path
 from fedvault.audit import bundle
 from fedvault.audit.chain import EndedRound, verify_chain
 from fedvault.audit.checks import Check, CheckError
-from fedvault.audit.payloads import Workers
+from fedvault.audit.payloads import Workers, compute_round_bytes
 from fedvault.audit.records import verify_record_file
 from fedvault.audit.reports import LedgerReport, Report, RoundsReport, describe_anchor
 from fedvault.audit.retractions import create_rounds_report
@@ -50,8 +50,8 @@ def _verify_rounds(
     rounds = derive_rounds(directory, genesis, proof)
     fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(ended).values()}
     bundle.verify_file_list(directory, fingerprints)
-    with Workers(genesis, worker_count) as workers:
-        measurer = BundleMeasurer(genesis, directory, workers)
+    with Workers(compute_round_bytes(genesis, rounds[0].config), worker_count) as workers:
+        measurer = BundleMeasurer(genesis.get_definition(rounds[0].config), directory, workers)
         reports = [verify_round(genesis, ended, measurer.measure_updates) for ended in rounds]
     return create_rounds_report(genesis, proof, rounds, reports)
 

@@ -12,6 +12,7 @@ from fedvault.audit.reports import (
     RoundsReport,
 )
 from fedvault.cli.output import format_table
+from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 
 
 def _format_round(report: RoundReport) -> Iterator[str]:
@@ -58,7 +59,7 @@ def _format_ledger(report: LedgerReport) -> Iterator[str]:
 def _format_record(report: RecordReport) -> Iterator[str]:
     yield f"A quorum committed this {report.record_kind} record at ledger index {report.ledger_index}"
     if report.round is not None:
-        yield f"  Round        {report.round}"
+        yield f"  Round        {report.round}{describe_task(report.task or DEFAULT_TASK)}"
     if report.member is not None:
         yield f"  Member       {report.member}"
     for fingerprint in report.fingerprints:
@@ -90,6 +91,8 @@ def _format_conclusion(report: RoundsReport | RecordReport) -> Iterator[str]:
 def format_report(report: Report) -> Iterator[str]:
     match report:
         case RoundsReport():
+            if report.task != DEFAULT_TASK:
+                yield f"Task {report.task}"
             for item in report.rounds:
                 yield from _format_round(item)
         case LedgerReport():

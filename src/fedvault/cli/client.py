@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from fedvault.cli.options import get_selected_task
 from fedvault.cli.output import escape_text, print_progress
 
 if TYPE_CHECKING:
@@ -41,7 +42,7 @@ def _show_stages(is_enabled: bool) -> Iterator[Callable[[str], None] | None]:
 
 
 @contextmanager
-def open_client(home: Path, *, shows_stages: bool = True) -> "Iterator[Client]":
+def open_client(home: Path, *, shows_stages: bool = True, task: str | None = None) -> "Iterator[Client]":
     """Yield the home's client. Standard error shows each stage on a terminal, and otherwise the slow ones.
 
     A command that writes its own progress bar or log there passes `shows_stages=False`.
@@ -52,7 +53,10 @@ def open_client(home: Path, *, shows_stages: bool = True) -> "Iterator[Client]":
 
     gc.freeze()
     gc.enable()
-    with _show_stages(shows_stages) as on_progress, Client(home, on_progress) as client:
+    with (
+        _show_stages(shows_stages) as on_progress,
+        Client(home, on_progress, task=task or get_selected_task()) as client,
+    ):
         # A command uses each buffer once. A virtual machine may have to fetch every new huge page from its
         # host, which more than doubled the time of `submit` (journal/52-command-start-up.md).
         client.session.buffers.uses_huge_pages = False

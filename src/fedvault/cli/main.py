@@ -40,6 +40,7 @@ COMMANDS = {
     "serve": "serve:serve",
     "storage": "storage:storage",
     "submit": "updates:submit",
+    "task": "tasks:task",
     "update": "updates:update",
     "validator": "validator:validator",
 }

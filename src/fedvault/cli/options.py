@@ -13,6 +13,7 @@ from fedvault.errors import InvalidInputError
 F = TypeVar("F", bound=Callable[..., Any])
 
 MAX_TIMEOUT_SECONDS = 10**8
+_TASK_KEY = "fedvault.task"
 PATH = click.Path(path_type=Path)
 ROLE_CHOICES: tuple[str, ...] = ("trainer", "validator", "storage", "aggregator")
 DIRECTORY = click.Path(path_type=Path, file_okay=False)
@@ -86,6 +87,33 @@ def get_explicit_timeout() -> float | None:
 def client_options(default_timeout: float = 60.0) -> Callable[[F], F]:
     """Add --home, --timeout and --json. The command receives `home` and `timeout`."""
     return lambda function: home_option(timeout_option(default_timeout)(json_option(function)))
+
+
+def _store_task(context: click.Context, parameter: click.Parameter, value: str) -> None:
+    context.meta[_TASK_KEY] = value
+
+
+task_option = click.option(
+    "--task",
+    metavar="NAME",
+    default="default",
+    envvar="FEDVAULT_TASK",
+    show_default=True,
+    show_envvar=True,
+    expose_value=False,
+    callback=_store_task,
+    help="The task whose rounds are meant.",
+)
+
+
+def get_selected_task() -> str:
+    """Return --task, or `default` in a command that has no such option."""
+    return str(click.get_current_context().meta.get(_TASK_KEY, "default"))
+
+
+def round_options(default_timeout: float = 60.0) -> Callable[[F], F]:
+    """Like `client_options`, and add --task, which `open_client` applies."""
+    return lambda function: task_option(client_options(default_timeout)(function))
 
 
 def offline_options(function: F) -> F:

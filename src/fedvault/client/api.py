@@ -6,7 +6,7 @@ import os
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import closing, suppress
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Annotated, Any, ParamSpec, Self, TypeVar
@@ -14,13 +14,15 @@ from typing import Annotated, Any, ParamSpec, Self, TypeVar
 from msgspec import Meta
 from msgspec.structs import replace
 
-from fedvault.client import blob_reads, ledger_reads, results, submission
+from fedvault.client import blob_reads, ledger_reads, results, submission, tasks
 from fedvault.client.lineage import Origin, read_modification_time
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Unsigned
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.home.directory import Home
+from fedvault.ledger.config_rules import check_name
 from fedvault.runtime.arguments import Adapter, RoundNumber, check_arguments
 from fedvault.runtime.loop import create_event_loop
 from fedvault.runtime.tasks import cancel_tasks
@@ -30,6 +32,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 300.0
+TASK_VARIABLE = "FEDVAULT_TASK"
 MAX_NAME_BYTES = 96
 MAX_REASON_BYTES = 1000
 
@@ -57,12 +60,19 @@ class Client:
 
     Every result is verified against the genesis. A method raises UnavailableError after `timeout` seconds;
     None waits without limit. `on_progress` is called, on another thread, with a description of each stage.
+    Rounds, updates and models are those of `task`: by default the one in FEDVAULT_TASK, or else `default`.
     """
 
     @check_arguments
     def __init__(
-        self, home: str | os.PathLike[str], on_progress: Callable[[str], None] | None = None
+        self,
+        home: str | os.PathLike[str],
+        on_progress: Callable[[str], None] | None = None,
+        *,
+        task: str | None = None,
     ) -> None:
+        self.task = (os.environ.get(TASK_VARIABLE) or DEFAULT_TASK) if task is None else task
+        check_name(self.task, "task")
         self.home = Home(Path(home).expanduser())
         self._on_progress = on_progress
         self._process_id = os.getpid()
@@ -71,10 +81,10 @@ class Client:
         self._thread.start()
 
         async def create_session() -> Session:
-            return Session(self.home)
+            return Session(self.home, self.task)
 
         try:
-            self.session = self.run(create_session(), None)
+            self.session = self._run(create_session(), None)
         except BaseException:
             self._stop_loop()
             raise
@@ -116,16 +126,25 @@ class Client:
 
         _open_clients.discard(self)
         if os.getpid() == self._process_id and not self._loop.is_closed():
-            self.run(close_session(), None)
+            self._run(close_session(), None)
             self._stop_loop()
 
     def run(self, operation: Coroutine[Any, Any, T], timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> T:
         """Run a coroutine that uses `session` on the client's event loop."""
+
+        async def run_in_task() -> T:
+            with closing(operation):
+                await self.session.open_task()
+                return await operation
+
         try:
             self._check_usable(timeout)
         except InvalidInputError:
             operation.close()
             raise
+        return self._run(run_in_task(), timeout)
+
+    def _run(self, operation: Coroutine[Any, Any, T], timeout: float | None) -> T:
         future = asyncio.run_coroutine_threadsafe(
             run_with_stage_log(operation, timeout, self._on_progress), self._loop
         )
@@ -168,14 +187,15 @@ class Client:
         session, genesis = self.session, self.session.genesis
         session.needs_buffers = False
         self.run(session.pause_repairs(round_number), timeout)
-        buffer, parents = session.buffers.allocate(genesis.update_length), list[bytes]()
+        spec = session.definition.spec
+        buffer, parents = session.buffers.allocate(session.definition.update_length), list[bytes]()
         if isinstance(parent, results.Model):
             parents = [bytes.fromhex(parent.fingerprint)]
         elif parent is not None:
-            model_spec = replace(genesis.spec, dtype="float32")
+            model_spec = replace(spec, dtype="float32")
             model = build_payload(parent, model_spec, output=buffer)
             parents = [compute_fingerprint(model), *submission.list_version_1_fingerprints(genesis, model)]
-        payload = build_payload(adapter, genesis.spec, skip_checks=skip_checks, output=buffer)
+        payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
         origin = Origin(parent is not None, read_modification_time(adapter))
 
         async def submit() -> results.Certificate:
@@ -227,7 +247,13 @@ class Client:
 
     @check_arguments
     def list_evidence(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> list[results.Evidence]:
-        return self.run(ledger_reads.list_evidence(self.session.ledger), timeout)
+        evidence = self.run(ledger_reads.list_evidence(self.session.ledger), timeout)
+        return [item for item in evidence if item.task == self.task]
+
+    @check_arguments
+    def list_tasks(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> list[tasks.TaskSummary]:
+        """Return every task, also the finished ones, by name."""
+        return self.run(tasks.list_tasks(self.session.ledger), timeout)
 
     @check_arguments
     def list_records(

@@ -60,6 +60,13 @@ class _EarlyDownload:
         return None
 
 
+def _check_participant(session: Session, owner: str) -> None:
+    """A former participant still has the key, but every holder would refuse it until the timeout."""
+    name, config = session.home.name, session.ledger.head.config
+    if name != owner and name in config.members_by_name:
+        config.get_trainer(name)
+
+
 async def _read_payload(
     session: Session,
     blob: Blob,
@@ -84,6 +91,7 @@ async def _read_payload(
                 raise
             holders = (await locate_blob(session.ledger, header.round_number, header.member))[1].holders
             session.check_client_key()
+            _check_participant(session, header.member)
             set_stage(f"retrying: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS if is_located else 0)
             is_located = True
@@ -165,7 +173,7 @@ def _record_model_read(
     number, parent = manifest.round_number, state.round.parent
     is_parent = parent is not None and parent.round_number == number
     if session.home.identity.kind == "member":
-        TrainingLog(session.home).record_read(
+        TrainingLog(session.home, state.task).record_read(
             number, state.rollbacks[-1] if is_parent and state.rollbacks else None
         )
     return results.Model(
@@ -175,7 +183,7 @@ def _record_model_read(
         results.Manifest.from_certified(manifest),
         payload,
         session.model_layout.get_tensors(payload),
-        session.genesis.spec,
+        session.definition.spec,
         find_rollback_index(state.rollbacks, number),
     )
 
@@ -220,4 +228,4 @@ async def fetch_update(session: Session, round_number: int, member: str) -> resu
         raise RefusedError(f"{name!r} may not read updates other than its own")
     payload = await _read_update_payload(session, statement, located.holders)
     fingerprint, ledger_index = statement.fingerprint.hex(), located.proof.ledger_index
-    return results.Update(round_number, member, fingerprint, ledger_index, payload, session.genesis.spec)
+    return results.Update(round_number, member, fingerprint, ledger_index, payload, session.definition.spec)

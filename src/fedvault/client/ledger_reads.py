@@ -20,6 +20,7 @@ from fedvault.formats.records import (
 from fedvault.formats.round_ids import split_round_id
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
+from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.proofs import Verifier
 from fedvault.ledger.retractions import find_rollback_index, verify_revocations
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
@@ -91,9 +92,10 @@ async def get_round(
 ) -> results.Round:
     """Return that round, by default the current one, as of `head`, by default after a read barrier."""
     head = head or await ledger.read_barrier()
-    state = await get_round_state(
-        ledger, head, head.state.round.number if round_number is None else round_number
-    )
+    last_round = head.state.round.number - head.state.is_finished
+    if round_number is not None and round_number > last_round:
+        check_unfinished(head.state.round)
+    state = await get_round_state(ledger, head, last_round if round_number is None else round_number)
     deadline_at = await _get_deadline(ledger, state.number) if state.phase == "open" else None
     record = None if state.end_index is None else (await ledger.get_record(state.end_index)).record
     manifest = (

@@ -47,7 +47,7 @@ async def _measure_distance(session: Session, payload: memoryview, round_number:
     from fedvault.aggregation.kernels import measure_update, merge_measurements
 
     model = session.model_layout.get_elements((await read_model(session, round_number))[1])
-    measurement = measure_update(model, PayloadLayout(session.genesis.spec).get_elements(payload))
+    measurement = measure_update(model, PayloadLayout(session.definition.spec).get_elements(payload))
     norm, exclusion_reason = merge_measurements([measurement])
     return math.inf if exclusion_reason else norm
 
@@ -80,7 +80,8 @@ async def check_lineage(
     session: Session, head: Head, payload: memoryview, fingerprint: bytes, origin: Origin
 ) -> None:
     """Raise RefusedError if the update appears to start from a model that a rollback of `head` abandoned."""
-    log, rollbacks, current = TrainingLog(session.home), head.state.rollbacks, head.state.round.number
+    log = TrainingLog(session.home, head.state.task)
+    rollbacks, current = head.state.rollbacks, head.state.round.number
     if (attempted := log.read_attempted_round(fingerprint)) is not None and attempted < current:
         parent = (await get_round_state(session.ledger, head, attempted)).parent
         if parent and find_rollback_index(rollbacks, parent.round_number) is not None:

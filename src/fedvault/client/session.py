@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.definitions import Definition
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import PauseRepair
 from fedvault.home.directory import Home
@@ -53,20 +55,20 @@ def _load_connection_keys(home: Home) -> list[SigningKey]:
 
 
 class Session:
-    """One home's connections, keys and buffers.
+    """One home's connections, keys and buffers. Its rounds are those of `task`, once `open_task` returns.
 
     Only `query_pool`, for the ledger and for status requests, falls back to the admin key. A pool keeps the
     key that a server has accepted, so one refusal by a lagging node would otherwise end its access to blobs.
     """
 
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, task: str = DEFAULT_TASK) -> None:
         self.home, self.genesis = home, home.genesis
         key = home.load_signing_key(list_connection_key_names(home)[-1])
         self.pool = ConnectionPool(key, load_keys=partial(home.load_signing_keys, "client"))
         self.query_pool = ConnectionPool(key, load_keys=partial(_load_connection_keys, home))
         self.ledger = LedgerClient(
             self.genesis, self.query_pool, home.name, home.directory / "cache" / "head"
-        )
+        ).for_task(task)
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
         self.downloads, self.uploads = Transfers(self.pool), Transfers(self.pool, UPLOAD_SLACK_SECONDS)
         self.reader = ShardReader(self.downloads, self.genesis.consortium_id)
@@ -75,11 +77,19 @@ class Session:
         self.needs_buffers = home.identity.kind == "member"
         self._connector: asyncio.Task[None] | None = None
 
+    async def open_task(self) -> None:
+        await self.ledger.open_task()
+        self.buffers.max_idle_bytes = IDLE_BUFFER_PAYLOADS * self.definition.update_length
+
+    @cached_property
+    def definition(self) -> Definition:
+        return self.genesis.get_definition(self.ledger.head.config)
+
     @cached_property
     def model_layout(self) -> "PayloadLayout":
         from fedvault.adapters.payload import PayloadLayout
 
-        return PayloadLayout(self.genesis.spec, "float32")
+        return PayloadLayout(self.definition.spec, "float32")
 
     def check_client_key(self) -> None:
         """Raise RefusedError unless the home has the client key of the known head, which blobs require."""
@@ -91,8 +101,8 @@ class Session:
 
     def prefault_buffers(self) -> None:
         """Map the pages of a submission's payload and shards. Call it on a thread of its own."""
-        length, code = self.genesis.update_length, self.ledger.head.round_config.storage.code
-        geometry = Geometry(BlobHeader(0, self.home.name, self.genesis.update_shape, code))
+        length, code = self.definition.update_length, self.ledger.head.round_config.storage.code
+        geometry = Geometry(BlobHeader(0, self.home.name, self.definition.update_shape, code))
         for size in (length, geometry.shard_count * geometry.shard_bytes):
             # memset releases the GIL. The buffer returns to the pool when the call ends.
             ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
@@ -104,10 +114,10 @@ class Session:
         """
         head, member = self.ledger.head, self.home.name
         config, storage = head.config, head.round_config.storage
-        if self.genesis.update_length < MIN_ANNOUNCED_BYTES or member not in config.trainers:
+        if self.definition.update_length < MIN_ANNOUNCED_BYTES or member not in config.trainers:
             return
-        number = round_number or head.state.round.number
-        ranking = rank_upload_nodes(config, self.genesis.consortium_id, number, member)
+        round_id = self.ledger.get_round_id(round_number or head.state.round.number)
+        ranking = rank_upload_nodes(config, self.genesis.consortium_id, round_id, member)
         node_ids = set(select_nodes(config, storage, (), ranking, storage.code.shard_count))
         node_ids.update(node_id for node_id in ranking if config.node_owners[node_id].name == member)
         if self._connector and len(ranking) < len(config.nodes):
@@ -115,7 +125,7 @@ class Session:
             used_hosts = {hosts[node_id] for node_id in node_ids}
             node_ids.update(node_id for node_id, host in hosts.items() if host in used_hosts)
         for node_id in node_ids:
-            self.pool.notify(config.nodes[node_id].endpoint, PauseRepair())
+            self.pool.notify(config.nodes[node_id].endpoint, PauseRepair(self.ledger.task))
 
     def prepare_next_submission(self) -> None:
         """While the caller trains, connect to the storage nodes and map the first submission's buffers."""

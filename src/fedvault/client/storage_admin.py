@@ -16,6 +16,8 @@ from fedvault.formats import storage_requests as storage
 from fedvault.formats.config import Config, Endpoint, StorageNode, compute_fault_limit
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeState, NodeStateChange, NodeStateRecord
+from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.ledger.tables import Table, build_key
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import list_servers, probe_servers
@@ -59,9 +61,10 @@ class RepairStatus(msgspec.Struct, frozen=True):
     remaining_seconds: float | None
 
 
-class InvalidBlob(msgspec.Struct, frozen=True, order=True):
+class InvalidBlob(msgspec.Struct, frozen=True, order=True, omit_defaults=True):
     round: int
     member: str
+    task: str = DEFAULT_TASK
 
 
 class StorageStatus(msgspec.Struct, frozen=True):
@@ -139,7 +142,10 @@ async def _scan_validator(session: Session, endpoint: Endpoint, request: storage
         totals.update(counts)
         if first is None:
             return totals
-        remaining = tuple(item for item in request.damaged if item[1].round_number >= first.round_number)
+        start = build_key(Table.BLOB, first.round_id)
+        remaining = tuple(
+            item for item in request.damaged if build_key(Table.BLOB, item[1].round_id) >= start
+        )
         request = replace(request, first=first, damaged=remaining)
 
 
@@ -203,7 +209,9 @@ async def get_storage_status(session: Session) -> StorageStatus:
         pending_bytes / rate if rate else None,
     )
     invalid = {
-        InvalidBlob(name.round_number, name.member) for item in reports.values() for name in item.invalid
+        InvalidBlob(name.round_number, name.member, name.task)
+        for item in reports.values()
+        for name in item.invalid
     }
     return StorageStatus(
         totals["blob_count"],

@@ -62,6 +62,13 @@ def _load_submit_key(session: Session, head: Head) -> SigningKey:
     return key
 
 
+def _describe_hold(head: Head) -> str | None:
+    """Return why the open round takes no update for now, if so."""
+    if head.config.task.state == "paused":
+        return f"waiting for a proposal to resume the paused task {head.state.task!r}"
+    return "waiting for the aggregators to confirm new group keys" if head.round_config.awaits_keys else None
+
+
 async def _reserve_at_validators(ledger: LedgerClient, signed: SignedStatement) -> bool:
     """Return True once a quorum reserves the round for `signed`, or False once it cannot.
 
@@ -88,6 +95,7 @@ class _Submission:
         self, session: Session, payload: memoryview, round_number: int, origin: Origin, skip_checks: bool
     ) -> None:
         self.session, self.ledger, self.member = session, session.ledger, session.home.name
+        self._round_id = self.ledger.get_round_id(round_number)
         self.payload, self.round_number, self.skip_checks = payload, round_number, skip_checks
         self.origin, self._shape = origin, read_payload_shape(payload)
         self._slice_hashes = hash_slices(self._shape, payload)
@@ -123,7 +131,7 @@ class _Submission:
             await upload.complete(self.ledger.head.config)
             set_stage("waiting for a quorum of validators to reserve the round", "no_quorum")
             if not await reservation:
-                release_round(self.session.home, self.round_number, self.fingerprint)
+                release_round(self.session.home, self._round_id, self.fingerprint)
                 return None
         proof = await certify_blob(self.ledger, upload, self._create_record)
         return results.Certificate.from_statement(signed.statement, proof.ledger_index)
@@ -193,7 +201,7 @@ class _Submission:
         earlier = await self.ledger.run_query(
             query, FingerprintEntry | None, await self.ledger.read_barrier()
         )
-        if earlier and earlier.round_number != self.round_number:
+        if earlier and earlier.round_id != self._round_id:
             authorization.check_replay(earlier, self.member, fingerprint, parent)
         return earlier is not None
 
@@ -203,7 +211,7 @@ class _Submission:
         if any([await self._check_earlier_use(head, fingerprint, parent) for fingerprint in fingerprints]):
             return
         is_doubtful = head.state.rollbacks and not self.origin.has_known_parent
-        if is_doubtful and read_reserved_fingerprint(self.session.home, self.round_number) is None:
+        if is_doubtful and read_reserved_fingerprint(self.session.home, self._round_id) is None:
             await check_lineage(self.session, head, self.payload, self.fingerprint, self.origin)
 
     async def _prepare_upload(self, head: Head) -> Upload:
@@ -214,8 +222,8 @@ class _Submission:
         if not self.skip_checks:
             await self._check_replay(head, parent.fingerprint)
         loop = asyncio.get_running_loop()
-        reservation = loop.run_in_executor(None, reserve_round, session.home, self.round_number, fingerprint)
-        header = BlobHeader(self.round_number, self.member, self._shape, round_config.storage.code)
+        reservation = loop.run_in_executor(None, reserve_round, session.home, self._round_id, fingerprint)
+        header = BlobHeader(self._round_id, self.member, self._shape, round_config.storage.code)
         geometry, group_key = Geometry(header), round_config.get_group_key("updates")
         secret = session.home.load_secrets("decryption")[-1]
         content_key = derive_content_key(secret, consortium_id, header, group_key.generation, fingerprint)
@@ -231,7 +239,7 @@ class _Submission:
             blob,
             fingerprint,
             parent.fingerprint,
-            session.genesis.spec_digest,
+            session.definition.spec_digest,
             group_key.generation,
             wrapped_key,
         )
@@ -283,6 +291,9 @@ class _Submission:
         set_stage("waiting for a validator")
         announced_config = self.ledger.head.config
         head = await self.ledger.wait_for_head(self.ledger.head.header.height)
+        if (head.state.round.number, self.round_number) == (0, 1):
+            set_stage("waiting for the aggregators to publish model 0", "unavailable")
+            head = await self.ledger.wait_for_head(min_round=1)
         if head.config is not announced_config:
             await self.session.pause_repairs(self.round_number)
         if not self._is_ready(head):
@@ -291,9 +302,9 @@ class _Submission:
             head = self.ledger.head
             if head.state.round.number != self.round_number:
                 return await self.run()
-        if head.round_config.awaits_keys:
-            set_stage("waiting for the aggregators to confirm new group keys", "unavailable")
-            while head.round_config.awaits_keys and head.state.round.number == self.round_number:
+        if _describe_hold(head):
+            while (stage := _describe_hold(head)) and head.state.round.number == self.round_number:
+                set_stage(stage, "unavailable")
                 head = await self.ledger.wait_for_head(head.header.height + 1)
             return await self.run()
         load_signing_keys = partial(self.session.home.load_signing_keys, "client")
@@ -314,6 +325,8 @@ class _Submission:
                     authorization.check_sender(self.session.genesis, self.ledger.head.config, signed)
                 except RefusedError:
                     # The key was rotated meanwhile. Signing the same fingerprint again is not a conflict.
+                    return await self.run()
+                if _describe_hold(self.ledger.head):
                     return await self.run()
                 is_ledger_refusal = len(upload.receipts) == signed.statement.blob.header.code.shard_count
                 if is_ledger_refusal or error.code == "no_capacity":
@@ -339,12 +352,12 @@ async def submit_update(
 ) -> results.Certificate:
     """Return the certificate of the canonical `payload` once it is saved. A retry returns the same one."""
     _check_member_home(session)
-    if len(payload) > session.genesis.max_payload_length:
+    if len(payload) > session.definition.max_payload_length:
         raise InvalidInputError(
             f"the payload has {len(payload)} bytes, more than twice the size of the adapter spec"
         )
     submission = _Submission(session, payload, round_number, origin, skip_checks)
-    log = TrainingLog(session.home)
+    log = TrainingLog(session.home, session.ledger.task)
     log.record_attempt(submission.fingerprint, round_number)
     certificate = await submission.run()
     log.delete_attempt(submission.fingerprint)
@@ -366,7 +379,7 @@ async def find_round_of_parent(session: Session, payload: memoryview, parents: S
         earlier: FingerprintEntry | None = await session.ledger.run_query(
             query, FingerprintEntry | None, head
         )
-        if earlier and earlier.parent in parents:
+        if earlier and earlier.task == session.ledger.task and earlier.parent in parents:
             return earlier.round_number
     raise RefusedError(
         f"round {current.number} does not start from model {parents[0].hex()}; train on the latest model",
@@ -388,7 +401,8 @@ async def revoke_update(session: Session, round_number: int, reason: str) -> res
     member = session.home.name
     located = await find_certified(session.ledger, round_number, member)
     assert isinstance(located.proof.record, UpdateRecord)
-    revocation = Revocation(round_number, member, located.proof.record.signed.statement.fingerprint, reason)
+    statement = located.proof.record.signed.statement
+    revocation = Revocation(statement.round_id, member, statement.fingerprint, reason)
     head = await session.ledger.wait_for_head(located.proof.anchor.commit.header.height)
     # The record of an earlier revocation may be a proposal's last approval, which by itself proves nothing.
     earlier = await fetch_revocations(session.ledger, head.state, located.proof.ledger_index)

@@ -89,7 +89,7 @@ class ReportBoard:
     def iterate_exclusions(self, partition: Partition) -> Iterator[ExclusionRecord]:
         tally = self.get_tally(partition)
         for member in sorted(tally.disputed_inputs):
-            value = (self._view.round.number, member)
+            value = (self._view.round.round_id, member)
             offered = {sender: report.unreadable.get(member) for sender, report in tally.reports.items()}
             if signatures := self._view.collect_signatures(Tag.EXCLUSION, value, offered):
                 yield ExclusionRecord(*value, signatures)
@@ -112,7 +112,7 @@ class ReportBoard:
         for member, signed in self._list_manifests().items():
             if (
                 signed.manifest != manifest
-                and signed.manifest.round_number == manifest.round_number
+                and signed.manifest.round_id == manifest.round_id
                 and self._view.is_signed_by(member, Tag.ATTESTATION, signed.manifest, signed.signature)
             ):
                 yield AttestationEvidenceRecord(signed.manifest, MemberSignature(member, signed.signature))

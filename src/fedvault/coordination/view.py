@@ -19,7 +19,7 @@ class RoundView:
     """The facts that follow from `head`. Governance can change the partitions within a round."""
 
     def __init__(self, genesis: Genesis, machine: Machine, head: ChainHead) -> None:
-        self.genesis, self.machine = genesis, machine
+        self.genesis, self.machine, self.definition = genesis, machine, genesis.get_definition(head.config)
         self.state, self.config, self.round_config = head.state, head.config, head.round_config
         self.round, self.threshold = head.state.round, head.config.aggregator_threshold
         self.is_closed = self.round.phase == "closed"
@@ -34,7 +34,7 @@ class RoundView:
         self.first_committee = self.partitions[0].committee
         self.own_partitions = [item for item in self.partitions if machine in item.committee]
         self.model_header = BlobHeader(
-            self.round.number, MODEL_MEMBER, genesis.model_shape, self.round_config.storage.code
+            self.round.round_id, MODEL_MEMBER, self.definition.model_shape, self.round_config.storage.code
         )
         self.model_key_generation = self.round_config.get_group_key("models").generation
 

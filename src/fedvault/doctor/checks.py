@@ -13,6 +13,7 @@ from fedvault.doctor.host_checks import HostWarning, check_host, check_own_addre
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Auditor, Config, Member
 from fedvault.formats.genesis import GenesisFile
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.ceremony import check_approvals
 from fedvault.governance.key_history import find_history_gaps
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
@@ -240,6 +241,6 @@ def diagnose_home(
         findings += _check_file_owners(checked_directory)
     if not any(item.level == "error" and item.check in ("genesis", "keys") for item in findings):
         findings += (item for path in data_directories for item in _check_directory_owner(home, path))
-        with Client(directory) as client:
+        with Client(directory, task=DEFAULT_TASK) as client:
             findings += client.run(_check_consortium(client.session, timeout, acknowledges), None)
     return findings

@@ -6,7 +6,13 @@ from msgspec import Meta
 
 from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, GroupKey
 from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
-from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
+from fedvault.formats.model_requests import (
+    GetModelTable,
+    ReadInitialModel,
+    ReadModelShard,
+    ReadModelSlice,
+    StoreInitialModel,
+)
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, ReadShard
 from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import MAX_MEMBER_COUNT, ExclusionReason, Manifest
@@ -76,6 +82,8 @@ class ConfirmGroupKey(Struct, frozen=True, tag="confirm_group_key"):
 AggregatorRequest: TypeAlias = (
     GetStatus
     | AnnounceUpdate
+    | StoreInitialModel
+    | ReadInitialModel
     | GetModelTable
     | ReadModelSlice
     | ReadModelShard

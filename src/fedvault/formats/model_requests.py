@@ -1,8 +1,35 @@
-"""The requests that distribute and store a model between its round's decision and its certification."""
+"""The requests that distribute and store a model before its certification."""
 
-from fedvault.formats.encoding import Struct, Unsigned
-from fedvault.formats.round_ids import RoundScoped
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from fedvault.formats.encoding import Digest, Struct, Unsigned
+from fedvault.formats.round_ids import RoundScoped, TaskName
 from fedvault.formats.statements import AttestedManifest, MemberSignature
+
+INITIAL_MODEL_PART_BYTES = 2**22
+
+PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=1024)]
+
+
+class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
+    """From a member that may propose, to an aggregator: a part of a new task's model 0. Reply: None.
+
+    The aggregator keeps it while the proposal is open, or a task's round 0 needs it.
+    """
+
+    proposal_digest: Digest
+    fingerprint: Digest
+    part_index: PartIndex
+    data: Annotated[bytes, Meta(min_length=1, max_length=INITIAL_MODEL_PART_BYTES)]
+
+
+class ReadInitialModel(Struct, frozen=True, tag="read_initial_model"):
+    """Between the aggregators of a task in its round 0. Reply: None; the body has that part of model 0."""
+
+    task: TaskName
+    part_index: PartIndex
 
 
 class GetModelTable(RoundScoped, frozen=True, tag="get_model_table"):

@@ -40,6 +40,16 @@ def split_round_id(round_id: RoundId) -> tuple[str, int]:
     return (DEFAULT_TASK, round_id) if isinstance(round_id, int) else (round_id.task, round_id.number)
 
 
+def format_round_id(round_id: RoundId, width: int = 0) -> str:
+    """Return NUMBER or TASK@NUMBER, for a file name. With a `width`, the texts of a task sort by number."""
+    return str(round_id) if isinstance(round_id, int) else f"{round_id.task}@{round_id.number:0{width}}"
+
+
+def parse_round_id(text: str) -> RoundId:
+    task, _, number = text.rpartition("@")
+    return build_round_id(task or DEFAULT_TASK, int(number))
+
+
 def describe_task(task: str) -> str:
     """Return the words that follow the name of a task's property in a message. `default` needs none."""
     return "" if task == DEFAULT_TASK else f" in the task {task!r}"

@@ -9,7 +9,7 @@ from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import PullModelShard, ReadModelSlice
 from fedvault.formats.repair import LossClaim
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
-from fedvault.formats.round_ids import RoundScoped
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 
 MAX_LISTED_SHARDS = 20_000
 MAX_PARITY_GROUPS = 512
@@ -85,6 +85,8 @@ ParityTerms: TypeAlias = tuple[Annotated[bytes, Meta(min_length=64, max_length=6
 
 class PauseRepair(Struct, frozen=True, tag="pause_repair"):
     """A member's notification to a storage node that its update is being encoded, so that repair yields."""
+
+    task: TaskName = DEFAULT_TASK
 
 
 class BlobName(RoundScoped, frozen=True):

@@ -78,8 +78,8 @@ def add_accepted_risks(
     except InvalidInputError as error:
         raise InvalidInputError("; ".join([str(error), *hints])) from error
     if risks and not accepts_risks:
-        if isinstance(risks[-1], Exposure):
-            hints.insert(0, suggest_private_settings(config))
+        if isinstance(exposure := risks[-1], Exposure):
+            hints.insert(0, suggest_private_settings(config.for_task(exposure.task)))
         hints.append("--accept-risks puts these consequences to the approvers instead")
         raise InvalidInputError(f"after this proposal, {'; '.join([*map(describe_risk, risks), *hints])}")
     return [*changes, *risks]

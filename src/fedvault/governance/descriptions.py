@@ -38,15 +38,17 @@ def describe_consortium(head: Head) -> dict[str, Any]:
     config = head.config
     return {
         "epoch": head.state.epoch,
+        "task": head.state.task,
         "round": head.state.round.number,
+        "period": head.state.period,
         "members": [
             {
                 "name": member.name,
                 "state": member.state,
                 "region": member.region,
-                "weight": member.weight if "trainer" in member.roles else None,
+                "weight": config.weights.get(member.name) if "trainer" in member.roles else None,
                 "roles": config.list_roles(member),
-                "is_aggregator": member.name in config.aggregators,
+                "is_aggregator": member.name in config.active_aggregators,
                 "link_mbit": member.link_mbit,
                 "aggregator_machines": [
                     {"name": name, "address": endpoint.address}

@@ -11,11 +11,14 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import MEMBER_ROLES, Config, Group, Member
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
 from fedvault.governance.own_keys import NewKey
+from fedvault.governance.task_drafts import NewTask, draft_task, list_participants
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
+from fedvault.ledger.governance_changes import apply_changes
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.setting_values import fold_word, match_key, normalize_setting
@@ -48,6 +51,12 @@ class Draft:
     rotated_groups: Sequence[Group] = ()
     revoked: Sequence[tuple[int, str]] = ()
     rollback_round: int | None = None
+    new_task: NewTask | None = None
+    added_participants: Sequence[str] = ()
+    removed_participants: Sequence[str] = ()
+    paused_tasks: Sequence[str] = ()
+    resumed_tasks: Sequence[str] = ()
+    finished_tasks: Sequence[str] = ()
 
 
 def _resolve_parameter_name(spelling: str, names: Collection[str]) -> str:
@@ -108,10 +117,36 @@ def _list_link_changes(draft: Draft) -> Iterator[formats.Change]:
     yield from (formats.SetLinkRate(name, link_mbit) for name, link_mbit in draft.link_rates)
 
 
+def _list_participant_changes(
+    config: Config, draft: Draft, task: str, weights: dict[str, int]
+) -> Iterator[formats.Change]:
+    """`config` has the proposal's earlier changes. The added participants' entries leave `weights`."""
+    names = draft.added_participants or (list(config.all_trainers) if draft.new_task else [])
+    if draft.new_task:
+        if unknown := set(draft.removed_participants).difference(names):
+            raise InvalidInputError(f"{min(unknown)!r} would not be a participant of {task!r}")
+        names = [name for name in names if name not in draft.removed_participants]
+    added = list_participants(config, names, {name: weights.pop(name) for name in names if name in weights})
+    if draft.new_task:
+        yield draft_task(config, draft.new_task, added)
+    elif added or draft.removed_participants:
+        yield formats.SetParticipants(task, added, tuple(draft.removed_participants))
+
+
+def _list_task_states(draft: Draft) -> Iterator[formats.SetTaskState]:
+    yield from (formats.SetTaskState(name, "paused") for name in draft.paused_tasks)
+    yield from (formats.SetTaskState(name, "running") for name in draft.resumed_tasks)
+    yield from (formats.SetTaskState(name, "finished") for name in draft.finished_tasks)
+
+
 async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Change]:
-    """Return the changes in an order in which each can rely on the earlier ones."""
+    """Return the changes in an order in which each can rely on the earlier ones.
+
+    What each task has of its own changes in the new task, or else in that of `ledger`.
+    """
+    task = draft.new_task.name if draft.new_task else ledger.task
     newcomers, weights = list(map(read_public_file, draft.public_files)), dict(draft.weights)
-    config = (await ledger.read_barrier()).config
+    config = (await ledger.read_barrier()).config.for_task(DEFAULT_TASK)
 
     def take_weight(name: str) -> int:
         return weights.pop(name) if name in weights else _get_common_weight(config, name)
@@ -140,21 +175,24 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         changes.append(formats.SetAggregators(added, removed))
     changes += [formats.SetState(name, "suspended") for name in draft.suspended]
     changes += [formats.SetState(name, "removed") for name in draft.removed]
-    changes += [formats.SetWeight(name, weight) for name, weight in weights.items()]
+    changes += _list_participant_changes(apply_changes(config, config, changes), draft, task, weights)
+    changes += [formats.SetWeight(name, weight, task) for name, weight in weights.items()]
     changes += [
         formats.EditOrganization(name, (formats.SetKey(key_name, new_key.public_key),))
         for name, key_name, new_key in draft.replaced_keys
     ]
-    changes += [formats.RotateGroupKey(group) for group in draft.rotated_groups]
+    changes += [formats.RotateGroupKey(group, task) for group in draft.rotated_groups]
     if draft.parameters:
-        changes.append(parse_parameters(config, draft.parameters))
+        parameters = parse_parameters(config, draft.parameters)
+        changes.append(parameters if task == DEFAULT_TASK else formats.SetTaskParameters(task, parameters))
     for round_number, member in draft.revoked:
         check_name(member, "the member of a revoked update")
         _, entry = await locate_blob(ledger, round_number, member)
-        changes.append(formats.RevokeUpdate(round_number, member, entry.fingerprint))
+        changes.append(formats.RevokeUpdate(round_number, member, entry.fingerprint, ledger.task))
     if draft.rollback_round is not None:
         _, entry = await locate_blob(ledger, draft.rollback_round, MODEL_MEMBER)
-        changes.append(formats.RollBack(draft.rollback_round, entry.fingerprint))
+        changes.append(formats.RollBack(draft.rollback_round, entry.fingerprint, ledger.task))
+    changes += _list_task_states(draft)
     if not changes:
         raise InvalidInputError("the proposal has no change; see `fedvault governance propose --help`")
     return changes

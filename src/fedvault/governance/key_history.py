@@ -2,11 +2,13 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from itertools import product
 
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import GROUPS, Auditor, Config, Group, GroupKey, Member
 from fedvault.formats.governance import Change, SetState
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.remote.keyring import iterate_group_keys
 from fedvault.remote.ledger_client import Head
@@ -20,6 +22,7 @@ class HistoryGap:
     group: Group
     generations: list[int] = field(default_factory=list)
     holders: set[str] = field(default_factory=set)
+    task: str = DEFAULT_TASK
 
 
 def _map_key_owners(config: Config) -> dict[str, set[bytes | None]]:
@@ -38,9 +41,13 @@ async def find_history_gaps(session: Session, head: Head) -> list[HistoryGap]:
     """Return what the active auditors lack. An auditor's own home also checks that its secrets unwrap."""
     owners, home, gaps = _map_key_owners(head.config), session.home, list[HistoryGap]()
     has_own_key = home.identity.kind == "auditor" and home.get_key_path("decryption").exists()
-    for group in GROUPS:
-        group_gaps = [HistoryGap(item.name, group) for item in head.config.auditors if item.name in owners]
-        async for key in iterate_group_keys(session.ledger, head, group):
+    for task_head, group in product(head.list_tasks(), GROUPS):
+        group_gaps = [
+            HistoryGap(item.name, group, task=task_head.state.task)
+            for item in head.config.auditors
+            if item.name in owners
+        ]
+        async for key in iterate_group_keys(session.ledger, task_head, group):
             holders = _find_holders(owners, key)
             if has_own_key:
                 holders = (

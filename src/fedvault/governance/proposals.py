@@ -28,8 +28,10 @@ from fedvault.formats.records import Record
 from fedvault.formats.requests import ProposalQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.governance.consequences import add_accepted_risks
+from fedvault.governance.initial_models import upload_initial_model
 from fedvault.governance.key_history import check_auditor_removal
 from fedvault.governance.own_keys import load_admin_key
+from fedvault.governance.task_drafts import NewTask
 from fedvault.ledger.approvals import Approvals, Tally, count_approvals
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
@@ -167,12 +169,14 @@ async def submit_proposal(
     round_count: int | None = None,
     *,
     accepts_risks: bool = False,
+    new_task: NewTask | None = None,
 ) -> ProposalStatus:
     """Propose `changes` for `round_count` periods, by default those of DEFAULT_LIFETIME_SECONDS.
 
-    A retry returns this member's open proposal with the same changes.
+    A retry returns this member's open proposal with the same changes. The aggregators first get the
+    model of `new_task`, so that the last approval needs nothing from this member.
     """
-    ledger, name = session.ledger, session.home.name
+    ledger, name = session.ledger.for_task(DEFAULT_TASK), session.home.name
     head = await ledger.read_barrier()
     head.config.get_active_member(name).check_role("validator")
     if round_count is None:
@@ -192,6 +196,9 @@ async def submit_proposal(
                 return status
     key = load_admin_key(session.home, head.config)
     await check_auditor_removal(session, head, proposal.changes)
+    if new_task:
+        config = apply_changes(head.config, head.round_config, proposal.changes).for_task(new_task.name)
+        await upload_initial_model(session, config, proposal.compute_digest(), new_task.payload)
     signature = key.sign(Tag.PROPOSAL, session.genesis.consortium_id, proposal)
     proof = await ledger.submit_record(formats.ProposalRecord(proposal, signature))
     return await get_proposal(ledger, proof.ledger_index)

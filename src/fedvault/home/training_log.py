@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from fedvault.errors import DurabilityError
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import RollbackEntry
 from fedvault.home.directory import Home
 from fedvault.runtime.files import create_directory, create_empty_file
@@ -13,8 +14,9 @@ _LAST_MODEL_NAME = "last-model"
 class TrainingLog:
     """Small files in a home, written without a sync. A missing or damaged one reads as unknown."""
 
-    def __init__(self, home: Home) -> None:
-        self._directory = home.directory / "training" / home.genesis.consortium_id.hex()[:16]
+    def __init__(self, home: Home, task: str = DEFAULT_TASK) -> None:
+        suffix = "" if task == DEFAULT_TASK else f"-{task}"
+        self._directory = home.directory / "training" / (home.genesis.consortium_id.hex()[:16] + suffix)
 
     def _write_round(self, name: str, round_number: int) -> None:
         with suppress(OSError, DurabilityError):

@@ -6,6 +6,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.state import BlobEntry
+from fedvault.ledger.authorization import check_unfinished
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage, start_tasks
 
@@ -15,10 +16,17 @@ ABSENCE_CHECK_SECONDS = 0.2
 async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> tuple[Head, BlobEntry]:
     """Return the blob's entry after a read barrier; raise RefusedError if it is not certified."""
     head = await ledger.read_barrier()
-    entry = await ledger.run_query(requests.BlobQuery(round_number, member), BlobEntry | None, head)
+    entry = await ledger.run_query(
+        requests.BlobQuery(ledger.get_round_id(round_number), member), BlobEntry | None, head
+    )
     if entry is None:
         subject = "model" if member == MODEL_MEMBER else f"certified update of {member!r}"
-        message, current = f"round {round_number} has no {subject}", head.state.round.number
+        message, current = (
+            f"round {ledger.get_round_id(round_number)} has no {subject}",
+            head.state.round.number,
+        )
+        if round_number >= current:
+            check_unfinished(head.state.round)
         if round_number > current:
             message += f": it has not opened, and the current round is {current}"
         elif round_number == current and member == MODEL_MEMBER:

@@ -15,7 +15,7 @@ from fedvault.formats.state import ModelReference
 from fedvault.ledger.readers import list_entitled_readers
 from fedvault.remote.keyring import Keyring, fetch_group_key, iterate_group_keys, read_upgraded_head
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.runtime.tasks import wait_at_most
+from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.shards.keys import wrap_group_secret
 
 # A round counts as stalled once it has been closed for this fraction of `deadline_seconds`.
@@ -40,7 +40,7 @@ class KeySharer:
         report: Callable[[str], object] = logger.info,
     ) -> None:
         self._ledger, self._keyring, self._load_signing_keys = ledger, keyring, load_signing_keys
-        self._report = report
+        self._report, self._task_sharers = report, dict[str, KeySharer]()
         # For each generation in use, the reader keys that are known to have it.
         self._holders: dict[KeyId, set[bytes]] = {}
         self._parent: tuple[ModelReference | None, KeyId | None] = None, None
@@ -52,12 +52,14 @@ class KeySharer:
             assert isinstance(record, ModelRecord) and record.attested.manifest.model
             self._parent = (
                 parent,
-                KeyId(DEFAULT_TASK, "models", record.attested.manifest.model.key_generation),
+                KeyId(self._ledger.task, "models", record.attested.manifest.model.key_generation),
             )
         return self._parent[1]
 
     async def _list_recipients(self, head: Head, key_id: KeyId, is_stalled: bool) -> set[bytes]:
         """An `updates` generation opens earlier rounds, so a new aggregator gets it only in a stall."""
+        if head.state.is_finished and head.state.task != DEFAULT_TASK:
+            return set()
         is_parent_key = key_id == await self._find_parent_key_id(head)
         return {
             reader.key
@@ -133,18 +135,32 @@ class KeySharer:
                 lambda head: self.list_current_shares(head, head.state.round.number == closed.number)
             )
 
-    async def share_all_keys(self) -> None:
+    def _list_task_sharers(self, head: Head) -> list["KeySharer"]:
+        self._task_sharers = {
+            task: self._task_sharers.get(task)
+            or KeySharer(self._ledger.for_task(task), self._keyring, self._load_signing_keys, self._report)
+            for task in head.config.task_names
+        }
+        return list(self._task_sharers.values())
+
+    async def share_task_keys(self) -> None:
         """Also give the auditors every earlier generation. Aggregators keep their budget for rounds."""
         await self.share_current_keys()
         await self._submit_shares(self._list_all_shares)
+
+    async def share_all_keys(self) -> None:
+        """Like `share_task_keys`, for every task."""
+        for sharer in self._list_task_sharers(await self._ledger.read_barrier()):
+            await sharer.share_task_keys()
 
     async def watch_readers(self) -> None:
         """Share until cancelled. Earlier generations are read again only when the auditors have changed."""
         head, examined = await self._ledger.read_barrier(), None
         while True:
-            inputs = head.config.auditors, head.config.digest, head.state.round.number, head.state.round.phase
+            phases = [(item.round_id, item.phase) for item in head.state.current_rounds.values()]
+            inputs = head.config.auditors, head.config.digest, phases
             if examined is None or inputs[0] != examined[0]:
                 await self.share_all_keys()
             elif inputs != examined:
-                await self.share_current_keys()
+                await gather_all(sharer.share_current_keys() for sharer in self._list_task_sharers(head))
             head, examined = await self._ledger.wait_for_head(head.header.height + 1), inputs

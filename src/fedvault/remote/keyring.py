@@ -11,6 +11,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.config import DEFAULT_TASK, Group, GroupKey, KeyId
 from fedvault.formats.requests import GroupKeyQuery
+from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.home.directory import Home
 from fedvault.ledger.readers import list_entitled_readers
@@ -33,7 +34,8 @@ async def fetch_group_key(ledger: LedgerClient, head: Head, key_id: KeyId) -> Gr
 
 async def iterate_group_keys(ledger: LedgerClient, head: Head, group: Group) -> AsyncIterator[GroupKey]:
     """Yield every generation of `group` as `fetch_group_key` does, oldest first."""
-    last, generation = head.config.get_group_key(group).key_id, 0
+    # Generation 0 of a task that a proposal created has no secret.
+    last, generation = head.config.get_group_key(group).key_id, int(head.state.task != DEFAULT_TASK)
     while generation <= last.generation:
         query = GroupKeyQuery(replace(last, generation=generation), last.generation)
         for key in await ledger.run_query(query, list[GroupKey], head):
@@ -116,7 +118,7 @@ class Keyring:
 
         A new reader waits until another has shared it. Raise RefusedError if this reader may not have it.
         """
-        key_id, head = KeyId(DEFAULT_TASK, group, generation), ledger.head
+        key_id, head = KeyId(ledger.task, group, generation), ledger.head
         if secret := self._find_secret(key_id, *head.config.group_keys, *head.round_config.group_keys):
             return secret
         head = await read_upgraded_head(ledger)
@@ -126,7 +128,8 @@ class Keyring:
             entitled = list_entitled_readers(head.config, head.round_config, key_id, is_parent)
             if self._load_secrets().keys().isdisjoint(reader.key for reader in entitled):
                 raise RefusedError(
-                    f"{self._home.name!r} may not read {group}: it lacks generation {generation} of their key"
+                    f"{self._home.name!r} may not read {group}{describe_task(ledger.task)}: "
+                    f"it lacks generation {generation} of their key"
                 )
             set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
             head = await ledger.wait_for_head(head.header.height + 1)

@@ -136,7 +136,7 @@ class LedgerClient:
             raise AssertionError(f"open_task has not been called for the task {self.task!r}")
         return head
 
-    async def _resolve_task(self) -> Head:
+    async def resolve_task(self) -> Head:
         """Return the newest head with `task` selected; raise RefusedError if it has no such task."""
         while (head := self._find_task_head()) is None:
             query, newest = requests.FinishedTasksQuery(self.task, 1), self.shared.head
@@ -272,9 +272,9 @@ class LedgerClient:
             # A concurrent request can advance the epoch, which outdates this proof.
             with suppress(IntegrityError):
                 await self._adopt_head(proof)
-                return await self._resolve_task()
+                return await self.resolve_task()
 
-    async def wait_for_known_height(self, min_height: int, timeout: float) -> None:
+    async def wait_for_known_height(self, min_height: int, timeout: float | None) -> None:
         """Wait for another task to fetch such a head. A peer may choose `min_height`: nothing is sent."""
         await self._head_waiters.wait_until(lambda: self.shared.head.header.height >= min_height, timeout)
 
@@ -312,7 +312,7 @@ class LedgerClient:
                 and shared.head.config.validator_keys == config.validator_keys
             ):
                 set_stage("reading the ledger")
-                return await self._resolve_task()
+                return await self.resolve_task()
 
     async def run_query(self, query: requests.Query, answer_type: Any, head: Head) -> Any:
         """Return the answer on which f + 1 validators agree, about the records up to `head`."""

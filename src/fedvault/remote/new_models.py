@@ -31,21 +31,21 @@ async def fetch_model_table(
     transfers: Transfers, genesis: Genesis, head: Head
 ) -> tuple[StoredModel, VerifiedTable]:
     """Return the attested model of the decided round of `head`, and its hash table; raise FedvaultError."""
-    round_number, config, pool = head.state.round.number, head.config, transfers.pool
+    round_id, config, pool = head.state.round.round_id, head.config, transfers.pool
     committee = plan_partitions(genesis, config, head.state.absent_aggregators)[0].committee
     endpoints = sorted((machine.get_endpoint(config) for machine in committee), key=pool.get_round_trip)
 
     async def fetch(source: Source) -> tuple[StoredModel, VerifiedTable]:
-        request = GetModelTable(round_number)
+        request = GetModelTable(round_id)
         reply = await pool.call(source.peer, request, ModelTable, timeout=compute_transfer_timeout(0))
         manifest = reply.attested.manifest
         check_aggregator_signatures(genesis, config, Tag.ATTESTATION, manifest, reply.attested.attestations)
         model = manifest.model
-        if model is None or (manifest.round_number, model.blob.header.size) != (
-            round_number,
-            genesis.model_shape,
+        if model is None or (manifest.round_id, model.blob.header.size) != (
+            round_id,
+            genesis.get_definition(config).model_shape,
         ):
-            raise IntegrityError(f"the manifest has no model of round {round_number}")
+            raise IntegrityError(f"the manifest has no model of round {round_id}")
         return model, verify_table(genesis.consortium_id, model.blob, reply.hashes)
 
     job = Job(1, 0, lambda _: [Source(0, endpoint) for endpoint in endpoints], TABLE_HEDGE_SECONDS)
@@ -63,7 +63,7 @@ async def fetch_slice(
     size = header.code.data_shards * Geometry(header).chunk_bytes
 
     async def fetch(source: Source) -> T:
-        data, request = memoryview(bytearray(size)), ReadModelSlice(header.round_number, slice_index)
+        data, request = memoryview(bytearray(size)), ReadModelSlice(header.round_id, slice_index)
         await transfers.pool.call(
             source.peer, request, None, into=data, timeout=compute_transfer_timeout(size)
         )

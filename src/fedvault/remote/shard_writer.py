@@ -8,6 +8,7 @@ from functools import partial
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Config, StorageNode, StorageParameters
+from fedvault.formats.round_ids import RoundId
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.network.sockets import parse_address
@@ -30,12 +31,12 @@ def _sort_candidates(config: Config, ranking: list[int], key: Callable[[int], in
     ranking[:count] = sorted(ranking[:count], key=key)
 
 
-def rank_upload_nodes(config: Config, consortium_id: bytes, round_number: int, member: str) -> list[int]:
+def rank_upload_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: str) -> list[int]:
     """Like `rank_nodes`, but prefer fast links, because an upload waits for its slowest shard.
 
     An update also avoids the nodes that share a host with an aggregator, whose reads fill that link.
     """
-    ranking = rank_nodes(config, consortium_id, round_number, member)
+    ranking = rank_nodes(config, consortium_id, round_id, member)
     machines = (endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints)
     hosts = {parse_address(endpoint.address)[0] for endpoint in machines}
     avoided = {item for item in ranking if parse_address(config.nodes[item].endpoint.address)[0] in hosts}
@@ -163,7 +164,7 @@ class Upload:
                 raise error
 
         size = Geometry(header).shard_bytes
-        ranking = rank_upload_nodes(config, self.consortium_id, header.round_number, header.member)
+        ranking = rank_upload_nodes(config, self.consortium_id, header.round_id, header.member)
         default_holders = select_nodes(config, self.storage, (), ranking, header.code.shard_count)
         self._adjust_ranking(config, ranking)
         list_sources = partial(self._list_sources, config, ranking, default_holders)

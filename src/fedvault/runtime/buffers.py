@@ -45,7 +45,7 @@ class BufferPool:
     """
 
     def __init__(self, max_idle_bytes: int) -> None:
-        self._max_idle_bytes = max_idle_bytes
+        self.max_idle_bytes = max_idle_bytes
         self.uses_huge_pages = True
         self._idle: list[mmap.mmap] = []
         self.used_bytes = 0
@@ -92,7 +92,7 @@ class BufferPool:
         with self._lock:
             self.used_bytes -= len(memory)
             self._idle.insert(0, memory)
-            self.trim_idle_buffers(self._max_idle_bytes)
+            self.trim_idle_buffers(self.max_idle_bytes)
 
     def trim_idle_buffers(self, max_bytes: int) -> None:
         """Free the least recently released buffers until at most `max_bytes` are kept."""

@@ -15,8 +15,8 @@ class InvalidBlobError(IntegrityError):
 def describe_blob(header: BlobHeader) -> str:
     """Return the blob's name for messages."""
     if header.is_model:
-        return f"the model of round {header.round_number}"
-    return f"the update of {header.member} in round {header.round_number}"
+        return f"the model of round {header.round_id}"
+    return f"the update of {header.member} in round {header.round_id}"
 
 
 def create_invalid_blob_error(header: BlobHeader) -> InvalidBlobError:

@@ -45,11 +45,9 @@ def _weigh_relays(genesis: Genesis, config: Config) -> dict[Endpoint, float]:
     machine_counts = {name: len(item.endpoints) for name, item in config.active_aggregators.items()}
     relay_rate = sum(rates[name] for name in relays)
     aggregator_rate = sum(rates[name] * count for name, count in machine_counts.items())
-    if (
-        relay_rate < MIN_RELAY_CAPACITY_RATIO * aggregator_rate
-        or trainer_count * genesis.model_shape.length
-        < MIN_RELAYED_BYTES_PER_MACHINE * sum(machine_counts.values())
-    ):
+    if relay_rate < MIN_RELAY_CAPACITY_RATIO * aggregator_rate or trainer_count * genesis.get_definition(
+        config
+    ).model_shape.length < MIN_RELAYED_BYTES_PER_MACHINE * sum(machine_counts.values()):
         return {}
     share, aggregator_share = (
         (trainer_count + AGGREGATOR_MODEL_COUNT) / relay_rate,
@@ -78,11 +76,10 @@ class ModelRoutes:
     """The routes under one config. Each relay has a part of the line of all pairs (slice, receiver)."""
 
     def __init__(self, genesis: Genesis, config: Config, absent: tuple[str, ...]) -> None:
-        self._config, self._slice_count = config, genesis.model_shape.slice_count
+        shape = genesis.get_definition(config).model_shape
+        self._config, self._slice_count = config, shape.slice_count
         self._partitions = [item for item in plan_partitions(genesis, config, absent) for _ in item.slices]
-        weights = _limit_shares(
-            _weigh_relays(genesis, config), MAX_BYTES_PER_RELAY / genesis.model_shape.length
-        )
+        weights = _limit_shares(_weigh_relays(genesis, config), MAX_BYTES_PER_RELAY / shape.length)
         self.relays, total_weight = list(weights), sum(weights.values())
         # The position, in slices, at which each relay's part starts, and then the end of the last part.
         self._bounds = [value / total_weight * self._slice_count for value in accumulate(weights.values())]

@@ -49,7 +49,7 @@ def write_round_ledger(
     recent, retractions = cluster.fetch_retractions(last, opening.state.record_count)
     anchor = create_canonical_anchor(genesis, cluster.ledger.verifier.epoch_proofs, recent.head.anchor.commit)
     proof = bundle.BundleProof(
-        genesis.consortium_id, "rounds", opening, recent.history_path, anchor, retractions
+        genesis.consortium_id, "rounds", opening, recent.history_path, anchor, retractions, head.state.task
     )
     writer.write_proof(directory, proof)
     rounds = derive_rounds(directory, genesis, proof)
@@ -131,6 +131,6 @@ def export_record(cluster: LiveCluster, ledger_index: int, output_file: Path) ->
 def export_evidence(cluster: LiveCluster, round_number: int, member: str, output_file: Path) -> int:
     """Write the first piece of evidence against `member` in that round."""
     for entry in cluster.run(ledger_reads.list_evidence(cluster.ledger)):
-        if (entry.round_number, entry.member) == (round_number, member):
+        if (entry.task, entry.round_number, entry.member) == (cluster.ledger.task, round_number, member):
             return export_record(cluster, entry.ledger_index, output_file)
     raise RefusedError(f"the ledger has no evidence against {member!r} in round {round_number}", "not_found")

@@ -16,6 +16,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blocks import BlockBatch, Header
 from fedvault.formats.config import Endpoint
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import RoundState
 from fedvault.ledger import proofs
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head
@@ -96,7 +97,7 @@ class LiveCluster:
 
     def fetch_opening(self, head: Head, round_number: int) -> Opening:
         """Return the opening of a round that opened before `head`."""
-        if round_number == 0:
+        if (head.state.task, round_number) == (DEFAULT_TASK, 0):
             return create_genesis_opening(self.genesis)
         ledger, height = self.ledger, self.get_round_state(head, round_number).open_height
 
@@ -111,7 +112,7 @@ class LiveCluster:
 
         batch = self.run(ledger.validators.ask_any(fetch_block, HEDGE_SECONDS))
         state = self.run(ledger.get_opening_state(round_number, batch.blocks[0].header))
-        digests = (state.config_digest, state.round.config_digest)
+        digests = state.list_config_digests()
         return writer.create_opening(
             batch, state, [self.run(ledger.get_config(digest)) for digest in digests]
         )

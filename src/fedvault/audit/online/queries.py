@@ -27,9 +27,10 @@ MAX_CONCURRENT_QUERIES = 16
 
 async def _fetch_manifest(ledger: LedgerClient, head: Head, round_number: int) -> Manifest | None:
     """Return the manifest of an ended round, or None if governance ended it."""
+    round_id = ledger.get_round_id(round_number)
 
     async def find_record(endpoint: Endpoint, wait_ms: int) -> requests.LocatedRecord | None:
-        request = requests.FindRecord(round_number, MODEL_MEMBER, ledger.verifier.epoch)
+        request = requests.FindRecord(round_id, MODEL_MEMBER, ledger.verifier.epoch)
         located: requests.LocatedRecord | None = await ledger.validators.call(
             endpoint, request, requests.LocatedRecord | None
         )
@@ -39,7 +40,7 @@ async def _fetch_manifest(ledger: LedgerClient, head: Head, round_number: int) -
 
     set_stage(f"reading the end of round {round_number}")
     record = (await ledger.validators.ask_any(find_record, HEDGE_SECONDS)).proof.record
-    if not isinstance(record, ModelRecord) or record.attested.manifest.round_number != round_number:
+    if not isinstance(record, ModelRecord) or record.attested.manifest.round_id != round_id:
         # Only a model record names the round that it ends, so one validator's word is not enough here.
         state = await ledger_reads.get_round_state(ledger, head, round_number)
         if state.end_index is None:
@@ -76,8 +77,8 @@ def _list_block_signatures(
     consortium_id: bytes, block: Block, name: str, versions: list[Member]
 ) -> Iterator[SignatureReport]:
     for ledger_index, record in enumerate(block.records, block.header.first_index):
-        round_number, member = get_record_round(record)[1], get_record_subject(record)[1]
-        if member != name or round_number is None:
+        (task, round_number), member = get_record_round(record), get_record_subject(record)[1]
+        if member != name or task is None or round_number is None:
             continue
         for tag, value, signature, fingerprint in list_submit_signatures(record):
             is_signer = partial(is_signature_valid, tag=tag, consortium_id=consortium_id, value=value)
@@ -85,18 +86,18 @@ def _list_block_signatures(
             key = next((key for key in submit_keys if is_signer(key, signature=signature)), None)
             if key or not any(is_signer(item.admin_key, signature=signature) for item in versions):
                 kind, key_text = get_record_kind(record), key.hex() if key else None
-                yield SignatureReport(ledger_index, kind, round_number, fingerprint.hex(), key_text)
+                yield SignatureReport(ledger_index, kind, round_number, fingerprint.hex(), key_text, task)
 
 
 def list_signatures(cluster: LiveCluster, member: str, first_round: int = 0) -> list[SignatureReport]:
-    """List what any submit key of `member` signed, in the records since `first_round` opened."""
+    """List what any submit key of `member` signed in any task, in the records since `first_round` opened."""
     head = cluster.run(cluster.ledger.read_barrier())
     if member not in head.config.members_by_name:
         raise RefusedError(f"{member!r} is not a member", "not_found")
     if cluster.get_round_state(head, first_round).open_height == head.header.height:
         return []
     opening = cluster.fetch_opening(head, first_round)
-    verify_opening(opening)
+    verify_opening(opening, head.state.task)
     reports: list[SignatureReport] = []
     versions: list[Member] = []
     # Executing the blocks yields every key that the member had.

@@ -16,13 +16,14 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from fedvault.audit.online.live import LiveCluster
-from fedvault.audit.payloads import create_lost_worker_error, start_processes
+from fedvault.audit.payloads import compute_round_bytes, create_lost_worker_error, start_processes
 from fedvault.audit.rounds import PayloadKey
 from fedvault.client import blob_reads
 from fedvault.client.api import Client
 from fedvault.client.session import Session
 from fedvault.errors import IntegrityError
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
 from fedvault.home.directory import Home
 from fedvault.remote import blob_lookup
@@ -56,8 +57,8 @@ def _initialize_reader(stop_receiver: Connection) -> None:
 
 
 @cache
-def _get_worker_client(home_directory: Path) -> Client:
-    client = Client(home_directory)
+def _get_worker_client(home_directory: Path, task: str) -> Client:
+    client = Client(home_directory, task=task)
     # The first touch of huge pages costs more than a short-lived worker gains (journal/97-command-times.md).
     client.session.buffers.uses_huge_pages = False
     return client
@@ -65,22 +66,25 @@ def _get_worker_client(home_directory: Path) -> Client:
 
 def _consume_in_worker(
     home_directory: Path,
+    task: str,
     get_timeout: Callable[[], float],
     consume: Callable[[PayloadKey, memoryview], T],
     key: PayloadKey,
 ) -> T:
-    client = _get_worker_client(home_directory)
+    client = _get_worker_client(home_directory, task)
     return consume(*client.run(_read_payload(client.session, key), get_timeout()))
 
 
 class Readers:
     """Create it before any client, so that its processes can fork. Small rounds use no processes."""
 
-    def __init__(self, home: Home, worker_count: int | None = None) -> None:
+    def __init__(self, home: Home, worker_count: int | None = None, task: str = DEFAULT_TASK) -> None:
         self.worker_count, self._home_directory = worker_count, home.directory
         self._stop_receiver, self._stop_sender = Pipe(duplex=False)
         initializer = partial(_initialize_reader, self._stop_receiver)
-        self._processes = start_processes(home.genesis, worker_count, initializer)
+        # Only the ledger has the size of another task.
+        round_bytes = compute_round_bytes(home.genesis, home.genesis.config) if task == DEFAULT_TASK else None
+        self._processes = start_processes(round_bytes, worker_count, initializer)
 
     def __enter__(self) -> Self:
         return self
@@ -109,7 +113,7 @@ class Readers:
         results: dict[PayloadKey, T] = {}
         if self._processes is None:
             window_size = min(
-                MAX_CONCURRENT_READ_BYTES // cluster.genesis.update_length, MAX_CONCURRENT_READS
+                MAX_CONCURRENT_READ_BYTES // cluster.session.definition.update_length, MAX_CONCURRENT_READS
             )
             reads = (partial(_read_payload, cluster.session, key) for key in keys)
             with closing(cluster.run_ahead(reads, max(window_size, 1))) as payloads:
@@ -117,7 +121,9 @@ class Readers:
                     results[key] = consume(key, payload)
                     cluster.report_progress(len(results), len(keys))
             return results
-        task = partial(_consume_in_worker, self._home_directory, cluster.get_timeout, consume)
+        task = partial(
+            _consume_in_worker, self._home_directory, cluster.ledger.task, cluster.get_timeout, consume
+        )
         try:
             try:
                 futures = {self._processes.submit(task, key): key for key in keys}

@@ -37,6 +37,7 @@ from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import (
     PayloadKey,
     Recomputation,
+    is_from_version_1,
     list_payloads,
     verify_initial_model,
     verify_model_layout,
@@ -44,7 +45,7 @@ from fedvault.audit.rounds import (
 )
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.genesis import Genesis
+from fedvault.formats.definitions import Definition
 from fedvault.formats.statements import Manifest
 from fedvault.runtime.buffers import create_memory_file
 from fedvault.runtime.host_resources import read_memory_limit
@@ -89,7 +90,7 @@ def _write_payload(shared: _SharedArray, payload: memoryview) -> None:
 
 
 def _load_model(
-    genesis: Genesis,
+    definition: Definition,
     layout: PayloadLayout,
     parent_round: int | None,
     parent: _SharedArray,
@@ -98,8 +99,8 @@ def _load_model(
 ) -> bytes:
     """Copy the parent to `parent`. Return the version 2 fingerprint of any other model."""
     verify_model_layout(key, layout.matches(payload))
-    if key[0] == 0 and genesis.version == 1:
-        verify_initial_model(genesis, compute_fingerprint(payload, genesis.initial_model_size))
+    if key[0] == 0 and is_from_version_1(definition):
+        verify_initial_model(definition, compute_fingerprint(payload, definition.initial_model_size))
     if key[0] != parent_round:
         return compute_fingerprint(payload, layout.shape)
     _write_payload(parent, payload)
@@ -157,9 +158,9 @@ class LiveMeasurer:
     """Like `BundleMeasurer`, from reads that have already verified each fingerprint."""
 
     def __init__(self, cluster: LiveCluster, readers: Readers) -> None:
-        self._cluster, self._readers, self._genesis = cluster, readers, cluster.genesis
-        self._update_layout = PayloadLayout(self._genesis.spec)
-        self._model_layout = PayloadLayout(self._genesis.spec, "float32")
+        self._cluster, self._readers, self._definition = cluster, readers, cluster.session.definition
+        self._update_layout = PayloadLayout(self._definition.spec)
+        self._model_layout = PayloadLayout(self._definition.spec, "float32")
 
     def _create_copies(self, stack: ExitStack, manifest: Manifest) -> dict[str, _SharedArray]:
         byte_count = self._update_layout.length
@@ -176,7 +177,7 @@ class LiveMeasurer:
     def _compute_trimmed_mean(self, parent: _SharedArray, copies: Mapping[str, _SharedArray]) -> bytes:
         inputs = [PayloadFile(copy.path, self._update_layout) for copy in copies.values()]
         computation = Computation(PayloadFile(parent.path, self._model_layout), inputs, has_model=True)
-        with Workers(self._genesis, self._readers.worker_count) as workers:
+        with Workers(len(inputs) * self._update_layout.length, self._readers.worker_count) as workers:
             return workers.run_computation(computation)[1]
 
     def measure_updates(self, ended: EndedRound, manifest: Manifest) -> Recomputation:
@@ -189,7 +190,7 @@ class LiveMeasurer:
             parent_round = state.parent.round_number if state.parent else None
             model_keys = [key for key in payloads if key[1] == MODEL_MEMBER]
             models = read_payloads(
-                model_keys, partial(_load_model, self._genesis, layout, parent_round, parent)
+                model_keys, partial(_load_model, self._definition, layout, parent_round, parent)
             )
             copies = (
                 self._create_copies(stack, manifest) if inputs and manifest.rule == "trimmed_mean" else {}

@@ -15,7 +15,9 @@ from fedvault.cli.options import (
     client_options,
     format_examples,
     get_explicit_timeout,
+    get_selected_task,
     offline_options,
+    round_options,
 )
 from fedvault.cli.output import format_records, print_result, show_progress
 
@@ -26,7 +28,7 @@ if TYPE_CHECKING:
 
 READ_TIMEOUT_SECONDS = 300.0
 
-_live_options = client_options(READ_TIMEOUT_SECONDS)
+_live_options = round_options(READ_TIMEOUT_SECONDS)
 _round_option = click.option("--round", "round_number", type=ROUND_NUMBER, metavar="N", required=True)
 _last_round_option = click.option(
     "--last-round", type=ROUND_NUMBER, metavar="N", help="Cover every round from --round to this one."
@@ -54,7 +56,7 @@ def _start_readers(home: Path, worker_count: int | None) -> "Readers":
     from fedvault.audit.online.readers import Readers
     from fedvault.home.directory import Home
 
-    return Readers(Home(home.expanduser()), worker_count)
+    return Readers(Home(home.expanduser()), worker_count, get_selected_task())
 
 
 def _print_report(report: "Report") -> None:
@@ -120,7 +122,7 @@ def export(
 
 @audit.command("export-ledger", epilog=format_examples("audit export-ledger --output ledger --home ~/north"))
 @_output_directory_option
-@_live_options
+@client_options(READ_TIMEOUT_SECONDS)
 def export_ledger(output: Path, home: Path, timeout: float) -> None:
     """Write every block since genesis. It has no plaintext."""
     from fedvault.audit.online import export
@@ -176,7 +178,7 @@ def export_evidence(round_number: int, member: str, output: Path, home: Path, ti
 )
 @click.option("--index", type=ROUND_NUMBER, metavar="N", required=True, help="The record's ledger index.")
 @_output_file_option
-@_live_options
+@client_options(READ_TIMEOUT_SECONDS)
 def export_record(index: int, output: Path, home: Path, timeout: float) -> None:
     """Write any record of the ledger as one small file."""
     from fedvault.audit.online import export

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import click
 
 from fedvault.cli.client import open_client
+from fedvault.cli.model_options import base_model_option, load_pinned_model, model_options
 from fedvault.cli.options import (
     INPUT_FILE,
     ROLE_CHOICES,
@@ -14,6 +15,7 @@ from fedvault.cli.options import (
     Quantity,
     client_options,
     format_examples,
+    round_options,
 )
 from fedvault.cli.output import format_records, print_result
 
@@ -40,8 +42,9 @@ def run_operation(
     operation: "Callable[[Session], Awaitable[T]]",
     *,
     shows_stages: bool = True,
+    task: str | None = None,
 ) -> T:
-    with open_client(home, shows_stages=shows_stages) as client:
+    with open_client(home, shows_stages=shows_stages, task=task) as client:
 
         async def run() -> T:
             return await operation(client.session)
@@ -90,6 +93,8 @@ def governance() -> None:
         "governance propose --remove-aggregator north --add-aggregator east --reason 'North is down'",
         "governance propose --aggregators members --link-mbit west 200 --reason 'Shorter rounds'",
         "governance propose --add-role east storage --remove-role west trainer --reason 'Review'",
+        "governance propose --create-task summaries --model ./adapter --reason 'A second base model'",
+        "governance propose --task summaries --participant east --weight east 900 --reason 'East joins'",
         "governance propose --revoke 412 west --rollback 411 --reason 'Poisoned update'",
         "governance propose --set rule trimmed_mean --set deadline_seconds 900 --reason 'Review'",
     )
@@ -141,23 +146,53 @@ def governance() -> None:
 @click.option("--rotate-group-key", "rotated_groups", type=click.Choice(["updates", "models"]), multiple=True)
 @click.option("--revoke", "revoked", type=(ROUND_NUMBER, str), metavar="ROUND MEMBER", multiple=True)
 @click.option("--rollback", "rollback_round", type=ROUND_NUMBER, help="Continue from this round's model.")
+@click.option("--create-task", metavar="NAME", help="Start a task from --model. It replaces --task.")
+@model_options
+@base_model_option
 @click.option(
-    "--expire-after", type=click.IntRange(1, 10_000), metavar="ROUNDS", help="Default: 14 days' worth."
+    "--participant",
+    "added_participants",
+    metavar="MEMBER",
+    multiple=True,
+    help="Add it to the task. Default for a new task: every trainer.",
+)
+@click.option("--remove-participant", "removed_participants", metavar="MEMBER", multiple=True)
+@click.option(
+    "--pause-task", "paused_tasks", metavar="NAME", multiple=True, help="Stop its updates and deadline."
+)
+@click.option("--resume-task", "resumed_tasks", metavar="NAME", multiple=True)
+@click.option("--finish-task", "finished_tasks", metavar="NAME", multiple=True, help="End it permanently.")
+@click.option(
+    "--expire-after", type=click.IntRange(1, 10_000), metavar="PERIODS", help="Default: 14 days' worth."
 )
 @click.option("--accept-risks", is_flag=True, help="Ask the approvers to accept less redundancy or privacy.")
-@client_options()
+@round_options(300)
 def propose(
-    home: Path, timeout: float, reason: str, expire_after: int | None, accept_risks: bool, **options: Any
+    home: Path,
+    timeout: float,
+    reason: str,
+    expire_after: int | None,
+    accept_risks: bool,
+    create_task: str | None,
+    **options: Any,
 ) -> None:
     """Propose changes that take effect together. This counts as your approval."""
     from fedvault.governance.drafts import Draft, resolve_changes
     from fedvault.governance.proposals import submit_proposal
+    from fedvault.governance.task_drafts import NewTask
+
+    sources = [options.pop(name) for name in ("model", "layout", "base_model")]
+    if create_task is None and any(sources):
+        raise click.UsageError("--model, --layout and --base-model need --create-task")
+    new_task = None if create_task is None else NewTask(create_task, *load_pinned_model(*sources))
 
     async def submit(session: "Session") -> "ProposalStatus":
-        changes = await resolve_changes(session.ledger, Draft(**options))
-        return await submit_proposal(session, changes, reason, expire_after, accepts_risks=accept_risks)
+        changes = await resolve_changes(session.ledger, Draft(new_task=new_task, **options))
+        return await submit_proposal(
+            session, changes, reason, expire_after, accepts_risks=accept_risks, new_task=new_task
+        )
 
-    _print_status(run_operation(home, timeout, submit))
+    _print_status(run_operation(home, timeout, submit, task="default" if new_task else None))
 
 
 @governance.command(epilog=format_examples("governance approve 1204"))
@@ -202,7 +237,7 @@ def list_open_proposals(home: Path, timeout: float) -> None:
 
 
 @governance.command("status", epilog=format_examples("governance status --json"))
-@client_options()
+@round_options()
 def show_status(home: Path, timeout: float) -> None:
     """Show the members, auditors, parameters and group keys in force."""
     from fedvault.governance.descriptions import describe_consortium

@@ -10,7 +10,13 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples, get_explicit_timeout
+from fedvault.cli.options import (
+    ROUND_NUMBER,
+    client_options,
+    format_examples,
+    get_explicit_timeout,
+    round_options,
+)
 from fedvault.cli.output import format_records, format_table, print_record_pages, print_result
 
 if TYPE_CHECKING:
@@ -65,7 +71,7 @@ def rounds() -> None:
     "show", epilog=format_examples("round show --home ~/north", "round show 7 --home ~/north --json")
 )
 @click.argument("round_number", metavar="[N]", type=ROUND_NUMBER, required=False)
-@client_options()
+@round_options()
 def show_round(round_number: int | None, home: Path, timeout: float) -> None:
     """Show round N, by default the current one."""
     with open_client(home) as client:
@@ -79,7 +85,7 @@ def evidence() -> None:
 
 
 @evidence.command("list", epilog=format_examples("evidence list --home ~/audit"))
-@client_options()
+@round_options()
 def list_evidence(home: Path, timeout: float) -> None:
     """List the conflicting signatures that the ledger has recorded."""
     with open_client(home) as client:

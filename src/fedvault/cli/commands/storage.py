@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples
+from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples, round_options
 from fedvault.cli.output import format_bytes, format_records, format_table, print_result, show_progress
 from fedvault.errors import IntegrityError
 
@@ -31,6 +31,8 @@ def _list_problems(node: "NodeStatus") -> list[str]:
 
 
 def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
+    from fedvault.formats.round_ids import build_round_id
+
     problems = f"{status.degraded_count} degraded, {status.unreadable_count} unreadable"
     yield f"Blobs: {status.blob_count}, {problems}"
     repair = status.repair
@@ -52,7 +54,8 @@ def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
             "draining nodes running, and add or reinstate nodes, or raise member_cap or region_cap."
         )
     for blob in status.invalid_blobs:
-        yield f"Invalid encoding, not repairable: round {blob.round}, {blob.member or 'the model'}"
+        round_id = build_round_id(blob.task, blob.round)
+        yield f"Invalid encoding, not repairable: round {round_id}, {blob.member or 'the model'}"
     used_bytes = sum(node.used_bytes or 0 for node in status.nodes)
     reachable_count = sum(node.is_reachable for node in status.nodes)
     yield f"Nodes: {reachable_count} of {len(status.nodes)} reachable, {format_bytes(used_bytes)} used"
@@ -101,7 +104,7 @@ def show_status(show_all: bool, home: Path, timeout: float) -> None:
 )
 @click.option("--round", "round_number", type=ROUND_NUMBER, required=True, metavar="N")
 @click.option("--member", metavar="NAME", default="", help="The sender. Without it, the round's model.")
-@client_options()
+@round_options()
 def locate_shards(round_number: int, member: str, home: Path, timeout: float) -> None:
     """List the nodes that now hold the shards of an update or model."""
     from msgspec import to_builtins

@@ -11,10 +11,10 @@ from fedvault.cli.options import (
     OUTPUT_FILE,
     PATH,
     ROUND_NUMBER,
-    client_options,
     format_examples,
     get_explicit_timeout,
     offline_options,
+    round_options,
 )
 from fedvault.cli.output import print_result
 
@@ -40,7 +40,7 @@ WAIT_TIMEOUT_SECONDS = 3600
     is_flag=True,
     help="Sign and send what the client would refuse. A conflict becomes evidence against you.",
 )
-@client_options(TRANSFER_TIMEOUT_SECONDS)
+@round_options(TRANSFER_TIMEOUT_SECONDS)
 def submit(
     adapter: Path,
     round_number: int | None,
@@ -71,7 +71,7 @@ def submit(
 @click.command(epilog=format_examples('revoke --round 7 --reason "wrong data set" --home ~/north'))
 @click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="The round of the update.")
 @click.option("--reason", required=True, help="Goes on the ledger, where every member can read it.")
-@client_options()
+@round_options()
 def revoke(round_number: int, reason: str, home: Path, timeout: float) -> None:
     """Withdraw your update from a round.
 
@@ -98,7 +98,7 @@ def update() -> None:
 @click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="The round of the update.")
 @click.option("--member", required=True, help="Its sender.")
 @click.option("--output", type=OUTPUT_FILE, required=True, help="The safetensors file to write.")
-@client_options(TRANSFER_TIMEOUT_SECONDS)
+@round_options(TRANSFER_TIMEOUT_SECONDS)
 def get_update(round_number: int, member: str, output: Path, home: Path, timeout: float) -> None:
     """Write an update's verified payload."""
     with open_client(home) as client:
@@ -122,7 +122,7 @@ def model() -> None:
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the latest model.")
 @click.option("--wait", is_flag=True, help="Wait until --round has ended. Without --round, it has no effect.")
 @click.option("--output", type=DIRECTORY, required=True, help="The PEFT adapter directory to write.")
-@client_options(WAIT_TIMEOUT_SECONDS)
+@round_options(WAIT_TIMEOUT_SECONDS)
 def get_model(round_number: int | None, wait: bool, output: Path, home: Path, timeout: float) -> None:
     """Write a verified global model as a PEFT adapter.
 

@@ -22,6 +22,7 @@ from fedvault.client.api import Client
 from fedvault.client.results import Model
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import RoundSettings
 from fedvault.home.directory import read_genesis
 from fedvault.local_cluster import control, reference
@@ -71,7 +72,7 @@ class _Scenario:
 
     def _submit_conflict(self, parent: Model) -> None:
         member, round_number = self.members[CONFLICTING_INDEX], parent.next_round
-        with Client(self.cluster.get_member_home(member)) as client:
+        with Client(self.cluster.get_member_home(member), task=DEFAULT_TASK) as client:
             client.submit_update(self._generate_update(parent, member), round_number, timeout=self.timeout)
             second_update = self._generate_update(parent, member, seed_offset=len(self.members))
             try:
@@ -83,7 +84,7 @@ class _Scenario:
 
     def _submit_and_revoke(self, parent: Model) -> None:
         member, round_number = self.members[REVOKING_INDEX], parent.next_round
-        with Client(self.cluster.get_member_home(member)) as client:
+        with Client(self.cluster.get_member_home(member), task=DEFAULT_TASK) as client:
             client.submit_update(self._generate_update(parent, member), round_number, timeout=self.timeout)
             client.revoke_update(round_number, "trained on the wrong data set", timeout=self.timeout)
 
@@ -197,7 +198,7 @@ def run_demo(options: DemoOptions) -> dict[str, Any]:
         _print_line(f"Founding a consortium of {options.member_count} members in {directory}")
         _start_cluster(directory, options, worker_count)
         cluster, bundle, manifests = ClusterDirectory(directory), directory / "bundle", []
-        with Client(cluster.auditor_home) as auditor:
+        with Client(cluster.auditor_home, task=DEFAULT_TASK) as auditor:
             scenario = _Scenario(cluster, auditor, workers, options.timeout)
             parent = model = auditor.get_model(0, timeout=options.timeout)
             _print_line()

@@ -8,13 +8,14 @@ from pathlib import Path
 
 from fedvault.client.api import Client
 from fedvault.errors import UnavailableError
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.local_cluster.synthetic import generate_update
 from fedvault.runtime.worker_processes import initialize_worker
 
 
 def run_member(home: Path, member_index: int, round_number: int, timeout: float) -> None:
     """Take one member's steps in a round, with generated noise in place of training."""
-    with Client(home) as client:
+    with Client(home, task=DEFAULT_TASK) as client:
         parent = client.get_model(round_number - 1, timeout=timeout)
         update = generate_update(parent.spec, parent.tensors, member_index, round_number)
         client.submit_update(update, round_number, timeout=timeout)

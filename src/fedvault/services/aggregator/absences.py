@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 
 async def _collect_votes(context: AggregatorContext, head: Head, name: str) -> ValidatorSignatures | None:
     keys, validators, votes = head.config.validator_keys, context.ledger.validators, dict[int, bytes]()
-    value, refusal_count = (head.state.epoch, head.state.round.number, name), 0
+    value, refusal_count = (head.state.epoch, head.state.round.round_id, name), 0
     async with aclosing(validators.ask_all(ReportAbsence(*value[1:]), AbsenceVote | None)) as replies:
         async for vote in replies:
             if (
@@ -51,8 +51,8 @@ async def _report_absence(context: AggregatorContext, head: Head, name: str) -> 
     with suppress(FedvaultError, TimeoutError):
         async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
             if votes := await _collect_votes(context, head, name):
-                logger.warning("the aggregator of %s is down in round %d", name, head.state.round.number)
-                await context.ledger.submit_record(AbsenceRecord(head.state.round.number, name, votes))
+                logger.warning("the aggregator of %s is down in round %s", name, head.state.round.round_id)
+                await context.ledger.submit_record(AbsenceRecord(head.state.round.round_id, name, votes))
 
 
 async def _check_neighbors(context: AggregatorContext, head: Head) -> None:

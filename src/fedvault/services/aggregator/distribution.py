@@ -117,7 +117,7 @@ class ModelServer:
         used.add(read)
 
     async def read_shard(self, peer_key: bytes, request: ReadModelShard) -> Reply:
-        permit, value = request.permit, (request.round_number, request.shard_index, peer_key)
+        permit, value = request.permit, (request.round_id, request.shard_index, peer_key)
         if not self._context.is_signed_by(permit.member, Tag.SHARD_PERMIT, value, permit.signature):
             raise RefusedError(f"no aggregator has permitted this node to read shard {request.shard_index}")
         slices = range(request.first_slice, request.end_slice)

@@ -5,7 +5,7 @@ from collections import defaultdict
 from typing import Self
 
 from fedvault.adapters.payload import allocate_buffer
-from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.aggregator_requests import ForwardShard
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
@@ -35,6 +35,9 @@ class ShardForwarder:
 
     async def forward(self, sender: str, message: ForwardShard) -> Reply:
         nodes, request = self._context.ledger.head.config.nodes.values(), message.request
+        task = request.blob.header.task
+        if sender not in self._context.ledger.head.config.for_task(task).active_aggregators:
+            raise RefusedError(f"{sender} is not an aggregator of the task {task!r}")
         holder = next(
             (node.endpoint for node in nodes if node.endpoint.public_key == message.holder_key), None
         )

@@ -28,8 +28,8 @@ async def _repeat_when_due(
     while True:
         head, name = context.ledger.head, context.home.name
         try:
-            if head.config.version > 1 and name in head.config.aggregators and await is_due(head):
-                names = head.config.aggregators
+            if head.config.version > 1 and name in head.config.active_aggregators and await is_due(head):
+                names = list(head.config.active_aggregators)
                 await asyncio.sleep(
                     (context.machine.machine_index * len(names) + names.index(name)) * STAGGER_SECONDS
                 )

@@ -12,6 +12,7 @@ from fedvault.formats.aggregator_requests import ConfirmGroupKey
 from fedvault.formats.config import GROUPS, Endpoint, GroupKey
 from fedvault.formats.encoding import Signature, Tag
 from fedvault.formats.key_records import KeyGenerationRecord
+from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import MemberSignature
 from fedvault.ledger.group_keys import build_confirmation, check_next_generation
 from fedvault.ledger.readers import list_reader_keys
@@ -29,7 +30,7 @@ async def confirm_group_key(context: AggregatorContext, proposer: str, request: 
     """Sign a generation that is due, if every reader's wrapped secret is the one that the secret gives."""
     ledger, key = context.ledger, request.key
     await ledger.wait_for_known_height(request.height, CONFIRMATION_TIMEOUT_SECONDS)
-    config = ledger.head.config
+    config = ledger.head.config.for_task(key.task)
     # The proposer knows the secret, so it must be among the very readers for which this signature is valid.
     if proposer not in config.active_aggregators:
         raise RefusedError(f"{proposer} is not an aggregator")
@@ -83,4 +84,6 @@ async def rotate_due_keys(context: AggregatorContext) -> None:
                 secrets.token_bytes(KEY_BYTES), key_id, list_reader_keys(head.config, group)
             )
             await context.ledger.submit_record(await _collect_confirmations(context, head, key))
-            logger.info("created generation %d of the %s key", key.generation, group)
+            logger.info(
+                "created generation %d of the %s key%s", key.generation, group, describe_task(key.task)
+            )

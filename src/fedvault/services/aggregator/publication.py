@@ -23,7 +23,7 @@ async def certify_model(context: AggregatorContext, storage: StorageParameters, 
     timeout = compute_transfer_timeout(Geometry(header).shard_bytes)
 
     async def request_pull(node: StorageNode, shard_index: int) -> Receipt:
-        permit = context.sign(Tag.SHARD_PERMIT, (header.round_number, shard_index, node.endpoint.public_key))
+        permit = context.sign(Tag.SHARD_PERMIT, (header.round_id, shard_index, node.endpoint.public_key))
         request = PullModelShard(table, shard_index, MemberSignature(name, permit))
         return await context.pool.call(node.endpoint, request, Receipt, timeout=timeout)
 

@@ -67,7 +67,9 @@ class RoundRunner:
         create_store = partial(
             SliceStore, context.data_directory, context.slice_memory_bytes // len(context.workers)
         )
-        self._workspace = WorkerObject(context.workers, partial(Workspace, genesis.spec, create_store))
+        self._workspace = WorkerObject(
+            context.workers, partial(Workspace, self.coordinator.view.definition.spec, create_store)
+        )
         self._parent = ParentLoader(
             context, parent.round_number if parent else None, known_slices, self._workspace
         )
@@ -114,7 +116,7 @@ class RoundRunner:
     def _log_once(self, message: str) -> None:
         if message not in self._logged_errors:
             self._logged_errors.add(message)
-            logger.warning("round %d: %s", self.coordinator.view.round.number, message)
+            logger.warning("round %s: %s", self.coordinator.view.round.round_id, message)
 
     async def _wait_for_model_cipher(self) -> BlobCipher:
         context, view = self._context, self.coordinator.view
@@ -226,7 +228,7 @@ class RoundRunner:
         view = self.coordinator.view
         if view.machine in view.first_committee:
             config, count = view.config, CANDIDATES_PER_SHARD * view.model_header.code.shard_count
-            ranking = rank_upload_nodes(config, view.genesis.consortium_id, view.round.number, MODEL_MEMBER)
+            ranking = rank_upload_nodes(config, view.genesis.consortium_id, view.round.round_id, MODEL_MEMBER)
             await self._holder_probes.probe_nodes(config.nodes[item].endpoint for item in ranking[:count])
 
     async def run(self) -> None:

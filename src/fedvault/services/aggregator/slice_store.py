@@ -4,7 +4,7 @@ import os
 import tempfile
 from collections.abc import Hashable
 from pathlib import Path
-from typing import IO
+from typing import IO, ClassVar
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -21,10 +21,15 @@ def compute_slice_memory_limit(process_count: int) -> int:
 
 
 class SliceStore:
-    """A map to slices. Beyond its memory limit they go, encrypted, to an unnamed file."""
+    """A map to slices. Beyond its memory limit they go, encrypted, to an unnamed file.
+
+    The limit is for all stores of a process together, and so for the rounds of all tasks.
+    """
+
+    used_bytes: ClassVar[int] = 0
 
     def __init__(self, directory: Path, max_memory_bytes: int) -> None:
-        self._directory, self._free_bytes = directory, max_memory_bytes
+        self._directory, self._max_memory_bytes = directory, max_memory_bytes
         # A range is the slice's offsets in the file.
         self._slices: dict[Hashable, memoryview | range] = {}
         self._cipher, self._file_bytes = AESGCM(AESGCM.generate_key(256)), 0
@@ -44,8 +49,8 @@ class SliceStore:
         """Keep `data`, unless `key` already has a slice. Raise OSError if the disk fails."""
         if key in self._slices:
             return
-        if len(data) <= self._free_bytes:
-            self._free_bytes -= len(data)
+        if SliceStore.used_bytes + len(data) <= self._max_memory_bytes:
+            SliceStore.used_bytes += len(data)
             self._slices[key] = data
             return
         nonce = os.urandom(NONCE_BYTES)
@@ -65,6 +70,9 @@ class SliceStore:
         return memoryview(self._cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None))
 
     def close(self) -> None:
+        SliceStore.used_bytes -= sum(
+            len(item) for item in self._slices.values() if isinstance(item, memoryview)
+        )
         self._slices.clear()
         if self._file:
             self._file.close()

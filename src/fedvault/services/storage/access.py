@@ -45,18 +45,20 @@ def _find_due_repair(
 
 
 def _may_read(node: NodeContext, peer: Identity, blob: Blob, report: DamageReport | None) -> bool:
-    config, header = node.replica.config, blob.header
-    is_current = is_in_use(blob, node.replica.state.round)
-    match peer.role:
-        case "auditor":
-            return True
-        case "member":
-            return header.is_model or header.member == peer.organization or config.update_readers == "members"
-        case "aggregator":
-            # A replica that knows a new aggregator has reached the round of its appointment.
-            return is_current
-        case "storage":
-            return _find_due_repair(node, peer.name, blob, report) is not None
+    if peer.role == "storage":
+        return _find_due_repair(node, peer.name, blob, report) is not None
+    header, name = blob.header, peer.organization
+    if peer.role == "auditor" or (peer.role, name) == ("member", header.member):
+        return True
+    if head := node.replica.find_any_task(header.task):
+        match peer.role:
+            case "member":
+                return name in head.config.trainers and (
+                    header.is_model or head.config.update_readers == "members"
+                )
+            case "aggregator":
+                # A replica that knows a new aggregator has reached the round of its appointment.
+                return name in head.config.active_aggregators and is_in_use(blob, node.replica.state)
     return False
 
 

@@ -6,15 +6,17 @@ version 3.24.
 """
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.encoding import decode, encode
+from fedvault.formats.round_ids import RoundId, TaskRound, format_round_id, parse_round_id
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.shard_files import ShardKey, compute_file_size
 
@@ -22,8 +24,11 @@ FORMAT_VERSION = 1
 NEVER = 1e300
 PAGE_SIZE = 256
 
-# (round number, member), the order of assignments.
-Position: TypeAlias = tuple[int, str]
+# In a `round` column, a TaskRound is text, which sorts after the numbers of `default`.
+sqlite3.register_adapter(TaskRound, partial(format_round_id, width=16))
+
+# (round, member), the order of assignments.
+Position: TypeAlias = tuple[RoundId, str]
 FIRST_POSITION: Position = (-1, "")
 
 _KEY_COLUMNS = "round, root, shard_index, generation"
@@ -98,12 +103,23 @@ class Totals(NamedTuple):
 
 
 def get_position(header: BlobHeader) -> Position:
-    return header.round_number, header.member
+    return header.round_id, header.member
 
 
 def discard_database(path: Path) -> None:
     for suffix in ("-wal", "-shm", ""):
         Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
+def _decode_round(column: int | str) -> RoundId:
+    try:
+        return parse_round_id(str(column))
+    except ValueError as error:
+        raise sqlite3.DatabaseError(f"a row is corrupt: {error}") from error
+
+
+def _decode_key(columns: Sequence[Any]) -> ShardKey:
+    return ShardKey(_decode_round(columns[0]), *columns[1:])
 
 
 def _decode_entry(data: bytes) -> BlobEntry:
@@ -148,6 +164,12 @@ class AssignmentDatabase:
         row = self._execute("SELECT value FROM properties WHERE name = ?", (name,)).fetchone()
         return row[0] if row else None
 
+    def list_properties(self, prefix: str) -> list[bytes]:
+        return [
+            value
+            for (value,) in self._execute("SELECT value FROM properties WHERE name GLOB ?", (f"{prefix}*",))
+        ]
+
     def put_property(self, name: str, value: object) -> None:
         self._execute("INSERT OR REPLACE INTO properties VALUES (?, ?)", (name, encode(value)))
 
@@ -169,7 +191,7 @@ class AssignmentDatabase:
             "(round, member) > (?, ?) ORDER BY round, member LIMIT ?", *after, limit
         )
 
-    def list_round_range(self, first_round: int, end_round: int) -> list[Assignment]:
+    def list_round_range(self, first_round: RoundId, end_round: RoundId) -> list[Assignment]:
         return self._select_assignments("round >= ? AND round < ?", first_round, end_round)
 
     def list_repair_queue(self, after: Assignment | None, limit: int = PAGE_SIZE) -> list[Assignment]:
@@ -181,9 +203,12 @@ class AssignmentDatabase:
             limit,
         )
 
+    def _select_positions(self, query: str, limit: int) -> list[Position]:
+        return [(_decode_round(column), member) for column, member in self._execute(query, (limit,))]
+
     def list_damaged(self, limit: int) -> list[Position]:
         query = "SELECT round, member FROM assigned INDEXED BY damaged WHERE is_damaged LIMIT ?"
-        return self._execute(query, (limit,)).fetchall()
+        return self._select_positions(query, limit)
 
     def count_damaged(self) -> int:
         query = "SELECT count(*) FROM assigned INDEXED BY damaged WHERE is_damaged"
@@ -191,7 +216,7 @@ class AssignmentDatabase:
 
     def list_invalid(self, limit: int) -> list[Position]:
         query = f"SELECT round, member FROM assigned WHERE retry_at = {NEVER} LIMIT ?"
-        return self._execute(query, (limit,)).fetchall()
+        return self._select_positions(query, limit)
 
     def put_assignment(self, assignment: Assignment) -> None:
         self._execute(
@@ -214,24 +239,25 @@ class AssignmentDatabase:
     def _select_unassigned(self, clause: str, *parameters: Any) -> list[UnassignedShard]:
         query = f"SELECT {_KEY_COLUMNS}, entry FROM unassigned WHERE {clause}"
         return [
-            UnassignedShard(ShardKey(*key), entry and _decode_entry(entry))
+            UnassignedShard(_decode_key(key), entry and _decode_entry(entry))
             for *key, entry in self._execute(query, parameters)
         ]
 
-    def find_unassigned(self, round_number: int, shard_root: bytes, index: int) -> UnassignedShard | None:
+    def find_unassigned(self, round_id: RoundId, shard_root: bytes, index: int) -> UnassignedShard | None:
         """Return the latest generation of that shard."""
         clause = "round = ? AND root = ? AND shard_index = ? ORDER BY generation DESC LIMIT 1"
-        return next(iter(self._select_unassigned(clause, round_number, shard_root, index)), None)
+        return next(iter(self._select_unassigned(clause, round_id, shard_root, index)), None)
 
-    def list_collection_queue(self, now: float, open_round: int) -> list[UnassignedShard]:
-        """Return the files of ended rounds that are due for a check."""
-        clause = "check_at <= ? AND +round < ? ORDER BY check_at LIMIT ?"
-        return self._select_unassigned(clause, now, open_round, PAGE_SIZE)
+    def list_collection_queue(self, now: float, current_rounds: Collection[RoundId]) -> list[UnassignedShard]:
+        """Return the files that are due for a check, except those of `current_rounds`."""
+        placeholders = ", ".join("?" * len(current_rounds))
+        clause = f"check_at <= ? AND +round NOT IN ({placeholders}) ORDER BY check_at LIMIT ?"
+        return self._select_unassigned(clause, now, *current_rounds, PAGE_SIZE)
 
-    def list_sender_shards(self, sender: str, first_round: int) -> list[tuple[ShardKey, int]]:
+    def list_sender_shards(self, sender: str, first_round: RoundId) -> list[tuple[ShardKey, int]]:
         """Return the key and size of each file that counts against the limit of `sender`."""
         query = f"SELECT {_KEY_COLUMNS}, size FROM unassigned WHERE sender = ? AND round >= ?"
-        return [(ShardKey(*key), size) for *key, size in self._execute(query, (sender, first_round))]
+        return [(_decode_key(key), size) for *key, size in self._execute(query, (sender, first_round))]
 
     def count_sender_shards(self, key: ShardKey) -> int:
         """Return the number of files from the sender of the file `key`, or 0 if it has no sender."""
@@ -247,7 +273,7 @@ class AssignmentDatabase:
         self._execute(
             "UPDATE unassigned SET entry = ?, check_at = CASE WHEN ? THEN 0 ELSE check_at END"
             " WHERE round = ? AND root = ?",
-            (encode(entry), any(entry.generations), entry.blob.header.round_number, entry.blob.shard_root),
+            (encode(entry), any(entry.generations), entry.blob.header.round_id, entry.blob.shard_root),
         )
 
     def postpone_unassigned(self, key: ShardKey, check_at: float) -> None:

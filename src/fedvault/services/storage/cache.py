@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Generic, TypeVar
 
 from fedvault.formats.blobs import Blob
-from fedvault.formats.state import RoundState
+from fedvault.formats.state import State
 from fedvault.services.storage.shard_files import ShardImage, ShardKey
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
@@ -21,11 +21,13 @@ K = TypeVar("K")
 V = TypeVar("V")
 
 
-def is_in_use(blob: Blob, round_state: RoundState) -> bool:
-    """Return whether `blob` belongs to the current round, or is the model that the round starts from."""
-    header, parent = blob.header, round_state.parent
-    is_parent = header.is_model and parent is not None and header.round_number == parent.round_number
-    return is_parent or header.round_number >= round_state.number
+def is_in_use(blob: Blob, state: State) -> bool:
+    """Return whether `blob` belongs to its task's current round, or is the model that this starts from."""
+    header = blob.header
+    if (current := state.current_rounds.get(header.task)) is None:
+        return False
+    is_parent = header.is_model and current.parent and header.round_number == current.parent.round_number
+    return bool(is_parent) or header.round_number >= current.number
 
 
 class LruCache(Generic[K, V]):
@@ -90,5 +92,5 @@ class ShardCache:
             self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
         self._recent_reads.put(key, True, size)
 
-    def evict_unused(self, round_state: RoundState) -> None:
-        self._shards = {key: shard for key, shard in self._shards.items() if is_in_use(key[0], round_state)}
+    def evict_unused(self, state: State) -> None:
+        self._shards = {key: shard for key, shard in self._shards.items() if is_in_use(key[0], state)}

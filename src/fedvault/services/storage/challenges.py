@@ -6,6 +6,7 @@ import secrets
 from contextlib import suppress
 
 from fedvault.errors import FedvaultError
+from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import BlobName, ChallengeShard, LossVote, ReportNode
 from fedvault.network.pool import ConnectionPool
@@ -58,11 +59,14 @@ class Challenger:
 
     def _select_shared_blob(self, node_id: int) -> BlobEntry | None:
         """Return an unpredictable blob of an ended round that both nodes hold."""
-        database, current_round = self._node.database, self._node.replica.state.round.number
-        start = (secrets.randbelow(current_round + 1), "")
+        database, replica = self._node.database, self._node.replica
+        counts = {task: replica.get_round_number(task) for task in replica.list_task_names()}
+        (task,) = secrets.SystemRandom().choices(list(counts), [count + 1 for count in counts.values()])
+        start = (build_round_id(task, secrets.randbelow(counts[task] + 1)), "")
         page = database.list_assignments(start) or database.list_assignments(FIRST_POSITION)
+        shared = (item.entry for item in page if node_id in item.entry.holders)
         entries = [
-            item.entry for item in page if node_id in item.entry.holders and item.position[0] < current_round
+            item for item in shared if item.blob.header.round_number < counts.get(item.blob.header.task, 0)
         ]
         return secrets.choice(entries) if entries else None
 

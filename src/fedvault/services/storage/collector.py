@@ -42,7 +42,8 @@ class Verdict(Enum):
 def decide_collection(
     key: ShardKey, node_id: int, entry: BlobEntry | None, config: Config, current_round: int
 ) -> Verdict:
-    """Decide about the file `key`. Its blob's `entry` must be no older than `config` and `current_round`.
+    """Decide about the file `key`. Its blob's `entry` must be no older than `config` and `current_round`,
+    which is that of the file's task.
 
     Each reason to delete stays true in every later state of the ledger, so a stale node is safe.
     """
@@ -126,8 +127,9 @@ class Collector:
                 logger.warning("keeping %s, which belongs to another consortium", key.file_name)
                 return None, Verdict.KEEP
         head = replica.for_task(DEFAULT_TASK)
+        current_round = replica.get_round_number(key.task)
         entry = await node.fetch_entry(ledger, head, key)
-        return entry, decide_collection(key, node.node_id, entry, head.config, head.state.round.number)
+        return entry, decide_collection(key, node.node_id, entry, head.config, current_round)
 
     async def _check_with_ledger(self, ledger: LedgerClient, key: ShardKey) -> None:
         # A file that cannot be read or moved must not stay first in the queue.
@@ -143,8 +145,9 @@ class Collector:
         """Check the unassigned files that are due, or pause if there are none."""
         node = self._node
         # The loop awaits, and a later config would be newer than the entries in `queue`.
-        config, current_round = node.replica.config, node.replica.state.round.number
-        queue = self._database.list_collection_queue(time.time(), current_round)
+        config, current_rounds = node.replica.config, node.replica.state.current_rounds.values()
+        queue = self._database.list_collection_queue(time.time(), [item.round_id for item in current_rounds])
+        round_numbers = {key.task: node.replica.get_round_number(key.task) for key, _ in queue}
         shards = [shard for shard in queue if shard.key not in node.incoming]
         unknown = []
         for key, entry in shards:
@@ -153,7 +156,7 @@ class Collector:
                 if key not in node.incoming:
                     self._database.delete_unassigned(key)
                 continue
-            verdict = decide_collection(key, node.node_id, entry, config, current_round)
+            verdict = decide_collection(key, node.node_id, entry, config, round_numbers[key.task])
             if verdict is Verdict.DELETE_IF_COPIED:
                 await self._apply_verdict(key, entry, verdict)
             else:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 
 from fedvault.formats.blocks import Block
 from fedvault.formats.repair import RelocationRecord
+from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.ledger.proofs import VerifiedBatch
 from fedvault.remote.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
@@ -42,8 +43,9 @@ class LedgerFollower:
     async def wait_for_height(self, height: int, timeout: float | None) -> bool:
         return await self.wait_until(lambda: self._replica.header.height >= height, timeout)
 
-    async def wait_for_round_end(self, round_number: int, timeout: float) -> bool:
-        return await self.wait_until(lambda: self._replica.state.round.number > round_number, timeout)
+    async def wait_for_round_end(self, round_id: RoundId, timeout: float) -> bool:
+        task, number = split_round_id(round_id)
+        return await self.wait_until(lambda: self._replica.get_round_number(task) > number, timeout)
 
     async def _wait_for_overdue_waiter(self) -> None:
         await self._has_waiters.wait()

@@ -57,7 +57,7 @@ class ModelPulls:
 
         async def read(source: Source) -> memoryview:
             permit, data = pull.permits[str(source.route)], memoryview(bytearray(len(output)))
-            request = ReadModelShard(header.round_number, shard_index, slices.start, slices.stop, permit)
+            request = ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, permit)
             await node.pool.call(
                 source.peer, request, None, into=data, timeout=compute_transfer_timeout(len(data))
             )
@@ -68,10 +68,12 @@ class ModelPulls:
     async def _pull_shard(
         self, pull: _Pull, table: VerifiedTable, shard_index: int, shard: memoryview
     ) -> Receipt:
-        node, config = self._node, self._node.replica.config
+        node = self._node
         try:
+            head = node.replica.for_task(table.blob.header.task)
+            config = head.config
             read = partial(self._read_partition, pull, config, table, shard_index, shard)
-            partitions = plan_partitions(node.genesis, config, node.replica.state.absent_aggregators)
+            partitions = plan_partitions(node.genesis, config, head.state.absent_aggregators)
             await gather_all(read(*item) for item in enumerate(partitions, shard_index))
         except BaseException:
             self._uploads.end_upload(shard)

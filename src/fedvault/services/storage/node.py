@@ -106,7 +106,7 @@ class NodeContext:
         except DamagedShardError:
             members = [MODEL_MEMBER, *head.config.members_by_name]
         for member in members:
-            query = ledger.run_query(BlobQuery(key.round_number, member), BlobEntry | None, head)
+            query = ledger.run_query(BlobQuery(key.round_id, member), BlobEntry | None, head)
             entry: BlobEntry | None = await run_with_timeout(query, QUERY_TIMEOUT_SECONDS)
             if entry and entry.blob.shard_root == key.shard_root and key.shard_index < len(entry.holders):
                 return entry

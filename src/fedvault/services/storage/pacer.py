@@ -36,7 +36,9 @@ class Pacer:
         self._uplink_end_time = self._traffic_end_time = -math.inf
         # When the aggregators are expected to have read the inputs of the closed round.
         self._backlog_end_time = -math.inf
-        self._observed_state = replica.state
+        self._observed_states = {state.task: state.selected_task for state in replica.state.list_tasks()}
+        # The size of an update in the task that was last seen to advance.
+        self._update_length = 0
 
     def _compute_end_time(self, byte_count: int) -> float:
         """A transfer also needs the link of a peer, which can be slower than the own one."""
@@ -46,21 +48,32 @@ class Pacer:
 
     def record_round_traffic(self, uplink_bytes: int = 0) -> None:
         """Call when an update or a model is in transfer, of which this member sends `uplink_bytes`."""
-        end_time = self._compute_end_time(max(uplink_bytes, self._replica.genesis.update_length))
+        end_time = self._compute_end_time(
+            max(uplink_bytes, self._update_length or self._replica.genesis.update_length)
+        )
         self._traffic_end_time = max(self._traffic_end_time, end_time)
         self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(uplink_bytes))
         self._traffic_waiters.notify()
 
     def observe_ledger(self) -> None:
         """Call after each batch of blocks. A round uses links also if none of its bytes reach this node."""
-        previous, state = self._observed_state, self._replica.state
-        self._observed_state = state
-        if (state.round, state.decision) == (previous.round, previous.decision):
+        heads, genesis = self._replica.list_tasks(), self._replica.genesis
+        previous, self._observed_states = (
+            self._observed_states,
+            {head.state.task: head.state.selected_task for head in heads},
+        )
+        lengths = [
+            (head.state.round, genesis.get_definition(head.config).update_length)
+            for head in heads
+            if previous.get(head.state.task) != head.state.selected_task
+        ]
+        if not lengths:
             return
-        length, is_closed = self._replica.genesis.update_length, state.round.phase == "closed"
-        self._backlog_end_time = self._compute_end_time(is_closed * len(state.round.updates) * length)
+        closed = [(len(item.updates), length) for item, length in lengths if item.phase == "closed"]
+        self._update_length = max(length for _, length in lengths)
+        self._backlog_end_time = self._compute_end_time(sum(count * length for count, length in closed))
         # Each member relays a model's bytes after the decision, which can closely follow the close.
-        self.record_round_traffic(is_closed * length)
+        self.record_round_traffic(sum(length for _, length in closed))
 
     def _get_end_time(self) -> float:
         return max(self._traffic_end_time, self._backlog_end_time)

@@ -40,7 +40,8 @@ class DiskQuota:
     @property
     def max_file_bytes(self) -> int:
         """The size of the largest shard file under the current code."""
-        shape = PayloadShape(0, self._replica.genesis.max_payload_length // 4, 4)
+        length = max(item.max_payload_length for item in self._replica.list_definitions())
+        shape = PayloadShape(0, length // 4, 4)
         return compute_file_size(BlobHeader(0, MODEL_MEMBER, shape, self._replica.config.storage.code))
 
     def get_usage(self) -> tuple[int, int]:

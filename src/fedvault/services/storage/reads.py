@@ -66,7 +66,7 @@ class Reads:
         assignment = node.database.find_assignment(get_position(header))
         if assignment and (assignment.entry.blob, assignment.shard_index) == (blob, shard_index):
             return assignment.key
-        shard = node.database.find_unassigned(header.round_number, blob.shard_root, shard_index)
+        shard = node.database.find_unassigned(header.round_id, blob.shard_root, shard_index)
         if shard is None or node.files.get_size(shard.key) != compute_file_size(header):
             return None
         is_certified = shard.entry is not None or shard.key.generation > 0
@@ -76,7 +76,7 @@ class Reads:
         header = blob.header
         key = self._find_shard(blob, shard_index)
         if key is None and header.is_model:
-            await self._node.follower.wait_for_round_end(header.round_number, CERTIFICATION_WAIT_SECONDS)
+            await self._node.follower.wait_for_round_end(header.round_id, CERTIFICATION_WAIT_SECONDS)
             key = self._find_shard(blob, shard_index)
         if key is None:
             raise RefusedError(f"the node has no shard {shard_index} of {describe_blob(header)}", "not_found")
@@ -137,7 +137,7 @@ class Reads:
         is_needed = peer.role == "aggregator" or (blob.header.is_model and peer.role != "storage")
         is_round_traffic = (
             is_needed
-            and is_in_use(blob, node.replica.state.round)
+            and is_in_use(blob, node.replica.state)
             and self._limiter.is_within_limit(peer.organization, key, geometry.shard_bytes)
         )
         if stripes and is_round_traffic:

@@ -9,7 +9,6 @@ from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import ReadModelSlice
-from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import Head
@@ -31,7 +30,12 @@ class _RelayedModel:
     def __init__(self, node: NodeContext, head: Head, routes: ModelRoutes) -> None:
         self._node, self._routes = node, routes
         code, endpoint = head.round_config.storage.code, head.config.nodes[node.node_id].endpoint
-        self.header = BlobHeader(head.state.round.number, MODEL_MEMBER, node.genesis.model_shape, code)
+        self.header = BlobHeader(
+            head.state.round.round_id,
+            MODEL_MEMBER,
+            node.genesis.get_definition(head.config).model_shape,
+            code,
+        )
         self._limiter = ReadLimiter()
         self._rotation = routes.relays.index(endpoint)
         self._fallback_slices = routes.list_relayed_slices(endpoint, as_fallback=True)
@@ -83,46 +87,65 @@ class Relay:
 
     def __init__(self, node: NodeContext) -> None:
         self._node = node
-        self._model: _RelayedModel | None = None
-        self._prepared_round = self._decided_round = -1
+        # By task: its newest model, if this node relays it, and the last step that the node has taken.
+        self._models: dict[str, _RelayedModel] = {}
+        self._steps: dict[str, tuple[int, bool]] = {}
 
-    async def _prepare_round(self, round_number: int) -> None:
+    def _is_decided(self, task: str, round_number: int) -> bool:
+        replica = self._node.replica
+        head = replica.find_task(task)
+        return replica.get_round_number(task) > round_number or bool(
+            head and head.state.is_decided(round_number)
+        )
+
+    async def _prepare_round(self, head: Head) -> None:
         """Connect to the aggregators, and follow the ledger without delay until the round is decided."""
-        node, replica = self._node, self._node.replica
-        aggregators = replica.config.active_aggregators.values()
+        node, aggregators = self._node, head.config.active_aggregators.values()
         node.start_task(
             node.pool.connect_all(item for aggregator in aggregators for item in aggregator.endpoints)
         )
-        await node.follower.wait_until(lambda: replica.state.is_decided(round_number), None)
+        await node.follower.wait_until(
+            partial(self._is_decided, head.state.task, head.state.round.number), None
+        )
 
     def observe_ledger(self) -> None:
         """Call after each batch of blocks, once the node is ready."""
-        node, replica = self._node, self._node.replica
-        head = replica.for_task(DEFAULT_TASK)
-        config, number, storage = head.config, head.state.round.number, head.round_config.storage
-        may_close = len(head.state.round.updates) >= head.round_config.rounds.min_updates
-        if number == (self._decided_round if head.state.decision else self._prepared_round) or not (
-            may_close or head.state.decision
-        ):
+        for head in self._node.replica.list_tasks():
+            self._observe_task(head)
+
+    def _observe_task(self, head: Head) -> None:
+        node, state, config, storage = self._node, head.state, head.config, head.round_config.storage
+        may_close = len(state.round.updates) >= head.round_config.rounds.min_updates
+        step = state.round.number, state.decision is not None
+        if self._steps.get(state.task) == step or not (may_close or state.decision):
             return
-        routes = ModelRoutes(node.genesis, config, head.state.absent_aggregators)
+        self._steps[state.task] = step
+        routes = ModelRoutes(node.genesis, config, state.absent_aggregators)
         is_relay = config.nodes[node.node_id].endpoint in routes.relays
-        if head.state.decision:
-            self._decided_round, self._model = number, _RelayedModel(node, head, routes) if is_relay else None
+        if state.decision:
+            # A finished task's last model stays until now, for the members that were still reading it.
+            kept_tasks = set(config.task_names) - {state.task}
+            self._models = {task: model for task, model in self._models.items() if task in kept_tasks}
+            if is_relay:
+                self._models[state.task] = _RelayedModel(node, head, routes)
             return
-        self._prepared_round = number
-        ranking = rank_upload_nodes(config, node.consortium_id, number, MODEL_MEMBER)
+        ranking = rank_upload_nodes(config, node.consortium_id, state.round.round_id, MODEL_MEMBER)
         if is_relay or node.node_id in select_nodes(config, storage, (), ranking, storage.code.shard_count):
-            node.start_task(self._prepare_round(number))
+            node.start_task(self._prepare_round(head))
 
     async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
-        node, number = self._node, request.round_number
+        node, task = self._node, request.task
         if peer.role not in ("member", "auditor"):
             raise RefusedError(f"{peer.name} may not read from a relay")
-        await node.follower.wait_until(lambda: node.replica.state.is_decided(number), STATE_WAIT_SECONDS)
-        if self._model is None or self._model.header.round_number != number:
-            raise RefusedError(f"the node does not relay the model of round {number}", "not_found")
-        data = await self._model.read_slice(peer.organization, request.slice_index)
+        await node.follower.wait_until(
+            partial(self._is_decided, task, request.round_number), STATE_WAIT_SECONDS
+        )
+        head, model = node.replica.find_any_task(task), self._models.get(task)
+        if head and peer.role == "member":
+            head.config.get_trainer(peer.organization)
+        if model is None or model.header.round_id != request.round_id:
+            raise RefusedError(f"the node does not relay the model of round {request.round_id}", "not_found")
+        data = await model.read_slice(peer.organization, request.slice_index)
         node.pacer.record_round_traffic(len(data))
         node.counters["relay_sent_bytes"] += len(data)
         return Reply(None, data)

@@ -205,7 +205,7 @@ class Repairer:
                     logger.error("%s, so they cannot be repaired", error)
                     self._postpone(position, NEVER)
                 except FedvaultError as error:
-                    logger.warning("cannot repair round_number=%d, member=%r yet: %s", *position, error)
+                    logger.warning("cannot repair round %s, member=%r yet: %s", *position, error)
                     self._postpone(position, self._get_retry_time())
         finally:
             self._running.remove(position)

@@ -1,12 +1,13 @@
 """The part of the ledger that one storage node keeps: the current state and its own assignments."""
 
 import sqlite3
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
 from fedvault.formats.blocks import Header
 from fedvault.formats.config import Config
+from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
@@ -59,6 +60,7 @@ class LedgerReplica(ChainHead):
         self.genesis, self.database = genesis, database
         self._node_name, self._get_file_size = node_name, get_file_size
         self._set_head(proofs.create_genesis_head(genesis))
+        self._finished_tasks: dict[str, FinishedTask] = {}
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)
         self.node_id = self._find_node_id(self.config)
@@ -67,11 +69,17 @@ class LedgerReplica(ChainHead):
         self.header, self.state = head.header, head.state
         self.config, self.round_configs = head.config, head.round_configs
 
+    def _add_finished_tasks(self, tasks: Iterable[FinishedTask]) -> None:
+        self._finished_tasks |= {item.config.task.name: item for item in tasks}
+
     def _restore_checkpoint(self, checkpoint: bytes) -> None:
         try:
             owner, header, state = decode(checkpoint, tuple[tuple[bytes, str], Header, State])
             proofs.verify_state(header, state)
             configs = self.database.get_property("configs")
+            self._add_finished_tasks(
+                decode(row, FinishedTask) for row in self.database.list_properties("task/")
+            )
             if is_own := owner == (self.genesis.consortium_id, self._node_name):
                 self._set_head(
                     create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
@@ -83,9 +91,21 @@ class LedgerReplica(ChainHead):
 
     def find_any_task(self, name: str) -> Head | None:
         """Like `find_task`, but also for a finished task."""
-        if (head := self.find_task(name)) or not (row := self.database.get_property(f"task/{name}")):
-            return head
-        return self.restore_task(decode(row, FinishedTask))
+        finished = self._finished_tasks.get(name)
+        return self.restore_task(finished) if finished else self.find_task(name)
+
+    def get_round_number(self, task: str) -> int:
+        """Return the number of the task's ended rounds, which is 0 for an unknown task."""
+        finished = self._finished_tasks.get(task)
+        current = finished.state.round if finished else self.state.current_rounds.get(task)
+        return current.number if current else 0
+
+    def list_task_names(self) -> list[str]:
+        """Return every task, also the finished ones."""
+        return [*self.config.task_names, *self._finished_tasks]
+
+    def list_definitions(self) -> list[Definition]:
+        return [self.genesis.get_definition(config) for config in self.config.list_tasks()]
 
     def _find_node_id(self, config: Config) -> int | None:
         nodes = config.nodes.values()
@@ -96,6 +116,7 @@ class LedgerReplica(ChainHead):
         if blocks[0].header.parent != self.header.compute_digest():
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
         head, node_id = self.for_task(DEFAULT_TASK), self.node_id
+        finished_tasks = []
         with self.database.open_transaction():
             for block in blocks:
                 transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
@@ -106,7 +127,7 @@ class LedgerReplica(ChainHead):
                     if key.startswith(Table.BLOB.value):
                         self._record_entry(head.config, node_id, decode(value, BlobEntry))
                     elif key.startswith(Table.TASK.value):
-                        finished = decode(value, FinishedTask)
+                        finished_tasks.append(finished := decode(value, FinishedTask))
                         self.database.put_property(f"task/{finished.config.task.name}", finished)
             try:
                 proofs.verify_state(head.header, head.state)
@@ -119,6 +140,7 @@ class LedgerReplica(ChainHead):
             if head.state.list_config_digests() != self.state.list_config_digests():
                 self.database.put_property("configs", head.list_configs())
         self._set_head(head)
+        self._add_finished_tasks(finished_tasks)
         self.node_id = node_id
 
     def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.config import Identity
-from fedvault.formats.encoding import decode
+from fedvault.formats.encoding import decode_typed
+from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.storage_requests import RunScrub, ScrubReport
 from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.assignments import FIRST_POSITION, Assignment, Position
@@ -37,11 +38,11 @@ class Scrubber:
         self._scrub_requested, self._scrub_ended = asyncio.Event(), asyncio.Event()
         self._next_foreign_scrub_time = 0.0
 
-    async def _check_bucket(self, bucket: int) -> None:
+    async def _check_bucket(self, task: str, bucket: int) -> None:
         node = self._node
-        sizes = await asyncio.to_thread(node.files.list_bucket, bucket)
-        first_round = bucket * ROUNDS_PER_BUCKET
-        for assignment in self._database.list_round_range(first_round, first_round + ROUNDS_PER_BUCKET):
+        sizes = await asyncio.to_thread(node.files.list_bucket, build_round_id(task, bucket))
+        bounds = (build_round_id(task, index * ROUNDS_PER_BUCKET) for index in (bucket, bucket + 1))
+        for assignment in self._database.list_round_range(*bounds):
             key = assignment.key
             is_listed = sizes.pop(key, None) == compute_file_size(assignment.entry.blob.header)
             # The listing may be older than the file.
@@ -52,9 +53,11 @@ class Scrubber:
                 self._database.add_unassigned(key, size, None, 0)
 
     async def _check_inventory(self) -> None:
-        for bucket in reversed(range(self._node.replica.state.round.number // ROUNDS_PER_BUCKET + 1)):
-            await self._check_bucket(bucket)
-            await self._node.pacer.wait_for_budget("maintenance", 0)
+        replica = self._node.replica
+        for task in replica.list_task_names():
+            for bucket in reversed(range(replica.get_round_number(task) // ROUNDS_PER_BUCKET + 1)):
+                await self._check_bucket(task, bucket)
+                await self._node.pacer.wait_for_budget("maintenance", 0)
         self.is_inventory_complete.set()
 
     async def run_inventory(self) -> None:
@@ -91,7 +94,7 @@ class Scrubber:
         )
         await asyncio.sleep(min(interval, SCRUB_PERIOD_SECONDS / shard_count))
         stored = self._database.get_property("scrub_position")
-        position = decode(stored, tuple[int, str]) if stored else FIRST_POSITION
+        position = decode_typed(stored, Position) if stored else FIRST_POSITION
         page = self._database.list_assignments(position, 1) or self._database.list_assignments(
             FIRST_POSITION, 1
         )

@@ -51,7 +51,7 @@ class StorageServer:
         self._model_pulls = ModelPulls(node, self._uploads)
         self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
         self._collector = Collector(node)
-        self._announced_rounds: dict[str, int] = {}
+        self._announced_rounds: dict[tuple[str, str], int] = {}
         self.server = Server(
             node.key,
             self._handle_call,
@@ -89,13 +89,15 @@ class StorageServer:
         if (counters["read_bytes"], counters["repaired_shards"]) == previous:
             self._node.window_buffers.trim_idle_buffers(0)
 
-    def _record_announcement(self, peer: Identity) -> None:
+    def _record_announcement(self, peer: Identity, task: str) -> None:
         """Only a member's first announcement in each round counts, so false ones cannot stop repair."""
-        round_number = self._node.replica.state.round.number
-        if peer.role == "member" and self._announced_rounds.get(peer.organization) != round_number:
-            self._announced_rounds[peer.organization] = round_number
+        head, slot = self._node.replica.find_task(task), (task, peer.organization)
+        if head and peer.role == "member" and self._announced_rounds.get(slot) != head.state.round.number:
+            self._announced_rounds[slot] = head.state.round.number
             is_own = peer.organization == self._node.organization
-            self._node.pacer.record_round_traffic(is_own * self._node.genesis.update_length)
+            self._node.pacer.record_round_traffic(
+                is_own * self._node.genesis.get_definition(head.config).update_length
+            )
 
     async def _identify_peer(self, peer_key: bytes) -> Identity:
         if not self._is_ready.is_set():
@@ -120,7 +122,7 @@ class StorageServer:
         peer = await self._identify_peer(call.peer_key)
         match request:
             case storage.PauseRepair():
-                self._record_announcement(peer)
+                self._record_announcement(peer, request.task)
                 return None
             case ReadShard():
                 return await self._reads.read_shard(peer, request)

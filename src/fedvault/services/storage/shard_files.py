@@ -1,6 +1,7 @@
 """Shard files: their format, durable writes, verified reads and the trash. The methods are thread-safe.
 
-A file is `shards/BUCKET/ROUND-ROOT-INDEX-GENERATION.shard`. It holds a 1024-byte header (magic, version,
+A file is `shards/BUCKET/ROUND-ROOT-INDEX-GENERATION.shard`, where BUCKET and ROUND start with `TASK@` in a
+task other than `default`. It holds a 1024-byte header (magic, version,
 metadata length, then the encoded consortium id, blob and shard index), the blob's hash table, and, from the
 next multiple of 4096, the chunks. Zero bytes pad every part.
 """
@@ -22,6 +23,14 @@ from typing import NamedTuple
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.encoding import Buffer, Digest, Unsigned, decode, encode
+from fedvault.formats.round_ids import (
+    TASK_NAME_PATTERN,
+    RoundId,
+    build_round_id,
+    format_round_id,
+    parse_round_id,
+    split_round_id,
+)
 from fedvault.formats.sizes import round_up
 from fedvault.runtime.buffers import MIN_POOLED_BYTES, BufferPool
 from fedvault.runtime.files import create_directory, inherit_owner, sync_descriptor, sync_directory
@@ -36,7 +45,9 @@ BLOCK_BYTES = 4096
 ROUNDS_PER_BUCKET = 256
 
 _PREFIX = struct.Struct("<8sII")
-_FILE_NAME = re.compile(r"([0-9]{1,16})-([0-9a-f]{64})-([0-9]{1,2})-([0-9]{1,16})\.shard")
+_FILE_NAME = re.compile(
+    rf"((?:{TASK_NAME_PATTERN}@)?[0-9]{{1,16}})-" r"([0-9a-f]{64})-([0-9]{1,2})-([0-9]{1,16})\.shard"
+)
 # Other errors, such as EMFILE, say nothing about the file.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
@@ -44,23 +55,41 @@ _DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.E
 class ShardKey(NamedTuple):
     """The generation is part of the name, so deleting an outdated copy cannot delete a later one."""
 
-    round_number: int
+    round_id: RoundId
     shard_root: bytes
     shard_index: int
     generation: int
 
     @classmethod
     def from_blob(cls, blob: Blob, shard_index: int, generation: int) -> "ShardKey":
-        return cls(blob.header.round_number, blob.shard_root, shard_index, generation)
+        return cls(blob.header.round_id, blob.shard_root, shard_index, generation)
 
     @classmethod
     def from_file_name(cls, name: str) -> "ShardKey | None":
         match = _FILE_NAME.fullmatch(name)
-        return cls(int(match[1]), bytes.fromhex(match[2]), int(match[3]), int(match[4])) if match else None
+        return (
+            cls(parse_round_id(match[1]), bytes.fromhex(match[2]), int(match[3]), int(match[4]))
+            if match
+            else None
+        )
+
+    @property
+    def task(self) -> str:
+        return split_round_id(self.round_id)[0]
+
+    @property
+    def round_number(self) -> int:
+        return split_round_id(self.round_id)[1]
+
+    @property
+    def bucket(self) -> RoundId:
+        """The file's directory, as its task and the index of its range of rounds."""
+        return build_round_id(self.task, self.round_number // ROUNDS_PER_BUCKET)
 
     @property
     def file_name(self) -> str:
-        return f"{self.round_number}-{self.shard_root.hex()}-{self.shard_index}-{self.generation}.shard"
+        prefix = f"{format_round_id(self.round_id)}-{self.shard_root.hex()}"
+        return f"{prefix}-{self.shard_index}-{self.generation}.shard"
 
 
 class DamagedShardError(UnavailableError):
@@ -128,7 +157,7 @@ class ShardFiles:
             self._durable_directories.add(directory)
 
     def get_path(self, key: ShardKey) -> Path:
-        return self.directory / str(key.round_number // ROUNDS_PER_BUCKET) / key.file_name
+        return self.directory / format_round_id(key.bucket) / key.file_name
 
     def get_size(self, key: ShardKey) -> int | None:
         try:
@@ -291,14 +320,17 @@ class ShardFiles:
         _, (data,) = self._read_ranges(key, buffers, (start, start + len(stripes) * geometry.chunk_bytes))
         return data
 
-    def list_bucket(self, bucket: int) -> dict[ShardKey, int]:
+    def list_bucket(self, bucket: RoundId) -> dict[ShardKey, int]:
         """Return the size of each shard file in `bucket`, and delete earlier processes' temporary files."""
         sizes = {}
-        with contextlib.suppress(FileNotFoundError), os.scandir(self.directory / str(bucket)) as entries:
+        with (
+            contextlib.suppress(FileNotFoundError),
+            os.scandir(self.directory / format_round_id(bucket)) as entries,
+        ):
             for entry in entries:
                 with contextlib.suppress(OSError):
                     if key := ShardKey.from_file_name(entry.name):
-                        if key.round_number // ROUNDS_PER_BUCKET == bucket:
+                        if key.bucket == bucket:
                             sizes[key] = entry.stat().st_size
                     elif entry.name.endswith(".tmp") and not entry.name.endswith(self._temporary_suffix):
                         os.unlink(entry.path)

@@ -14,9 +14,11 @@ from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import PullModelShard
 from fedvault.formats.requests import StoreShard
+from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import SignedStatement
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import authorization
+from fedvault.ledger.heads import Head
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.move_admission import MoveAdmission
@@ -59,9 +61,9 @@ def get_claim(request: UploadRequest) -> tuple[ReceiptClaim, Purpose]:
     return ReceiptClaim(model.blob, request.shard_index, 0), "model"
 
 
-def _get_account(peer: Identity, purpose: Purpose) -> str:
+def _get_account(peer: Identity, purpose: Purpose, task: str) -> str:
     """Return the name under which the limits count an upload. All of a member's keys share it."""
-    return f"{peer.organization} ({purpose})"
+    return f"{peer.organization} ({purpose}{'' if purpose == 'repair' else describe_task(task)})"
 
 
 class Uploads:
@@ -72,32 +74,40 @@ class Uploads:
         self._uploads: dict[int, _Upload] = {}
         self._upload_counts: Counter[str] = Counter()
         self._writing: dict[ShardKey, asyncio.Event] = {}
-        node.follower.listeners.append(lambda blocks: node.cache.evict_unused(node.replica.state.round))
+        node.follower.listeners.append(lambda blocks: node.cache.evict_unused(node.replica.state))
+
+    def _get_task(self, name: str) -> Head:
+        if (head := self._replica.find_any_task(name)) is None:
+            raise RefusedError(f"the node knows no task {name!r}", "not_found")
+        if head.state.is_finished:
+            raise RefusedError(f"the task {name!r} is finished", "round_closed")
+        return head
 
     def _check_statement(self, peer: Identity, signed: SignedStatement) -> None:
         replica, statement = self._replica, signed.statement
         if (peer.role, peer.organization) != ("member", statement.member):
             raise RefusedError(f"{peer.name} may not upload an update of {statement.member!r}")
-        authorization.check_sender(replica.genesis, replica.config, signed)
-        authorization.check_statement(replica.genesis, replica.state.round, replica.round_config, statement)
+        head = self._get_task(statement.task)
+        authorization.check_sender(replica.genesis, head.config, signed)
+        authorization.check_statement(replica.genesis, head.state.round, head.round_config, statement)
 
     def _check_manifest(self, peer: Identity, request: PullModelShard) -> None:
         """The threshold includes a correct aggregator, so the node need not have seen the close itself."""
         replica, attested, permit = self._replica, request.table.attested, request.permit
-        manifest = attested.manifest
-        value = (manifest.round_number, request.shard_index, self._node.key.public_key)
+        manifest, head = attested.manifest, self._get_task(attested.manifest.task)
+        value = (manifest.round_id, request.shard_index, self._node.key.public_key)
         if (peer.role, peer.organization) != (
             "aggregator",
             permit.member,
         ) or not authorization.is_signed_by_aggregator(
-            replica.genesis, replica.config, permit.member, Tag.SHARD_PERMIT, value, permit.signature
+            replica.genesis, head.config, permit.member, Tag.SHARD_PERMIT, value, permit.signature
         ):
             raise RefusedError(f"{peer.name} may not upload a model")
         authorization.check_aggregator_signatures(
-            replica.genesis, replica.config, Tag.ATTESTATION, manifest, attested.attestations
+            replica.genesis, head.config, Tag.ATTESTATION, manifest, attested.attestations
         )
-        if manifest.round_number != replica.state.round.number:
-            authorization.check_round_closed(replica.state.round, manifest.round_number)
+        if manifest.round_number != head.state.round.number:
+            authorization.check_round_closed(head.state.round, manifest.round_number)
 
     def _find_refusal(self, peer: Identity, request: UploadRequest, key: ShardKey) -> FedvaultError | None:
         try:
@@ -118,7 +128,7 @@ class Uploads:
             raise UnavailableError(f"{account} already has {MAX_UPLOADS_PER_MEMBER} uploads in progress")
         if purpose == "model":
             return
-        first_round = key.round_number if purpose == "update" else 0
+        first_round = key.round_id if purpose == "update" else 0
         sizes = dict(self._node.database.list_sender_shards(account, first_round)) | {key: size}
         if (
             len(sizes) > MAX_UNCERTIFIED_SHARDS_PER_MEMBER
@@ -172,7 +182,7 @@ class Uploads:
             node.pacer.record_round_traffic()
         if key not in node.incoming and node.files.get_size(key) is None:
             await node.quota.check_capacity(size, purpose)
-        account = _get_account(peer, purpose)
+        account = _get_account(peer, purpose, key.task)
         self._check_sender_limit(account, key, size, purpose)
         try:
             image = node.files.create_image(table, claim.shard_index)
@@ -183,7 +193,7 @@ class Uploads:
             raise UnavailableError(f"the node cannot record the shard: {error}", "no_capacity") from None
         if purpose == "model" and key not in node.incoming:
             # Readers are waiting for this round to end, so the node must learn of it at once.
-            node.start_task(node.follower.wait_for_round_end(key.round_number, MODEL_WAIT_SECONDS))
+            node.start_task(node.follower.wait_for_round_end(key.round_id, MODEL_WAIT_SECONDS))
         self._uploads[id(image.data)] = _Upload(account, claim, key, image, purpose)
         self._upload_counts[account] += 1
         node.incoming[key] += 1

@@ -56,7 +56,7 @@ class NodeCheck:
         Nobody can rebuild a lost shard of an inconsistent blob, so its absence is no evidence against a node.
         """
         ledger = self._ledger
-        ended = ledger.tables.get(build_key(Table.ROUND, name.round_number), RoundState)
+        ended = ledger.tables.get(build_key(Table.ROUND, name.round_id), RoundState)
         if ended is None or ended.end_index is None:
             return None
         block = read_record_block(ledger, ended.end_index)
@@ -64,7 +64,7 @@ class NodeCheck:
         inputs = record.attested.manifest.inputs if isinstance(record, ModelRecord) else ()
         if name.member not in (MODEL_MEMBER, *(item.member for item in inputs)):
             return None
-        return ledger.tables.get(build_key(Table.BLOB, name.round_number, name.member), BlobEntry)
+        return ledger.tables.get(build_key(Table.BLOB, name.round_id, name.member), BlobEntry)
 
     async def _passes_probe(self, entry: BlobEntry | None) -> bool:
         node = self._ledger.head.config.nodes[self._node_id]

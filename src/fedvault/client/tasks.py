@@ -1,0 +1,49 @@
+"""The list of a consortium's tasks."""
+
+from dataclasses import dataclass
+from typing import Any
+
+from fedvault.formats.requests import FinishedTasksQuery
+from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.state import FinishedTask
+from fedvault.ledger.heads import Head
+from fedvault.remote.ledger_client import LedgerClient
+
+
+@dataclass(frozen=True)
+class TaskSummary:
+    """`round_number` is the current round, or a finished task's last. `participants` are the active ones."""
+
+    name: str
+    state: str
+    round_number: int
+    participants: list[str]
+
+    @classmethod
+    def from_head(cls, head: Head) -> "TaskSummary":
+        state, task = head.state, head.config.task
+        # A task is finished only once its last decided round has a model.
+        status = "finished" if state.is_finished else "paused" if task.state == "paused" else "running"
+        return cls(task.name, status, state.round.number - state.is_finished, list(head.config.trainers))
+
+    def to_json(self) -> dict[str, Any]:
+        return {
+            "name": self.name,
+            "state": self.state,
+            "round": self.round_number,
+            "participants": self.participants,
+        }
+
+
+async def list_task_heads(ledger: LedgerClient, head: Head) -> list[Head]:
+    """Return `head` with each task selected, also each finished one, by name. It must select `default`."""
+    heads, first_name = head.list_tasks(), ""
+    while page := await ledger.run_query(FinishedTasksQuery(first_name), list[FinishedTask], head):
+        heads += map(head.restore_task, page)
+        first_name = page[-1].config.task.name + "\0"
+    return sorted(heads, key=lambda item: item.state.task)
+
+
+async def list_tasks(ledger: LedgerClient) -> list[TaskSummary]:
+    head = await ledger.for_task(DEFAULT_TASK).read_barrier()
+    return list(map(TaskSummary.from_head, await list_task_heads(ledger, head)))

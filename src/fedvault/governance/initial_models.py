@@ -1,0 +1,70 @@
+"""Sending a new task's model 0 to its aggregators, which keep it until the proposal has its approvals."""
+
+import asyncio
+import time
+
+from fedvault.aggregation.partitions import Machine, plan_partitions
+from fedvault.client.session import Session
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import ZERO_DIGEST
+from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
+from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.runtime.tasks import set_stage, start_tasks
+from fedvault.shards.fingerprints import compute_fingerprint
+
+MIN_GRACE_SECONDS = 1.0
+
+
+async def upload_initial_model(
+    session: Session, config: Config, proposal_digest: bytes, payload: memoryview
+) -> list[str]:
+    """Send it to a committee of the task that `config` selects, and return the members that have it.
+
+    Raise UnavailableError unless they are the threshold, which includes a correct one. The others ask them.
+    """
+    fingerprint, threshold = (
+        session.genesis.get_definition(config).model_fingerprint,
+        config.aggregator_threshold,
+    )
+    holders, errors = list[str](), list[str]()
+    has_threshold = asyncio.Event()
+
+    async def send_model(machine: Machine) -> None:
+        try:
+            for index, start in enumerate(range(0, len(payload), INITIAL_MODEL_PART_BYTES)):
+                data = bytes(payload[start : start + INITIAL_MODEL_PART_BYTES])
+                request = StoreInitialModel(proposal_digest, fingerprint, index, data)
+                endpoint = config.active_aggregators[machine.organization].endpoint
+                await session.pool.call(
+                    endpoint, request, None, timeout=compute_transfer_timeout(len(committee) * len(data))
+                )
+            holders.append(machine.organization)
+        except FedvaultError as error:
+            errors.append(f"{machine.organization}: {error}")
+        if len(holders) >= threshold or len(holders) + len(errors) == len(committee):
+            has_threshold.set()
+
+    set_stage("sending model 0 to the aggregators")
+    committee, start_time = plan_partitions(session.genesis, config)[0].committee, time.monotonic()
+    async with start_tasks(*map(send_model, committee)) as uploads:
+        await has_threshold.wait()
+        await asyncio.wait(uploads, timeout=max(time.monotonic() - start_time, MIN_GRACE_SECONDS))
+    if len(holders) < threshold:
+        raise UnavailableError(
+            f"{len(holders)} aggregators took model 0, expected {threshold}; {'; '.join(errors)}"
+        )
+    return sorted(holders)
+
+
+async def upload_model_again(session: Session, payload: memoryview) -> list[str]:
+    """Like `upload_initial_model`, for the session's task while it is in round 0."""
+    head = await session.ledger.read_barrier()
+    if head.state.round.number > 0 or head.config.task.definition is None:
+        raise RefusedError(
+            f"the task {head.state.task!r} does not wait for an upload of model 0", "round_closed"
+        )
+    head.config.get_active_member(session.home.name).check_role("validator")
+    if (actual := compute_fingerprint(payload)) != (expected := session.definition.model_fingerprint):
+        raise InvalidInputError(f"the model has the fingerprint {actual.hex()}, expected {expected.hex()}")
+    return await upload_initial_model(session, head.config, ZERO_DIGEST, payload)

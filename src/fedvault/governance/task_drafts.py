@@ -1,0 +1,42 @@
+"""From what an operator asks of a task to the changes of a proposal."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fedvault.formats import governance as formats
+from fedvault.formats.config import Config, Task, TaskConfig, TaskParticipant, compute_default_min_updates
+from fedvault.formats.definitions import TaskDefinition
+from fedvault.formats.spec import AdapterSpec
+from fedvault.ledger.config_rules import check_name
+from fedvault.shards.fingerprints import compute_fingerprint
+
+
+@dataclass(frozen=True)
+class NewTask:
+    """`payload` is model 0."""
+
+    name: str
+    spec: AdapterSpec
+    payload: memoryview
+
+
+def list_participants(
+    config: Config, names: Sequence[str], weights: Mapping[str, int]
+) -> tuple[TaskParticipant, ...]:
+    """A member that `weights` lacks gets its weight in the consortium."""
+    return tuple(
+        TaskParticipant(name, weights.get(name, config.get_active_member(name).weight)) for name in names
+    )
+
+
+def draft_task(
+    config: Config, task: NewTask, participants: tuple[TaskParticipant, ...]
+) -> formats.CreateTask:
+    """The task starts with the rule, the readers and the round parameters that `config` selects."""
+    check_name(task.name, "the name of a task")
+    definition = TaskDefinition.from_spec(task.spec, compute_fingerprint(task.payload))
+    rounds = replace(config.rounds, min_updates=compute_default_min_updates(len(participants)))
+    settings = Task(task.name, definition=definition, participants=participants)
+    return formats.CreateTask(TaskConfig(settings, config.rule, config.update_readers, rounds))
