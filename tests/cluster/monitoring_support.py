@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from contextlib import closing, contextmanager, suppress
@@ -18,24 +19,22 @@ PROMETHEUS_DIRECTORY = Path(__file__).parents[2] / "deploy" / "prometheus"
 
 
 @contextmanager
-def run_monitor(home, port=0):
-    command = [
-        sys.executable,
-        "-m",
-        "fedvault",
-        "monitor",
-        "--home",
-        home,
-        "--listen",
-        f"127.0.0.1:{port}",
-        "--json",
-    ]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+def open_monitor_process(home, port=0):
+    """Yield the process and its URL."""
+    command = [sys.executable, "-m", "fedvault", "monitor", "--home", home, "--json"]
+    with subprocess.Popen([*command, "--listen", f"127.0.0.1:{port}"], stdout=subprocess.PIPE) as process:
         try:
-            yield json.loads(process.stdout.readline())["url"]
+            yield process, json.loads(process.stdout.readline())["url"]
         finally:
+            process.send_signal(signal.SIGCONT)
             process.terminate()
     assert process.returncode == 0
+
+
+@contextmanager
+def run_monitor(home, port=0):
+    with open_monitor_process(home, port) as (_, url):
+        yield url
 
 
 def fetch(url, path, method="GET", **headers):

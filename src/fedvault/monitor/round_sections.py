@@ -237,8 +237,6 @@ def render_round(head: Head, summary: RoundSummary, reasons: Mapping[int, str | 
     return create_section(
         "model",
         f"Round {number} of task {name}",
-        create_element("dl", *terms),
-        _render_updates(summary, reasons) if number else None,
         create_element(
             "div",
             create_round_form(name),
@@ -246,4 +244,6 @@ def render_round(head: Head, summary: RoundSummary, reasons: Mapping[int, str | 
             create_element("a", "All rounds", href=build_task_path(name)),
             css="tools",
         ),
+        create_element("dl", *terms),
+        _render_updates(summary, reasons) if number else None,
     )

@@ -16,6 +16,8 @@ MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20
 MIN_FREE_BYTES = 10**9
 MIN_FREE_FRACTION = 0.1
+# Of a text that another member's server chose.
+MAX_QUOTED_LENGTH = 200
 
 REPLACED_KEY_FIX = (
     "If your organization rotated it, copy the new key file here. If not, the admin key is stolen: see "
@@ -158,7 +160,7 @@ def detect_clock_skew(observation: Observation) -> Iterator[Finding]:
 def describe_failure(probe: Probe) -> str | None:
     """Return None for a server that is ready and can write."""
     if probe.status and probe.status.disk_fault:
-        return f"{probe.server.name} reports a disk fault: {probe.status.disk_fault}"
+        return f"{probe.server.name} reports a disk fault: {probe.status.disk_fault:.{MAX_QUOTED_LENGTH}}"
     return None if probe.state == "ready" else f"{probe.server.name} is {probe.state}"
 
 
@@ -178,7 +180,7 @@ def detect_peer_failures(observation: Observation) -> Iterator[Finding]:
     config = observation.head.config
     for probe in observation.probes:
         if probe.server.member != observation.viewer and (message := describe_failure(probe)):
-            message += f" ({probe.error})" if probe.error else ""
+            message += f" ({probe.error!s:.{MAX_QUOTED_LENGTH}})" if probe.error else ""
             yield Condition.PEER_DOWN.create_finding(
                 probe.server.name, message, _suggest_contact(observation, probe)
             )

@@ -1,0 +1,220 @@
+"""The status page in Chromium. Between two addresses, a test waits for the page to update itself."""
+
+import re
+import shlex
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+
+from fedvault.errors import RefusedError
+from tests.cluster.governance_support import approve_proposal, execute_proposal
+from tests.cluster.harness import ADAPTERS, TIMEOUT, run_cli, wait_until
+from tests.cluster.monitoring_support import fetch, run_monitor
+from tests.support.storage import locate_shards, set_node_states
+
+pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
+
+MARKUP = """<img src=x onerror="alert(1)"><script>alert(2)</script>&amp;'"""
+REASON = f"Trained on records without consent, which the review board found on Tuesday. {MARKUP}"
+SENDER, REVOKER, DIVERGED = "member-00", "member-01", "member-02"
+WEIGHT, LAST_ROUND = 10581, 12
+
+
+@pytest.fixture
+def page():
+    """Fails the test after a dialog, a script error, a breach of the content policy or a foreign request.
+
+    Playwright occupies this thread's event loop, so a test lists this fixture after its cluster.
+    """
+    from playwright.sync_api import sync_playwright
+
+    with sync_playwright() as playwright:
+        page, problems = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page(), []
+        page.set_default_timeout(1000 * TIMEOUT)
+        page.on("request", lambda item: item.url.startswith("http://127.0.0.1:") or problems.append(item.url))
+        page.on("dialog", lambda dialog: problems.append(dialog.message))
+        page.on("pageerror", lambda error: problems.append(error))
+        page.on("console", lambda message: "Failed to load" in message.text or problems.append(message.text))
+        yield page
+    assert problems == []
+
+
+def start_servers(cluster):
+    with ThreadPoolExecutor(1) as threads:
+        threads.submit(cluster.start).result()
+
+
+def wait_for_text(page, selector, text):
+    """`text` is a string or a pattern. Return the element's whole text."""
+    return page.locator(selector).filter(has_text=text).first.inner_text()
+
+
+def read_rows(page, section):
+    rows = page.locator(f"#{section} tbody tr")
+    return rows.evaluate_all("rows => rows.map(row => [...row.cells].map(cell => cell.textContent))")
+
+
+@pytest.fixture(scope="module")
+def history(create_module_cluster):
+    """Round 1 has every outcome, and round 2 a conflict. Round 11 is rolled back to model 8."""
+    members = [{"name": f"member-{index:02}", "weight": WEIGHT} for index in range(5)]
+    members[0]["region"] = MARKUP
+    cluster = create_module_cluster(members, name=f"</title>{MARKUP}")
+    cluster.get_client(REVOKER).submit_update(ADAPTERS / "llama_f32" / "trained", 1)
+    cluster.get_client(REVOKER).revoke_update(1, REASON)
+    cluster.get_client(DIVERGED).submit_update(ADAPTERS / "llama_f32" / "diverged", 1, skip_checks=True)
+    models = [cluster.get_client().get_model(0), cluster.run_round([SENDER, *cluster.members[3:]])]
+    cluster.get_client(SENDER).submit_update(cluster.create_update(SENDER, 2), 2)
+    with pytest.raises(RefusedError):
+        cluster.get_client(SENDER).submit_update(cluster.create_update(SENDER, 99), 2, skip_checks=True)
+    models += [cluster.run_round() for _ in range(9)]
+    options = ("--revoke", 9, DIVERGED, "--rollback", 8, "--reason", "Poisoned update")
+    approve_proposal(cluster, cluster.run_cli("governance", "propose", *options, home=SENDER))
+    with run_monitor(cluster.get_home(SENDER)) as url:
+        yield SimpleNamespace(cluster=cluster, models=models, url=url)
+
+
+def test_status_page_in_a_browser(page, history):
+    """A member's name cannot hold markup at all, so the other texts of a member carry it."""
+    page.goto(history.url)
+    wait_for_text(page, "#current h2", f"Round {LAST_ROUND} ")
+    assert page.inner_text("h1") == f"</title>{MARKUP}"
+    assert read_rows(page, "servers")[0][0] == MARKUP
+    assert page.evaluate("getComputedStyle(document.querySelector('main')).display") == "grid"
+    page.goto(f"{history.url}rounds/1")
+    wait_for_text(page, "#model", REASON)
+    outcomes = {row[0]: (row[1], row[4]) for row in read_rows(page, "model")}
+    assert outcomes[REVOKER] == ("revoked", REASON)
+    assert (outcomes[DIVERGED], outcomes[SENDER]) == (("excluded", "non_finite. "), ("input", ""))
+    assert page.locator("img, body script").count() == 0
+
+
+def test_rollback_marks_the_abandoned_models_and_gives_its_reason(page, history):
+    page.goto(history.url)
+    wait_for_text(page, "#rollbacks", "Poisoned update (proposed by member-00)")
+    assert read_rows(page, "rollbacks")[0][:2] == ["round 11", "model 8"]
+    wait_for_text(page, "#round-10", "abandoned")
+    assert [row[0] for row in read_rows(page, "rounds") if "abandoned" in row[-1]] == ["10", "9"]
+    page.click("#round-9 a")
+    assert "abandoned" in wait_for_text(page, "#model dl", "Poisoned update")
+    wait_for_text(page, f"#model tr:has-text('{DIVERGED}')", "revoked after the close: Poisoned update")
+
+
+def test_any_round_is_reached_and_its_whole_fingerprint_is_copied(page, history):
+    page.goto(history.url)
+    page.click("text=Older")
+    page.click("#round-2 .fingerprint")
+    assert page.evaluate("getSelection().toString()") == history.models[2].fingerprint
+    page.fill("#rounds input", "3")
+    page.press("#rounds input", "Enter")
+    wait_for_text(page, "#model h2", "Round 3 ")
+    page.click("text=Previous: round 2")
+    wait_for_text(
+        page, "#model dl", re.compile(f"{history.models[2].fingerprint}.*{history.models[1].fingerprint}")
+    )
+    assert page.locator("#current").count() == 0
+
+
+def test_evidence_says_what_happened_and_how_to_verify_it(page, history, tmp_path):
+    page.goto(history.url)
+    wait_for_text(page, "#evidence", f"{SENDER} signed two different updates in round 2")
+    export, verify = (shlex.split(text)[1:] for text in page.locator("#evidence code").all_inner_texts())
+    shutil.copy(history.cluster.genesis_path, tmp_path)
+    run_cli(*export, "--home", history.cluster.get_home(), cwd=tmp_path)
+    assert SENDER in run_cli(*verify, cwd=tmp_path).stdout
+    page.click("#evidence a")
+    wait_for_text(page, "#model h2", "Round 2 ")
+
+
+def test_narrow_page_is_readable_and_keeps_its_state_across_updates(page, history):
+    page.set_viewport_size({"width": 390, "height": 500})
+    for path in ("", "rounds/1"):
+        page.goto(history.url + path)
+        page.wait_for_selector("table")
+        assert page.evaluate("document.documentElement.scrollWidth") <= 390
+    reason = page.locator("#model bdi", has_text=REASON)
+    assert reason.bounding_box()["width"] > 200
+    weight = page.locator("#model td", has_text=re.compile(f"^{WEIGHT}$")).first
+    assert weight.evaluate("cell => cell.scrollWidth <= cell.clientWidth")
+    page.fill("#model input", "7")
+    reason.evaluate("element => getSelection().selectAllChildren(element)")
+    page.evaluate("scrollTo(0, document.body.scrollHeight)")
+    read_state = "[scrollY > 0, `${getSelection()}`, document.activeElement.value]"
+    assert page.evaluate(read_state) == [True, REASON, "7"]
+    page.locator("header").filter(has_not_text=page.inner_text("header .note")).wait_for()
+    assert page.evaluate(read_state) == [True, REASON, "7"]
+
+
+def test_late_revocation_suspension_and_missing_round_are_shown(page, history):
+    cluster, suspended = history.cluster, "member-04"
+    page.goto(f"{history.url}rounds/4")
+    page.wait_for_selector("#model table")
+    cluster.get_client(REVOKER).revoke_update(4, "found late")
+    # The very next observation has the revocation, whatever the monitor has cached.
+    record_count = len(cluster.get_client().list_records())
+    text = wait_until(
+        lambda: (
+            (html := fetch(history.url, "/rounds/4")[1])
+            and count_records(html) >= record_count
+            and "<table" in html
+            and html
+        )
+    )
+    assert "revoked after the close" in text
+    wait_for_text(page, "#model", "revoked after the close: found late")
+    execute_proposal(cluster, "--suspend", suspended)
+    page.goto(history.url)
+    wait_for_text(page, "#current li", f"{suspended}: suspended")
+    page.goto(f"{history.url}rounds/999")
+    wait_for_text(page, "#absent", "It has not opened")
+    page.click(f"#absent a >> text=round {LAST_ROUND}")
+    wait_for_text(page, "#model h2", f"Round {LAST_ROUND} ")
+
+
+def count_records(html):
+    return int(match[1]) if (match := re.search(r": ([0-9]+) records", html)) else 0
+
+
+def test_page_follows_rounds_and_outages(cluster, page):
+    port, validators = cluster.spare_ports[0], cluster.list_names("validator")[2:]
+    with run_monitor(cluster.get_home(SENDER), port) as url:
+        page.goto(url)
+        page.click("#round-1 a")
+        wait_for_text(page, "#model dl", "open")
+        model = cluster.run_round()
+        wait_for_text(page, "#model dl", model.fingerprint)
+        cluster.kill(*validators)
+        wait_for_text(page, "#problems", "no quorum")
+        wait_for_text(page, "#stale", "was last confirmed at")
+    page.wait_for_selector("#disconnected")
+
+    with run_monitor(cluster.get_home(SENDER), port):
+        page.wait_for_selector("#disconnected", state="hidden")
+        page.goto(url)
+        wait_for_text(page, "#current", "unknown")
+        assert all("Unknown" in page.inner_text(f"#{name}") for name in ("evidence", "storage"))
+        assert "was last confirmed at" in page.inner_text("#stale")
+        assert page.goto(f"{url}rounds/3").status == 503
+        assert "Unknown" in page.inner_text("#absent")
+        start_servers(cluster)
+        wait_for_text(page, "#absent", "It has not opened")
+        page.wait_for_selector("#stale", state="detached")
+
+
+def test_failed_nodes_are_named_with_the_action(cluster, page):
+    cluster.run_round()
+    node = next(name for name in locate_shards(cluster, 1) if not name.startswith(SENDER))
+    others = cluster.list_names("storage")[1:]
+    with run_monitor(cluster.get_home(SENDER)) as url:
+        page.goto(url)
+        wait_for_text(page, "#storage", "Nothing to repair")
+        cluster.kill(node)
+        assert f"fedvault node declare-lost {node}" in wait_for_text(page, "#problems li", f"{node} is down")
+        assert "Nothing to repair" not in page.inner_text("#storage")
+        cluster.kill(*others)
+        set_node_states(cluster, [node], "lost")
+        wait_for_text(page, "#servers", f"{node} is lost")
+        assert "erase none" in wait_for_text(page, "#problems.error li", "blobs are unreadable")
+        wait_for_text(page, "#storage .alert", "cannot be repaired")
