@@ -13,6 +13,7 @@ from msgspec.structs import astuple, replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.governance import SetAggregatorMachines
+from fedvault.formats.round_ids import TaskRound
 
 UNSIGNED = bytes(64)
 MAX_VALUES_PER_DOMAIN = 256
@@ -25,7 +26,7 @@ FIELD_GROUPS = {
     "member": "members?|proposer|organization|name|added|removed|past_readers",
     "node": "node_id|repairer_id|.*holders|.*_nodes",
     "height": ".*height",
-    "round": "round_number|.*_round",
+    "round": "round_id|round_number|.*_round",
     "epoch": ".*epoch",
     "view": ".*view",
     "generation": ".*generations?",
@@ -46,7 +47,10 @@ def get_schema(struct_type):
 
 @cache
 def get_slot_name(struct_type, field_name):
-    """Return "address" for each field that has addresses, and otherwise `field_name`."""
+    """Return "address" for each field that has addresses, and for most others `field_name`."""
+    if (struct_type, field_name) == (TaskRound, "task"):
+        # It must not get the name `default` from another field.
+        return "other_task"
     has_addresses = "address" in field_name or (struct_type, field_name) == (SetAggregatorMachines, "added")
     return "address" if has_addresses else field_name
 
@@ -176,6 +180,8 @@ class Mutator:
         match schema:
             case inspect.StructType():
                 return self.create_struct(schema.cls)
+            case inspect.UnionType() if name == "round_id" and self.generator.random() < 0.8:
+                return self._create_value(schema.types[0], name, is_mutation)
             case inspect.UnionType():
                 return self._create_value(choice(schema.types), name, is_mutation)
             case inspect.VarTupleType():
@@ -209,6 +215,8 @@ class Mutator:
             case inspect.BytesType():
                 length = self.generator.choice((schema.min_length or 0, schema.max_length or 4096))
                 return [bytes(length), b"\xff" * length, self.generator.randbytes(length)]
+            case inspect.StrType(pattern=str()):
+                return ["a", "Default", "x" * schema.max_length]
             case inspect.StrType():
                 return ["", "\0", "a/b", "x" * schema.max_length, "\U0010ffff" * schema.max_length]
             case inspect.LiteralType():

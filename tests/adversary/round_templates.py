@@ -36,7 +36,7 @@ class RoundTemplates:
     def create_decision(self) -> round_records.DecisionRecord:
         """Add the member's signature to the round's observed decision, or sign one alone."""
         record = self._mutator.sample_corpus(round_records.DecisionRecord)
-        if record is None or record.round_number != self._view.state.round.number:
+        if record is None or record.round_id != self._view.state.round.number:
             record = round_records.DecisionRecord(self._build_decision(), ())
         signatures = {item.member: item for item in (*record.signatures, self._own_signature)}
         return replace(record, signatures=tuple(signatures[member] for member in sorted(signatures)))

@@ -172,7 +172,7 @@ class LyingAggregator(Aggregator):
         lies = {field: self._select_lie(field, receiver) for field in LIES}
         changes = {
             "partitions": tuple(self._falsify_partitions(lies, report.partitions)),
-            "round_number": max(
+            "round_id": max(
                 report.round_number + {"previous": -1, "next": 1}.get(lies["round_number"], 0), 0
             ),
         }
