@@ -13,7 +13,7 @@ from fedvault.doctor.host_checks import HostWarning, check_host, check_own_addre
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Auditor, Config, Member
 from fedvault.formats.genesis import GenesisFile
-from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.founding.ceremony import check_approvals
 from fedvault.governance.key_history import find_history_gaps
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
@@ -125,10 +125,10 @@ def _check_home(session: Session, head: Head) -> Iterator[Finding]:
 
 
 def check_risks(config: Config) -> Iterator[Finding]:
-    exposure = risks.compute_exposure(config)
-    if exposure.members:
-        fix = f"Use `fedvault governance propose`: {risks.suggest_private_settings(config)}"
-        yield Finding("privacy", "warning", risks.describe_risk(exposure), fix)
+    for task_config in config.list_tasks():
+        if (exposure := risks.compute_exposure(task_config)).members:
+            fix = f"Use `fedvault governance propose`: {risks.suggest_private_settings(task_config)}"
+            yield Finding("privacy", "warning", risks.describe_risk(exposure), fix)
     for code in dict.fromkeys((*config.earlier_codes, config.storage.code)):
         redundancy = risks.compute_redundancy(config, code)
         if redundancy.missing_shards or not redundancy.member_losses:
@@ -163,7 +163,7 @@ async def _check_history(session: Session, head: Head, timeout: float) -> list[F
     for gap in gaps:
         message = (
             f"{gap.auditor} cannot audit every round: it lacks {len(gap.generations)} of generations "
-            f"{gap.generations[0]} to {gap.generations[-1]} of the {gap.group} key"
+            f"{gap.generations[0]} to {gap.generations[-1]} of the {gap.group} key{describe_task(gap.task)}"
         )
         names = join_names(sorted(gap.holders - {gap.auditor})) or "a former reader"
         fix = f"Run `fedvault keys sync` in the home of {gap.auditor}, and of {names}"

@@ -7,10 +7,12 @@ from contextlib import suppress
 from typing import TypeVar
 
 from fedvault.client import ledger_reads, results
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.client.tasks import list_task_heads
+from fedvault.errors import FedvaultError
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import RevocationRecord
+from fedvault.formats.state import FinishedTask
 from fedvault.monitor.observation import RoundSummary
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import gather_all, run_with_timeout
@@ -36,6 +38,8 @@ class History:
     def __init__(self, ledger: LedgerClient) -> None:
         self._ledger = ledger
         self._rounds: OrderedDict[RoundId, tuple[object, RoundSummary]] = OrderedDict()
+        self._tasks: list[Head] = []
+        self._tasks_digest = b""
         self._reasons: dict[int, str] = {}
         self._evidence: list[results.Evidence] = []
         self._evidence_record_count = 0
@@ -67,16 +71,16 @@ class History:
         numbers = range(last_number, max(last_number - count, -1), -1)
         return await gather_all(self.get_round(head, number) for number in numbers)
 
-    async def find_task(self, head: Head, name: str) -> Head | None:
-        """Return a head that selects the task, also if it has finished; None if there is no such task."""
-        if selected := head.find_task(name):
-            return selected
-        ledger = self._ledger.for_task(name)
-        try:
-            await ledger.open_task()
-        except RefusedError:
-            return None
-        return ledger.head
+    async def list_tasks(self, head: Head) -> list[Head]:
+        """Return `head` with each task selected, also each finished one."""
+        if self._tasks_digest != head.config.digest:
+            self._tasks, self._tasks_digest = await list_task_heads(self._ledger, head), head.config.digest
+        # A finished task changes only by revocations, which the head's own state has.
+        return [
+            head.find_task(item.state.task)
+            or head.restore_task(FinishedTask(0, item.config.selected_task, item.state.selected_task))
+            for item in self._tasks
+        ]
 
     async def get_reason(self, ledger_index: int) -> str:
         """Return the reason that the revocation or the proposal at `ledger_index` gives."""

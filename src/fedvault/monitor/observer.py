@@ -11,7 +11,7 @@ from dataclasses import replace
 
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import DEFAULT_TASK, Config, compute_fault_limit
+from fedvault.formats.config import Config, compute_fault_limit
 from fedvault.formats.requests import ProbeOwnServers
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.acknowledgement import read_acknowledgement
@@ -67,7 +67,7 @@ def _compute_remaining_seconds(head: Head, probes: Sequence[Probe]) -> float | N
 
 
 class Observer:
-    """Belongs to the session's event loop.
+    """Belongs to the event loop of `session`, which selects the task `default`.
 
     An observation takes at most 2 `step_timeout` and 1 `count_timeout`.
     The defaults fit Prometheus's scrape timeout of 10 s.
@@ -76,7 +76,7 @@ class Observer:
     def __init__(
         self, session: Session, step_timeout: float = PROBE_TIMEOUT_SECONDS, count_timeout: float = 2.0
     ) -> None:
-        self.session, self._ledger = session, session.ledger.for_task(DEFAULT_TASK)
+        self.session, self._ledger = session, session.ledger
         self.history = History(self._ledger)
         self._step_timeout, self._count_timeout = step_timeout, count_timeout
         self._blob_counter = BlobCounter(session)

@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from http import HTTPStatus
 from typing import NamedTuple
 
-from fedvault.errors import FedvaultError
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.monitor import round_sections, server_sections
 from fedvault.monitor.elements import Content, create_element, create_note, create_section
@@ -15,7 +14,7 @@ from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import Observer
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import PROBE_TIMEOUT_SECONDS
-from fedvault.runtime.tasks import gather_all, run_with_timeout
+from fedvault.runtime.tasks import gather_all
 
 
 class Page(NamedTuple):
@@ -55,15 +54,16 @@ class Pages:
         section = create_section("absent", "No such page", create_element("a", "Overview", href="/"))
         return self._create_page(observation, "no such page", section, status=HTTPStatus.NOT_FOUND)
 
+    async def _list_tasks(self, observation: Observation) -> list[Head] | None:
+        return await fetch_optional(self._history.list_tasks(observation.head), PROBE_TIMEOUT_SECONDS)
+
     async def _find_task(self, observation: Observation, name: str) -> Head | Page:
         """Return a head that selects the task, or else the page that says why there is none."""
-        try:
-            head = await run_with_timeout(
-                self._history.find_task(observation.head, name), PROBE_TIMEOUT_SECONDS
-            )
-        except FedvaultError:
+        if head := observation.head.find_task(name):
+            return head
+        if (heads := await self._list_tasks(observation)) is None:
             return self._create_unknown_page(observation, f"Task {name}")
-        return head or self._create_absence_page(
+        return next((head for head in heads if head.state.task == name), None) or self._create_absence_page(
             observation, f"Task {name}", create_note("There is no such task.")
         )
 
@@ -79,7 +79,8 @@ class Pages:
         task = next((item for item in tasks if item.name == name), TaskObservation(head) if tasks else None)
         current_number = round_sections.get_last_round(head)
         last_number = current_number if last_number is None else min(last_number, current_number)
-        rounds, reasons = await asyncio.gather(
+        heads, rounds, reasons = await asyncio.gather(
+            self._list_tasks(observation),
             fetch_optional(
                 self._history.list_rounds(head, last_number, round_sections.PAGE_ROUND_COUNT + 1),
                 PROBE_TIMEOUT_SECONDS,
@@ -90,7 +91,7 @@ class Pages:
         return self._create_page(
             observation,
             f"{name}, round {current_number}" if task else "unknown",
-            round_sections.render_tasks(observation, (), name),
+            round_sections.render_tasks(observation, heads or observation.head.list_tasks(), name),
             round_sections.render_current_round(
                 head, await self._history.get_round(head, head.state.round.number), task
             ),

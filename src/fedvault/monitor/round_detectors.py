@@ -51,7 +51,7 @@ def detect_overdue_rounds(observation: Observation) -> Iterator[Finding]:
             if -remaining > head.round_config.rounds.deadline_seconds:
                 missing = join_names(sorted(find_missing_members(current, head.round_config, head.config)))
                 message = f"round {current.number} of task {task.name} is stalled. {describe_wait(task)}"
-                fix = f"Ask {missing} to submit, or propose to pause the task"
+                fix = f"Ask {missing} to submit, or propose `--pause-task {task.name}`"
                 yield Condition.ROUND_OVERDUE.create_finding(task.name, message, fix)
 
 

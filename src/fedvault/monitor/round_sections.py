@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from xml.etree.ElementTree import Element
 
 from fedvault.client.results import Round
+from fedvault.client.tasks import TaskSummary
 from fedvault.formats.state import RollbackEntry
 from fedvault.monitor.elements import (
     Content,
@@ -31,9 +32,8 @@ def get_last_round(head: Head) -> int:
     return head.state.round.number - head.state.is_finished
 
 
-def render_tasks(observation: Observation, finished_names: Sequence[str], selected: str) -> Content:
-    states = {item.task.name: item.task.state for item in observation.head.config.list_tasks()}
-    states |= dict.fromkeys(finished_names, "finished")
+def render_tasks(observation: Observation, heads: Sequence[Head], selected: str) -> Content:
+    states = {item.name: item.state for item in map(TaskSummary.from_head, heads)}
     links = [
         create_element(
             "span",

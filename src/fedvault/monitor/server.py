@@ -195,7 +195,7 @@ def open_monitor(client: Client, address: str, allowed_hosts: Collection[str] = 
     with Monitor(client, address, allowed_hosts) as monitor:
 
         async def start_following() -> None:
-            start_background_task(monitor.timer.follow_ledger(client.session.ledger.for_task(DEFAULT_TASK)))
+            start_background_task(monitor.timer.follow_ledger(client.session.ledger))
 
         client.run(start_following(), None)
         yield monitor

@@ -60,7 +60,7 @@ def list_servers(config: Config) -> list[ServerEntry]:
         ]
         if validator := config.validator_endpoints.get(member.name):
             entries.insert(0, (f"{member.name}-validator", "validator", validator))
-        if member.name in config.active_aggregators:
+        if member.name in config.all_aggregators:
             entries += [(name, "aggregator", item) for name, item in member.aggregator_machines.items()]
         servers += [
             ServerEntry(name, role, member.name, member.region, endpoint) for name, role, endpoint in entries

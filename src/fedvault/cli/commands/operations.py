@@ -44,12 +44,13 @@ def _format_findings(findings: "list[Finding]") -> Iterator[str]:
 @json_option
 def monitor(home: Path, listen: str, allow_host: tuple[str, ...]) -> None:
     """Serve the status page, /metrics, /healthz and /readyz."""
+    from fedvault.formats.round_ids import DEFAULT_TASK
     from fedvault.monitor.server import open_monitor
     from fedvault.runtime.logs import configure_logging
 
     with (
         suppress(KeyboardInterrupt),
-        open_client(home, shows_stages=False) as client,
+        open_client(home, shows_stages=False, task=DEFAULT_TASK) as client,
         open_monitor(client, listen, allow_host) as server,
     ):
         configure_logging(f"{client.home.name}-monitor", "info")
