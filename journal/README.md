@@ -188,7 +188,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [49 Local cluster](49-local-cluster.md) | One importer per role forks the servers, and POSIX locks show which ones run. | Holds |
 | [54 `cluster start`](54-cluster-start-follows-the-ledger.md) | The command takes the list of processes from the ledger or from cached heads. | Holds |
 | [50 Demo](50-demo.md) | At most 8 members submit at a time, and a float64 computation checks each model. | Holds |
-| [51 Monitoring](51-monitoring.md) | One monitor per member queries the servers, and renders its page without scripts. | Holds |
+| [51 Monitoring](51-monitoring.md) | One monitor per member queries the servers, and renders its page without scripts. | Revised by [290](290-one-list-of-conditions.md) and [291](291-status-page-and-runbooks.md) |
+| [290 One list of conditions](290-one-list-of-conditions.md) | Alerts, `doctor`, `/readyz` and the page share detectors. Changes stay until acknowledged, and one liar silences nothing. | Holds |
+| [291 Status page and runbooks](291-status-page-and-runbooks.md) | A small script patches the page in place. Tests run the runbooks' own commands. | Holds |
 | [52 Command start-up](52-command-start-up.md) | Commands import their dependencies late, and use no huge pages. | Revised by [97](97-command-times.md) (the figures) |
 | [97 Command times](97-command-times.md) | A thread touches a submission's buffers before they are needed. | Holds |
 | [214 Crash at exit](214-crash-at-exit.md) | An exit handler closes open clients, because their event loops crashed some processes. | Holds |
