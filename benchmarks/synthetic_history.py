@@ -20,7 +20,7 @@ from fedvault.formats.blocks import Block, CommitProof, QuorumCertificate
 from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.repair import Move, Relocation, RelocationRecord
-from fedvault.formats.round_records import CloseRecord, ModelRecord, UpdateRecord
+from fedvault.formats.round_records import ModelRecord, TimedCloseRecord, UpdateRecord
 from fedvault.formats.state import BlobEntry, State
 from fedvault.formats.statements import (
     AttestedManifest,
@@ -96,10 +96,10 @@ class SyntheticHistory:
             records.append(
                 UpdateRecord(CertificationRequest(statement, bytes(64), list_holders(selected)), selected)
             )
-        signatures = dict.fromkeys(range(compute_quorum(len(members))), bytes(64))
+        signatures = dict.fromkeys(range(compute_quorum(len(members))), (bytes(64), 1_800_000_000_000))
         excluded = tuple(Exclusion(member, "non_finite") for member in members)
         manifest = Manifest(number, parent, config.rule, (), excluded, None)
-        close = CloseRecord(number, 0, False, ValidatorSignatures.from_mapping(signatures))
+        close = TimedCloseRecord.from_votes(number, 0, False, signatures)
         return [*records, close, ModelRecord(AttestedManifest(manifest, ()), ())]
 
     def _execute_rounds(self, first_state, offset, round_count):

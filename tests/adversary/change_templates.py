@@ -47,6 +47,16 @@ class ChangeTemplates:
     def create_link_rate_change(self) -> governance.SetLinkRate:
         return governance.SetLinkRate(self._select_member().name, self._choice((DEFAULT_LINK_MBIT, 1, 2**40)))
 
+    def create_plan_change(self) -> governance.SetPlan:
+        entry = self._choice((("steps", 10), ("hyperparameters.learning_rate", 0.001), ("last_round", 2**40)))
+        return governance.SetPlan(self._view.state.task, (entry,))
+
+    def create_tag(self) -> governance.TagModel:
+        state = self._view.state
+        return governance.TagModel(
+            state.task, "v1", state.round.parent.round_number, state.round.parent.fingerprint
+        )
+
     def create_machine_change(self) -> governance.SetAggregatorMachines:
         member = self._select_member()
         used = {endpoint.address for _, endpoint in list_endpoints(member)}

@@ -13,7 +13,7 @@ from fedvault.consensus.pool import ROUND_RECORD_TYPES, RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.formats.governance import ProposalRecord
 from fedvault.formats.records import Record, get_record_subject
-from fedvault.formats.round_records import CloseRecord, DecisionRecord, ModelRecord
+from fedvault.formats.round_records import DecisionRecord, ModelRecord, TimedCloseRecord
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
 from tests.adversary.catalog import MESSAGE_TYPES
@@ -41,7 +41,7 @@ CLOSED_ROUND_LABELS = (
 )
 # By the type of a committed record: the messages that follow it, because its phase of the round is short.
 PHASE_LABELS = {
-    CloseRecord: CLOSED_ROUND_LABELS,
+    TimedCloseRecord: CLOSED_ROUND_LABELS,
     DecisionRecord: CLOSED_ROUND_LABELS,
     ModelRecord: ("storage.StoreShard",) * 12,
 }

@@ -8,6 +8,7 @@ from fedvault.formats import governance, key_records, repair, round_records, sta
 from fedvault.formats.aggregator_requests import RoundReport, SignedManifest
 from fedvault.formats.blobs import ReceiptClaim, list_holders
 from fedvault.formats.encoding import Tag
+from fedvault.formats.evaluations import EvaluationRecord
 from fedvault.formats.model_requests import PullModelShard, ReadModelShard
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.governance_changes import get_public_keys
@@ -21,6 +22,7 @@ SIGNED_VALUES = {
     statements.SignedStatement: lambda item: ("submit", *item.get_signed_value()),
     statements.CertificationRequest: lambda item: ("submit", *item.get_signed_value()),
     round_records.RevocationRecord: lambda item: ("admin", Tag.REVOCATION, item.revocation),
+    EvaluationRecord: lambda item: ("submit", Tag.EVALUATION, item.evaluation),
     round_records.RestartRecord: lambda item: ("validator", Tag.RESTART, item.nonce),
     repair.NodeStateRecord: lambda item: ("admin", Tag.NODE_STATE, item.change),
     repair.RelocationRecord: lambda item: ("storage-0", Tag.RELOCATION, item.relocations),
@@ -136,6 +138,8 @@ class Signer:
             case key_records.KeyGenerationRecord(key, items):
                 claim = build_confirmation(view.config, key)
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.KEY_GENERATION, claim))
+            case round_records.TimedCloseRecord():
+                return self._sign_timed_close(value)
             case round_records.CloseRecord(round_number, epoch, is_complete):
                 return self._sign_votes(value, Tag.CLOSE, (epoch, round_number, is_complete))
             case repair.NodeLossRecord(claim):
@@ -203,6 +207,15 @@ class Signer:
             return parent
         signatures[own_index] = self._sign_value("validator", tag, value)
         return replace(parent, votes=statements.ValidatorSignatures.from_mapping(signatures))
+
+    def _sign_timed_close(self, record):
+        signers, own_index = record.votes.signers, self._view.config.validators.index(self._view.member)
+        times_ms = {own_index: 2**53} | dict(zip(signers, record.times_ms, strict=False))
+        value = (record.epoch, record.round_id, record.is_complete, times_ms[own_index])
+        signed = self._sign_votes(record, Tag.CLOSE, value)
+        if signed.votes.signers == signers:
+            return signed
+        return replace(signed, times_ms=tuple(times_ms[signer] for signer in sorted(times_ms)))
 
     def _sign_receipt(self, receipt, claim):
         if (key := self._find_node_key(receipt.node_id)) is None:

@@ -13,6 +13,7 @@ from fedvault.formats.aggregator_requests import ConfirmGroupKey, ForwardShard
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint
 from fedvault.formats.encoding import decode, decode_typed
+from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation
 from fedvault.ledger.governance_changes import get_endpoints
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
@@ -157,6 +158,11 @@ class Templates:
         return round_records.Revocation(
             entry.blob.header.round_number, self._view.name, entry.fingerprint, ""
         )
+
+    def create_evaluation(self) -> Evaluation:
+        names = [f"metric_{index:02}" for index in range(self._choice((1, MAX_METRIC_COUNT)))]
+        metrics = tuple((name, 1e308) for name in names)
+        return Evaluation(self._select_entry().blob.header.round_id, self._view.name, 1, metrics)
 
     def create_restart(self) -> round_records.RestartRecord:
         view, key, nonce = self._view, self._signer.get_key("validator"), self._generator.randbytes(32)

@@ -15,10 +15,11 @@ MESSAGE_COUNT_PER_TYPE = 150
 # The ledger takes every other type from this member alone. A new type needs a template, or an entry here.
 RECORDS_THAT_NEED_OTHERS = {
     # Other parties' signatures or receipts, which only a real cluster supplies.
-    *("UpdateRecord", "CloseRecord", "ExclusionRecord", "ModelRecord"),
+    *("UpdateRecord", "TimedCloseRecord", "ExclusionRecord", "ModelRecord"),
     *("NodeLossRecord", "RelocationRecord", "KeyGenerationRecord"),
     *("AbsenceRecord", "DecisionRecord", "PartitionEvidenceRecord"),
     # A version 1 ledger.
+    "CloseRecord",
     *("GroupKeyRecord", "ShareRecord", "ShareRejectionRecord", "Version1RelocationRecord", "UpgradeRecord"),
 }
 

@@ -55,7 +55,15 @@ def test_cluster_serves_its_history_and_runs_another_round(directory):
     last_round = len(expected["models"]) - 1
     with open_cluster(directory / "cluster") as cluster:
         cluster.start()
-        expected["rounds"] = [{"rolled_back_index": None} | item for item in expected["rounds"]]
+        expected["rounds"] = [
+            {
+                "rolled_back_index": None,
+                "closed_at": None,
+                "parent_round": item["round"] - 1 if item["round"] else None,
+            }
+            | item
+            for item in expected["rounds"]
+        ]
         assert describe_history(cluster, last_round, len(expected["records"])) == expected
         manifest = cluster.run_round().manifest
         assert (manifest.parent, len(manifest.inputs)) == (expected["models"][-1]["fingerprint"], 4)

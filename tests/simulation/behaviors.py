@@ -105,7 +105,7 @@ class Censoring(Behavior):
     def send_message(self, recipients, message):
         if isinstance(message, messages.Heartbeat):
             for is_complete in (False, True):
-                value = (message.epoch, self.node.replica.ledger.head.state.round.number, is_complete)
+                value = (message.epoch, self.node.replica.ledger.head.state.round.number, is_complete, 2**53)
                 self.transmit_message(
                     recipients, messages.CloseVote(*value, self.sign_value(Tag.CLOSE, value))
                 )

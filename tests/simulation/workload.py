@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from fedvault.consensus.effects import RecordCommitted
 from fedvault.consensus.events import BarrierRequested, RecordSubmitted
-from fedvault.formats.encoding import Tag
 from fedvault.formats.records import compute_record_digest, get_record_subject
 from fedvault.formats.round_records import RevocationRecord, UpdateRecord
 from tests.simulation.checker import count_tolerated_faults
@@ -139,10 +138,8 @@ class Workload:
             attestations = (first, replace(second, signature=first.signature))
             record = replace(record, attested=replace(record.attested, attestations=attestations))
         elif choice == 0:
-            keys, record = snapshot.config.validator_keys, consortium.create_close(snapshot)
-            signers = range(count_tolerated_faults(len(keys)))
-            value = (record.epoch, record.round_number, False)
-            record = replace(record, votes=consortium.sign_quorum(keys, Tag.CLOSE, value, signers))
+            signer_count = count_tolerated_faults(len(snapshot.config.validator_keys))
+            record = consortium.create_close(snapshot, times_ms=[0] * signer_count)
         else:
             member = self.generator.choice(list(snapshot.config.active_members))
             record = consortium.create_update(snapshot, member)

@@ -28,6 +28,7 @@ from fedvault.formats.round_records import (
     ModelRecord,
     Revocation,
     RevocationRecord,
+    TimedCloseRecord,
     UpdateRecord,
 )
 from fedvault.formats.signatures import SigningKey
@@ -50,6 +51,8 @@ from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.shards.keys import derive_encryption_public_key
 from tests.support.memory_store import MemoryStore
+
+FIRST_CLOSE_MS = 1_800_000_000_000
 
 _keys_by_public_key = {}
 
@@ -207,12 +210,25 @@ class Consortium:
         key = snapshot.config.members_by_name[statement.member].submit_key
         return RevocationRecord(revocation, self.sign(key, Tag.REVOCATION, revocation))
 
-    def create_close(self, snapshot, is_complete=False):
-        epoch, round_number = snapshot.state.epoch, snapshot.state.round.number
-        votes = self.sign_quorum(
-            snapshot.config.validator_keys, Tag.CLOSE, (epoch, round_number, is_complete)
+    def create_close(self, snapshot, is_complete=False, times_ms=None):
+        """`times_ms` has the time of each signer from validator 0 on; by default of a quorum."""
+        epoch, round_id, keys = (
+            snapshot.state.epoch,
+            snapshot.state.round.round_id,
+            snapshot.config.validator_keys,
         )
-        return CloseRecord(round_number, epoch, is_complete, votes)
+        value = (epoch, round_id, is_complete)
+        if snapshot.config.version == 1:
+            return CloseRecord(round_id, epoch, is_complete, self.sign_quorum(keys, Tag.CLOSE, value))
+        if times_ms is None:
+            times_ms = [FIRST_CLOSE_MS + 600_000 * snapshot.state.round.number] * formats.compute_quorum(
+                len(keys)
+            )
+        votes = {
+            index: (self.sign(keys[index], Tag.CLOSE, (*value, time_ms)), time_ms)
+            for index, time_ms in enumerate(times_ms)
+        }
+        return TimedCloseRecord.from_votes(round_id, epoch, is_complete, votes)
 
     def create_manifest(self, snapshot):
         round_state, config = snapshot.state.round, snapshot.round_config
@@ -223,7 +239,7 @@ class Consortium:
         )
         excluded = tuple(Exclusion(member, "unreadable") for member in round_state.unreadable_members)
         model, parent = None, round_state.parent and round_state.parent.fingerprint
-        if parent is None or len(inputs) >= config.rounds.min_updates:
+        if parent is None or config.has_required_updates([item.member for item in inputs]):
             fingerprint = create_digest("model", round_state.number)
             blob = self.create_blob(snapshot, MODEL_MEMBER, fingerprint)
             model = StoredModel(fingerprint, blob, config.get_group_key("models").generation)

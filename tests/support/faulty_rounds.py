@@ -1,11 +1,12 @@
 """A round under a test's control, and the model that it must produce."""
 
+import time
+
 import numpy as np
 
 from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
-from fedvault.formats.round_records import CloseRecord
-from fedvault.formats.statements import ValidatorSignatures
+from fedvault.formats.round_records import TimedCloseRecord
 from fedvault.home.directory import Home
 from tests.cluster.harness import TIMEOUT
 
@@ -56,12 +57,17 @@ class ControlledRound:
 
     def close(self):
         """Commit the close record with every validator's key, so that no test depends on a timer."""
-        consortium_id, value = self.cluster.genesis.consortium_id, (0, self.number, False)
+        consortium_id, value = (
+            self.cluster.genesis.consortium_id,
+            (0, self.number, False, time.time_ns() // 10**6),
+        )
         keys = [
             Home(self.cluster.get_home(name)).load_signing_key("validator") for name in self.cluster.members
         ]
-        votes = {index: key.sign(Tag.CLOSE, consortium_id, value) for index, key in enumerate(keys)}
-        record = CloseRecord(self.number, 0, False, ValidatorSignatures.from_mapping(votes))
+        votes = {
+            index: (key.sign(Tag.CLOSE, consortium_id, value), value[-1]) for index, key in enumerate(keys)
+        }
+        record = TimedCloseRecord.from_votes(self.number, 0, False, votes)
         ledger = self.auditor.session.ledger
         try:
             self.auditor.run(ledger.submit_record(record), TIMEOUT)

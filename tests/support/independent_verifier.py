@@ -27,7 +27,7 @@ FIRST_INDEX = 4
 SEGMENT_ELEMENTS = 32768
 DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2)}
 # The types of changes that affect no weight, committee or aggregator key.
-NEUTRAL_CHANGES = {"revoke_update", "roll_back", "rotate_group_key"}
+NEUTRAL_CHANGES = {"revoke_update", "roll_back", "rotate_group_key", "set_plan", "tag_model"}
 
 
 def require(condition, subject):
@@ -128,10 +128,10 @@ def read_committed_records(directory, header, history_path, committed):
 
 
 def verify_state(state, header, subject):
-    """Return the state with all twelve fields: an export leaves out the last six while they are empty."""
+    """Return the state with all 13 fields: an export leaves out the last seven while they are empty."""
     require(compute_digest("state", state) == header[STATE_DIGEST], subject)
-    require(len(state) == (12 if any(state[6:]) else 6), subject)
-    return state if len(state) == 12 else [*state, None, [], None, [], [], 0]
+    require(len(state) == (13 if any(state[6:]) else 6), subject)
+    return state if len(state) == 13 else [*state, None, [], None, [], [], 0, None]
 
 
 def report_retractions(retractions, committed, first_index):
@@ -250,7 +250,7 @@ class RecordReader:
                 self.rounds[number].updates[member] = fingerprint, parent
             case ["revocation", [_, member, fingerprint, _], _]:
                 self.revocations.append([ledger_index, member, fingerprint])
-            case ["close", number, *_]:
+            case ["close" | "timed_close", number, *_]:
                 self.rounds[number].close_index = ledger_index
             case ["absence", number, member, votes]:
                 message = self.build_message("2/absence", [epoch, number, member])

@@ -1,6 +1,6 @@
 """The outcome of a closed round, from what was found in each input. Aggregators and auditors share it."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from fedvault.aggregation.rules import compute_clip_factors, compute_divisor, compute_multiplier
@@ -40,6 +40,11 @@ class Outcome:
         )
 
 
+def is_model_due(round_state: RoundState, round_config: Config, inputs: Iterable[ManifestInput]) -> bool:
+    """Return whether a round with these usable inputs ends with a model."""
+    return round_state.parent is None or round_config.has_required_updates([item.member for item in inputs])
+
+
 def get_multiplier(round_config: Config, member: str) -> float:
     """Return the member's multiplier before clipping."""
     return compute_multiplier(round_config.weights[member], round_config.total_weight)
@@ -66,5 +71,5 @@ def decide_outcome(
         item.member: get_multiplier(round_config, item.member) * item.clip_factor for item in inputs
     }
     divisor = compute_divisor(get_multiplier(round_config, item.member) for item in inputs)
-    has_model = round_state.parent is None or len(inputs) >= round_config.rounds.min_updates
+    has_model = is_model_due(round_state, round_config, inputs)
     return Outcome(round_state, round_config, inputs, tuple(excluded), multipliers, divisor, has_model)

@@ -116,6 +116,12 @@ def round_options(default_timeout: float = 60.0) -> Callable[[F], F]:
     return lambda function: task_option(client_options(default_timeout)(function))
 
 
+def round_range_options(function: F) -> F:
+    """Add --first-round and --last-round. The command receives `first_round` and `last_round`."""
+    first = click.option("--first-round", type=ROUND_NUMBER, default=0, help="Skip the earlier rounds.")
+    return first(click.option("--last-round", type=ROUND_NUMBER, help="Skip the later rounds.")(function))
+
+
 def offline_options(function: F) -> F:
     """Add --json, and accept --timeout, for a command that uses no network."""
     return timeout_option(expose_value=False)(json_option(function))

@@ -8,6 +8,7 @@ from fedvault.adapters.payload import PayloadLayout
 from fedvault.cli.output import format_bytes, format_table, print_progress
 from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.plans import format_plan
 from fedvault.founding.planning import Tolerances, compute_tolerances
 from fedvault.founding.transfer_times import predict_burst_seconds
 from fedvault.ledger.former_readers import list_reading_members
@@ -53,6 +54,7 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
     consent = (
         "" if is_uniform else " (the validators); wider access to updates also needs 2/3 of the trainers"
     )
+    weight_share = f" with a weight share of {rounds.min_weight_share}" if rounds.min_weight_share else ""
     fields = {
         "Consortium": genesis.name,
         "Consortium id": genesis.consortium_id.hex()
@@ -66,8 +68,9 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
         "Aggregators": _describe_aggregators(config),
         "Update readers": _describe_readers(config),
         "Models reveal": f"the update of {', '.join(compute_exposure(config).members) or 'no member'}",
-        "Rounds": f"{config.rule} of at least {rounds.min_updates} updates; deadline "
+        "Rounds": f"{config.rule} of at least {rounds.min_updates} updates{weight_share}; deadline "
         f"{rounds.deadline_seconds:g} s, grace {rounds.grace_seconds:g} s, close_early={rounds.close_early}",
+        "Plan": format_plan(config.task.plan) or "none",
         "Round time": f"at least {burst_seconds:.1f} s on these links if all updates arrive at once",
         "Governance": f"{config.governance_threshold} of {len(config.voters)} members approve a "
         f"change{consent}",

@@ -4,7 +4,7 @@ import asyncio
 import atexit
 import os
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from contextvars import ContextVar
@@ -14,11 +14,22 @@ from typing import Annotated, Any, ParamSpec, Self, TypeVar
 from msgspec import Meta
 from msgspec.structs import replace
 
-from fedvault.client import blob_reads, ledger_reads, results, submission, tasks
+from fedvault.client import (
+    blob_reads,
+    evaluations,
+    ledger_reads,
+    progress,
+    releases,
+    results,
+    submission,
+    tasks,
+    training_rounds,
+)
 from fedvault.client.lineage import Origin, read_modification_time
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.errors import InvalidInputError
+from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.home.directory import Home
@@ -215,9 +226,17 @@ class Client:
 
     @check_arguments
     def get_model(
-        self, round_number: RoundNumber | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+        self,
+        round_number: RoundNumber | None = None,
+        *,
+        tag: str | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> results.Model:
-        """Return that round's model; by default the latest, which the current round starts from."""
+        """Return the model of that round or `tag`; by default the one that the current round starts from."""
+        if tag is not None:
+            if round_number is not None:
+                raise InvalidInputError("expected at most one of round_number and tag")
+            return self.run(releases.fetch_tagged_model(self.session, tag), timeout)
         if round_number is not None:
             return self.run(blob_reads.fetch_model(self.session, round_number), timeout)
         model = self.run(blob_reads.fetch_latest_model(self.session), timeout)
@@ -229,6 +248,62 @@ class Client:
     def wait_for_model(self, round_number: RoundNumber, timeout: float | None = None) -> results.Model:
         """Wait until the round ends, and return its model. Raise RefusedError if it ends without one."""
         return self.run(blob_reads.wait_for_model(self.session, round_number), timeout)
+
+    @check_arguments
+    def wait_for_parent(self, min_round: RoundNumber = 1, timeout: float | None = None) -> results.Model:
+        """Wait until a round from `min_round` on expects this member's update; return the model to train.
+
+        Once the task has finished, return its last model, which has `is_final`.
+        """
+        return self.run(training_rounds.wait_for_parent(self.session, min_round), timeout)
+
+    @check_arguments
+    def get_progress(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> results.RoundProgress:
+        """Return what the current round is waiting for, and this member's first eligible round."""
+        return progress.describe_progress(
+            self.run(self.session.ledger.read_barrier(), timeout), self.home.name
+        )
+
+    @check_arguments
+    def get_time_left(
+        self, round_number: RoundNumber, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+    ) -> float:
+        """Return the seconds until the round can close without this member. A later call may give more."""
+        return self.run(progress.get_time_left(self.session.ledger, round_number), timeout)
+
+    @check_arguments
+    def report_metrics(
+        self,
+        round_number: RoundNumber,
+        metrics: Mapping[str, Any],
+        example_count: Positive,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+    ) -> results.MetricsReport:
+        """Sign this member's one evaluation of that round's model. Every organization can read it."""
+        return self.run(
+            evaluations.report_metrics(self.session, round_number, metrics, example_count), timeout
+        )
+
+    @check_arguments
+    def list_metrics(
+        self,
+        first_round: RoundNumber = 0,
+        last_round: RoundNumber | None = None,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+    ) -> list[results.MetricsReport]:
+        return self.run(evaluations.list_metrics(self.session.ledger, first_round, last_round), timeout)
+
+    @check_arguments
+    def list_models(
+        self,
+        first_round: RoundNumber = 0,
+        last_round: RoundNumber | None = None,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+    ) -> list[results.ModelSummary]:
+        return self.run(releases.list_models(self.session.ledger, first_round, last_round), timeout)
 
     @check_arguments
     def get_update(

@@ -7,18 +7,19 @@ from functools import partial
 
 from fedvault.client import results
 from fedvault.client.ledger_reads import read_recent_head
+from fedvault.client.progress import wait_with_progress
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
+from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
-from fedvault.formats.state import State
 from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import find_certified, locate_blob
 from fedvault.remote.keyring import try_content_keys
-from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.new_models import download_model, fetch_model_table
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
 from fedvault.runtime.tasks import set_stage, start_tasks
@@ -41,7 +42,11 @@ class _EarlyDownload:
         """Return the bytes of `model`, or None if they have to come from the holders."""
         session, genesis = self._session, self._session.genesis
         with suppress(FedvaultError):
-            head = await session.ledger.wait_for_head(decided_round=round_number)
+            head = await wait_with_progress(
+                session.ledger,
+                f"round {round_number} to end",
+                session.ledger.wait_for_head(decided_round=round_number),
+            )
             if head.state.round.number != round_number:
                 return None
             set_stage(f"waiting for the aggregators to attest the model of round {round_number}")
@@ -139,8 +144,8 @@ async def read_model(session: Session, round_number: int) -> tuple[Manifest, mem
 
 async def fetch_model(session: Session, round_number: int) -> results.Model:
     await read_recent_head(session.ledger)
-    manifest, payload = await read_model(session, round_number)
-    return _record_model_read(session, session.ledger.head.state, manifest, payload)
+    located = await find_certified(session.ledger, round_number, MODEL_MEMBER)
+    return await _complete_model_read(session, located)
 
 
 async def wait_for_model(session: Session, round_number: int) -> results.Model:
@@ -151,27 +156,36 @@ async def wait_for_model(session: Session, round_number: int) -> results.Model:
         is_certified_model = early.model == located.proof.record.attested.manifest.model
         if not is_certified_model:
             download.cancel()
-        manifest, payload = await _download_model(session, located, download if is_certified_model else None)
+        model = await _complete_model_read(session, located, download if is_certified_model else None)
     session.prepare_next_submission()
-    return _record_model_read(session, session.ledger.head.state, manifest, payload)
+    return model
 
 
 async def fetch_latest_model(session: Session) -> results.Model:
     """Return the model that the current round starts from."""
-    state = (await session.ledger.read_barrier()).state
-    if state.round.parent is None:
+    head = await session.ledger.read_barrier()
+    if (parent := head.state.round.parent) is None:
         return await wait_for_model(session, 0)
-    manifest, payload = await read_model(session, state.round.parent.round_number)
-    return _record_model_read(session, state, manifest, payload)
+    located = await find_certified(session.ledger, parent.round_number, MODEL_MEMBER)
+    return await _complete_model_read(session, located, head=head)
 
 
-def _record_model_read(
-    session: Session, state: State, manifest: Manifest, payload: memoryview
+async def _complete_model_read(
+    session: Session,
+    located: requests.LocatedRecord,
+    download: Awaitable[memoryview | None] | None = None,
+    head: Head | None = None,
 ) -> results.Model:
-    """Add the read to a member's training log, and return its result."""
+    """Return the model as of `head`, by default the newest, and add the read to a member's training log."""
+    manifest, payload = await _download_model(session, located, download)
     assert manifest.model
+    ledger, head = session.ledger, head or session.ledger.head
+    state = next_state = head.state
     number, parent = manifest.round_number, state.round.parent
     is_parent = parent is not None and parent.round_number == number
+    if (state.round.number, state.round.close_index) != (number + 1, None):
+        next_state = (await ledger.get_opening_state(number + 1, located.proof.header)).for_task(ledger.task)
+    next_config = head.round_config if is_parent else await ledger.get_config(next_state.round.config_digest)
     if session.home.identity.kind == "member":
         TrainingLog(session.home, state.task).record_read(
             number, state.rollbacks[-1] if is_parent and state.rollbacks else None
@@ -185,6 +199,12 @@ def _record_model_read(
         session.model_layout.get_tensors(payload),
         session.definition.spec,
         find_rollback_index(state.rollbacks, number),
+        parse_plan(next_config.for_task(ledger.task).task.plan),
+        is_parent and state.is_finished,
+        results.convert_time(next_state.last_close_ms),
+        ledger.task,
+        session.genesis.name,
+        session.genesis.consortium_id.hex(),
     )
 
 

@@ -18,7 +18,7 @@ from fedvault.formats.records import (
     get_record_subject,
 )
 from fedvault.formats.round_ids import split_round_id
-from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.round_records import ModelRecord, TimedCloseRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.proofs import Verifier
@@ -87,6 +87,12 @@ async def _get_deadline(ledger: LedgerClient, round_number: int) -> float | None
     return None
 
 
+async def fetch_close_time(ledger: LedgerClient, state: RoundState) -> float | None:
+    """Return the round's Unix time; None without a close record, and in version 1."""
+    record = None if state.close_index is None else (await ledger.get_record(state.close_index)).record
+    return record.time_ms / 1000 if isinstance(record, TimedCloseRecord) else None
+
+
 async def get_round(
     ledger: LedgerClient, round_number: int | None, head: Head | None = None
 ) -> results.Round:
@@ -101,7 +107,10 @@ async def get_round(
     manifest = (
         results.Manifest.from_certified(record.attested.manifest) if isinstance(record, ModelRecord) else None
     )
-    result = results.Round.from_state(state, deadline_at, manifest)
+    result = replace(
+        results.Round.from_state(state, deadline_at, manifest),
+        closed_at=await fetch_close_time(ledger, state),
+    )
     if result.model:
         return replace(result, rolled_back_index=find_rollback_index(head.state.rollbacks, state.number))
     return result

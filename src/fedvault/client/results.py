@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import statements
+from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
@@ -16,6 +17,12 @@ from fedvault.runtime.files import write_file
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import Array
+
+MAX_LISTED_MEMBERS = 16
+
+
+def convert_time(time_ms: int | None) -> float | None:
+    return None if time_ms is None else time_ms / 1000
 
 
 class _Result:
@@ -76,6 +83,65 @@ class LogEntry(_TaskResult):
 
 
 @dataclass(frozen=True)
+class MetricsReport(_Result):
+    round_number: int
+    member: str
+    example_count: int
+    metrics: dict[str, float]
+    ledger_index: int
+
+
+@dataclass(frozen=True)
+class ModelSummary(_Result):
+    round_number: int
+    fingerprint: str
+    ledger_index: int
+    closed_at: float | None
+    tags: list[str]
+    rolled_back_index: int | None
+
+
+@dataclass(frozen=True)
+class RoundProgress(_Result):
+    """The current round. `is_idle` holds while so few members have submitted that all of them may lie."""
+
+    round_number: int
+    state: str
+    update_count: int
+    min_updates: int
+    weight_share: float
+    min_weight_share: float
+    missing_members: list[str]
+    first_eligible_round: int | None
+    is_idle: bool
+    awaits_keys: bool
+
+    def __str__(self) -> str:
+        subject, names = f"round {self.round_number}", self.missing_members
+        if self.state == "finished":
+            return "the task has finished"
+        if self.state == "paused":
+            return f"the task is paused in {subject}"
+        if self.awaits_keys:
+            return f"{subject} needs the aggregators to confirm new group keys"
+        if self.round_number == 0:
+            return "model 0 has not been published"
+        if self.state == "closed":
+            return f"{subject} has closed with {self.update_count} updates, and is being aggregated"
+        if self.update_count < self.min_updates:
+            text = f"{subject} has {self.update_count} of {self.min_updates} updates"
+        elif self.weight_share < self.min_weight_share:
+            text = (
+                f"{subject} has {self.weight_share:.1%} of the weight, and needs {self.min_weight_share:.1%}"
+            )
+        else:
+            text = f"{subject} has {self.update_count} updates, and closes by its deadline"
+        if len(names) > MAX_LISTED_MEMBERS:
+            names = [*names[:MAX_LISTED_MEMBERS], f"and {len(names) - MAX_LISTED_MEMBERS} more"]
+        return f"{text}; missing: {', '.join(names)}" if names else text
+
+
+@dataclass(frozen=True)
 class ManifestInput:
     member: str
     fingerprint: str
@@ -127,7 +193,8 @@ class RoundUpdate:
 class Round(_Result):
     """A round. `model` is None until it ends with a model; `excluded` also explains a round without one.
 
-    `rolled_back_index` is the ledger index of the rollback that abandoned the model.
+    `rolled_back_index` is the ledger index of the rollback that abandoned the model. `closed_at` is the Unix
+    time from the close record, and `parent_round` the round of the model that this round starts from.
     """
 
     round_number: int
@@ -138,6 +205,8 @@ class Round(_Result):
     model: Manifest | None
     excluded: list[Exclusion]
     rolled_back_index: int | None = None
+    closed_at: float | None = None
+    parent_round: int | None = None
 
     @classmethod
     def from_state(cls, state: RoundState, deadline_at: float | None, manifest: Manifest | None) -> "Round":
@@ -147,7 +216,16 @@ class Round(_Result):
         ]
         model = manifest if manifest and manifest.fingerprint else None
         excluded = manifest.excluded if manifest else []
-        return cls(state.number, state.phase, deadline_at, state.close_index, updates, model, excluded)
+        return cls(
+            state.number,
+            state.phase,
+            deadline_at,
+            state.close_index,
+            updates,
+            model,
+            excluded,
+            parent_round=state.parent.round_number if state.parent else None,
+        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -155,6 +233,7 @@ class Model:
     """A verified global model. Updates that start from it belong in `next_round`.
 
     `rolled_back_index` is the ledger index of the rollback that abandoned it. `next_round` has then ended.
+    `plan` is that of `next_round`. With `is_final`, the task has finished with this model.
     """
 
     round_number: int
@@ -165,19 +244,29 @@ class Model:
     tensors: "dict[str, Array]" = field(repr=False)
     spec: AdapterSpec = field(repr=False)
     rolled_back_index: int | None = None
+    plan: Plan = field(default_factory=Plan)
+    is_final: bool = False
+    closed_at: float | None = None
+    task: str = DEFAULT_TASK
+    consortium_name: str = field(default="", repr=False)
+    consortium_id: str = field(default="", repr=False)
 
     @check_arguments
     def save(self, directory: str | os.PathLike[str]) -> None:
-        """Write a PEFT adapter directory."""
+        """Write a PEFT adapter directory, with a model card unless it has a README.md of another source."""
         from fedvault.adapters.writer import save_adapter
+        from fedvault.client.model_card import format_model_card
 
-        save_adapter(directory, self.payload, self.spec)
+        save_adapter(directory, self.payload, self.spec, format_model_card(self))
 
     def to_json(self) -> dict[str, Any]:
         return {
             **self.manifest.to_json(),
-            "next_round": self.next_round if self.rolled_back_index is None else None,
+            "next_round": self.next_round if self.rolled_back_index is None and not self.is_final else None,
             "rolled_back_index": self.rolled_back_index,
+            "plan": self.plan.to_json(),
+            "is_final": self.is_final,
+            "closed_at": self.closed_at,
         }
 
 

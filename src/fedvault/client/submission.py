@@ -46,6 +46,8 @@ from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key, wrap_content_key
 
 UPLOAD_RETRY_SECONDS = 0.5
+# The refusal of a late update names its round, if that is among this many.
+LATE_ROUND_COUNT = 8
 RESERVATION_ATTEMPT_SECONDS = 15.0
 
 
@@ -54,7 +56,7 @@ def list_version_1_fingerprints(genesis: Genesis, payload: memoryview) -> list[b
     return [compute_fingerprint(payload, len(payload))] if genesis.version == 1 else []
 
 
-def _load_submit_key(session: Session, head: Head) -> SigningKey:
+def load_submit_key(session: Session, head: Head) -> SigningKey:
     public_key = head.config.get_trainer(session.home.name).submit_key
     key = session.home.load_signing_key("submit", public_key)
     if key.public_key != public_key:
@@ -155,7 +157,7 @@ class _Submission:
     def _check_permission(self, head: Head) -> None:
         """Raise RefusedError unless the member may submit in the round at `head`."""
         authorization.check_round_open(head.state.round, self.round_number)
-        _load_submit_key(self.session, head)
+        load_submit_key(self.session, head)
         if self.member not in head.round_config.trainers:
             raise RefusedError(
                 f"{self.member!r} was not an active trainer when round {self.round_number} opened, "
@@ -218,7 +220,7 @@ class _Submission:
         session, round_config, parent = self.session, head.round_config, head.state.round.parent
         consortium_id, fingerprint = session.genesis.consortium_id, self.fingerprint
         assert parent is not None
-        self._key = _load_submit_key(session, head)
+        self._key = load_submit_key(session, head)
         if not self.skip_checks:
             await self._check_replay(head, parent.fingerprint)
         loop = asyncio.get_running_loop()
@@ -342,16 +344,18 @@ class _Submission:
         )
 
 
-def _check_member_home(session: Session) -> None:
+def check_member_home(session: Session) -> None:
     if session.home.identity.kind != "member":
-        raise RefusedError(f"{session.home.name!r} is an auditor, and only a member has updates")
+        raise RefusedError(
+            f"{session.home.name!r} is an auditor, and only a member signs updates and metrics"
+        )
 
 
 async def submit_update(
     session: Session, payload: memoryview, round_number: int, skip_checks: bool, origin: Origin
 ) -> results.Certificate:
     """Return the certificate of the canonical `payload` once it is saved. A retry returns the same one."""
-    _check_member_home(session)
+    check_member_home(session)
     if len(payload) > session.definition.max_payload_length:
         raise InvalidInputError(
             f"the payload has {len(payload)} bytes, more than twice the size of the adapter spec"
@@ -366,7 +370,7 @@ async def submit_update(
 
 async def find_round_of_parent(session: Session, payload: memoryview, parents: Sequence[bytes]) -> int:
     """Return the round of an update that starts from the model with the fingerprints `parents`."""
-    _check_member_home(session)
+    check_member_home(session)
     head, genesis = await session.ledger.read_barrier(), session.genesis
     current = head.state.round
     if current.parent and current.parent.fingerprint in parents:
@@ -381,15 +385,19 @@ async def find_round_of_parent(session: Session, payload: memoryview, parents: S
         )
         if earlier and earlier.task == session.ledger.task and earlier.parent in parents:
             return earlier.round_number
-    raise RefusedError(
-        f"round {current.number} does not start from model {parents[0].hex()}; train on the latest model",
-        "round_closed",
-    )
+    authorization.check_unfinished(current)
+    cause = f"no recent round starts from model {parents[0].hex()}"
+    for number in reversed(range(current.number)[-LATE_ROUND_COUNT:]):
+        parent = (await get_round_state(session.ledger, head, number)).parent
+        if parent and parent.fingerprint in parents:
+            cause = f"round {number}, which started from model {parent.round_number}, has closed"
+            break
+    raise RefusedError(f"{cause}; train on the latest model, for round {current.number}", "round_closed")
 
 
 def _load_revocation_key(session: Session, head: Head) -> SigningKey:
     try:
-        return _load_submit_key(session, head)
+        return load_submit_key(session, head)
     except RefusedError:
         admin_key = head.config.get_active_member(session.home.name).admin_key
         return session.home.load_signing_key("admin", admin_key)
@@ -397,7 +405,7 @@ def _load_revocation_key(session: Session, head: Head) -> SigningKey:
 
 async def revoke_update(session: Session, round_number: int, reason: str) -> results.Revocation:
     """Revoke the member's certified update, with the admin key if the submit key is disabled."""
-    _check_member_home(session)
+    check_member_home(session)
     member = session.home.name
     located = await find_certified(session.ledger, round_number, member)
     assert isinstance(located.proof.record, UpdateRecord)

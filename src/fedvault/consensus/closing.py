@@ -8,9 +8,8 @@ from fedvault.consensus.pool import PendingRecord, RecordPool
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import get_record_subject
 from fedvault.formats.round_ids import split_round_id
-from fedvault.formats.round_records import CloseRecord, RevocationRecord, UpdateRecord
+from fedvault.formats.round_records import CloseRecord, RevocationRecord, TimedCloseRecord, UpdateRecord
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.rounds import find_missing_members
 
@@ -38,7 +37,7 @@ class RoundCloser:
         self._cutoffs_ms: dict[bool, int] = {}
         self._own_votes: dict[bool, CloseVote] = {}
         # By (round number, is_complete).
-        self._signatures: dict[tuple[int, bool], dict[int, bytes]] = {}
+        self._signatures: dict[tuple[int, bool], dict[int, tuple[bytes, int]]] = {}
         self._records: dict[tuple[int, bool], CloseRecord] = {}
         self.apply_commit()
 
@@ -51,12 +50,33 @@ class RoundCloser:
         head = self._head
         if not self._is_open:
             return None
-        return self._opened_ms + round(1000 * head.round_config.rounds.deadline_seconds)
+        deadline_ms = self._opened_ms + round(1000 * head.round_config.rounds.deadline_seconds)
+        return self._cutoffs_ms.get(False, deadline_ms)
+
+    def _compute_cutoff_ms(self, deadline_ms: int) -> int:
+        """Return the cutoff of a round that gets its required updates now.
+
+        Past the deadline, the round has been idle, and its time starts again. No member can cause that early,
+        or a second time (journal/250-rounds-after-an-idle-period.md).
+        """
+        now_ms = self._context.now_ms
+        if now_ms > deadline_ms:
+            deadline_ms += now_ms - self._opened_ms
+        return max(deadline_ms, now_ms + round(1000 * self._head.round_config.rounds.grace_seconds))
+
+    def get_time_left_ms(self) -> int:
+        """Return the least time until the deadline vote. A paused round has its whole time left."""
+        head, now_ms = self._head, self._context.now_ms
+        if (deadline_ms := self.deadline_ms) is None:
+            is_paused = head.state.round.phase == "open"
+            return round(1000 * head.round_config.rounds.deadline_seconds) if is_paused else 0
+        cutoff_ms = deadline_ms if False in self._cutoffs_ms else self._compute_cutoff_ms(deadline_ms)
+        return max(cutoff_ms - now_ms, 0)
 
     def apply_commit(self) -> None:
         context, was_paused = self._context, self._head.config.task.state == "paused"
         head = self._head = context.ledger.head.for_task(self._task)
-        round_state, parameters = head.state.round, head.round_config.rounds
+        round_state = head.state.round
         if head.state.epoch != self._epoch:
             self._epoch = head.state.epoch
             self._own_votes, self._signatures, self._records = {}, {}, {}
@@ -69,9 +89,12 @@ class RoundCloser:
         }
         self._records = {key: item for key, item in self._records.items() if self._is_round_tracked(key[0])}
         deadline_ms = self.deadline_ms
-        if deadline_ms is not None and len(round_state.updates) >= parameters.min_updates:
-            grace_end_ms = context.now_ms + round(1000 * parameters.grace_seconds)
-            self._cutoffs_ms.setdefault(False, max(deadline_ms, grace_end_ms))
+        if (
+            deadline_ms is not None
+            and False not in self._cutoffs_ms
+            and head.round_config.has_required_updates(round_state.list_senders())
+        ):
+            self._cutoffs_ms[False] = self._compute_cutoff_ms(deadline_ms)
         self._observe_snapshot(context.ledger.head)
         for record in self._records.values():
             self._add_pending_record(record)
@@ -116,7 +139,8 @@ class RoundCloser:
                 continue
             if self._has_pending_record(cutoff_ms, is_complete):
                 continue
-            value = (self._epoch, self._head.state.round.round_id, is_complete)
+            time_ms = max(context.now_ms + context.unix_offset_ms, 0)
+            value = (self._epoch, self._head.state.round.round_id, is_complete, time_ms)
             vote = CloseVote(*value, context.signing_key.sign(Tag.CLOSE, context.consortium_id, value))
             self._own_votes[is_complete] = vote
             # It need not be durable, but this way it shares a frame with the notarize vote.
@@ -148,14 +172,14 @@ class RoundCloser:
             context.validators.keys[signer],
             Tag.CLOSE,
             context.consortium_id,
-            (vote.epoch, vote.round_id, vote.is_complete),
+            (vote.epoch, vote.round_id, vote.is_complete, vote.time_ms),
             vote.signature,
         ):
             return
-        signatures[signer] = vote.signature
+        signatures[signer] = vote.signature, vote.time_ms
         if len(signatures) == context.validators.quorum:
-            votes = ValidatorSignatures.from_mapping(signatures)
-            record = self._records[key] = CloseRecord(vote.round_id, vote.epoch, vote.is_complete, votes)
+            record = TimedCloseRecord.from_votes(vote.round_id, vote.epoch, vote.is_complete, signatures)
+            self._records[key] = record
             self._add_pending_record(record)
 
     def _add_pending_record(self, record: CloseRecord) -> None:

@@ -35,6 +35,8 @@ class ReplicaContext:
     ) -> None:
         self.ledger, self.signing_key, self.settings, self.now_ms = ledger, signing_key, settings, now_ms
         self.own_key = signing_key.public_key
+        # The Unix time minus `now_ms`.
+        self.unix_offset_ms = 0
         self.consortium_id = ledger.genesis.consortium_id
         self.slowdown = Slowdown(settings)
         self.detector = FailureDetector(settings, self.slowdown)

@@ -92,11 +92,12 @@ class PendingRecords(Struct, frozen=True, tag=7):
 
 
 class CloseVote(Struct, frozen=True, tag=8):
-    """The sender's CLOSE signature of (epoch, round_id, is_complete); see CloseRecord."""
+    """The sender's CLOSE signature of (epoch, round_id, is_complete, time_ms); see CloseRecord."""
 
     epoch: Unsigned
     round_id: RoundId
     is_complete: bool
+    time_ms: Unsigned
     signature: Signature
 
 

@@ -121,6 +121,13 @@ class Replica:
         """Return the deadline of the task's open round, on the clock of `now_ms`."""
         return self._closer.closers[task].deadline_ms
 
+    def get_time_left_ms(self, task: str) -> int:
+        return self._closer.closers[task].get_time_left_ms()
+
+    def set_unix_offset(self, offset_ms: int) -> None:
+        """Set the Unix time minus `now_ms`. Close votes carry that time, and nothing depends on it."""
+        self._context.unix_offset_ms = offset_ms
+
     def list_bootstrap_sources(self) -> list[Member]:
         """Return the validators to ask for blocks under any key, if the head does not advance.
 

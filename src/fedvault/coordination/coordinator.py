@@ -18,6 +18,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fedvault.aggregation.measurements import assess_input
+from fedvault.aggregation.outcome import is_model_due
 from fedvault.aggregation.partitions import Machine, Partition
 from fedvault.aggregation.rules import compute_clip_factors
 from fedvault.coordination import jobs
@@ -106,9 +107,7 @@ class Coordinator:
     @property
     def _has_model(self) -> bool:
         view, decision = self.view, self._decision
-        return decision is not None and (
-            view.round.parent is None or len(decision.inputs) >= view.round_config.rounds.min_updates
-        )
+        return decision is not None and is_model_due(view.round, view.round_config, decision.inputs)
 
     @property
     def _manifest(self) -> Manifest | None:

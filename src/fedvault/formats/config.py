@@ -1,6 +1,6 @@
 """The consortium's membership and parameters. Governance records replace the whole value."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import cache, cached_property
 from typing import Annotated, Literal, TypeAlias, get_args
@@ -12,6 +12,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Code
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsigned, compute_digest
+from fedvault.formats.plans import PlanEntries
 from fedvault.formats.round_ids import DEFAULT_TASK as DEFAULT_TASK
 from fedvault.formats.round_ids import TaskName
 
@@ -24,6 +25,7 @@ MemberRole: TypeAlias = Literal["trainer", "validator", "storage"]
 MemberRoles: TypeAlias = Annotated[tuple[MemberRole, ...], Meta(max_length=3)]
 TaskStatus: TypeAlias = Literal["running", "paused", "finished"]
 Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
+Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 
 GROUPS: tuple[Group, ...] = ("updates", "models")
@@ -185,6 +187,7 @@ class RoundParameters(Document, frozen=True):
     grace_seconds: Seconds
     min_updates: Positive
     key_rotation_rounds: Positive = DEFAULT_KEY_ROTATION_ROUNDS
+    min_weight_share: Share = 0.0
 
 
 class StorageParameters(Document, frozen=True):
@@ -212,6 +215,7 @@ class Task(Document, frozen=True):
     state: TaskStatus = "running"
     definition: TaskDefinition | None = None
     participants: tuple[TaskParticipant, ...] | None = None
+    plan: PlanEntries = ()
 
 
 class TaskConfig(Document, frozen=True):
@@ -441,6 +445,17 @@ class Config(Document, frozen=True, dict=True):
                 identities[entry.monitor_key] = Identity("monitor", f"{entry.name}-monitor", entry.name)
         return identities
 
+    def compute_weight_share(self, members: Collection[str]) -> float:
+        """Return the share that `members`, which are among `trainers`, have of the task's weight."""
+        return sum(self.weights[name] for name in members) / (self.total_weight or 1)
+
+    def has_required_updates(self, members: Collection[str]) -> bool:
+        """Return whether the updates of `members` reach `min_updates` and `min_weight_share`."""
+        return (
+            len(members) >= self.rounds.min_updates
+            and self.compute_weight_share(members) >= self.rounds.min_weight_share
+        )
+
     def get_active_member(self, name: str) -> Member:
         """Raise RefusedError unless `name` is a member that is neither suspended nor removed."""
         if name not in self.active_members:
@@ -495,6 +510,10 @@ def compute_majority(count: int) -> int:
 def compute_min_threshold(aggregator_count: int) -> int:
     """Return the lowest `aggregator_threshold` from version 2, and the default with `members_aggregate`."""
     return min(compute_majority(aggregator_count), COMMITTEE_THRESHOLD)
+
+
+def compute_default_grace(deadline_seconds: float) -> float:
+    return deadline_seconds / 20
 
 
 def compute_default_min_updates(member_count: int) -> int:

@@ -87,6 +87,7 @@ class Tag(Enum):
     SLICE_KEY = b"fedvault/2/slice-key\0"
     DECISION = b"fedvault/2/decision\0"
     PARTITION = b"fedvault/2/partition\0"
+    EVALUATION = b"fedvault/2/evaluation\0"
     ABSENCE = b"fedvault/2/absence\0"
     SHARD_PERMIT = b"fedvault/2/shard-permit\0"
     TICK = b"fedvault/2/tick\0"

@@ -17,6 +17,7 @@ from fedvault.formats.config import (
     Positive,
     Rule,
     Seconds,
+    Share,
     TaskConfig,
     TaskParticipant,
     TaskStatus,
@@ -32,6 +33,7 @@ from fedvault.formats.encoding import (
     Unsigned,
     compute_digest,
 )
+from fedvault.formats.plans import MAX_ENTRY_COUNT, PlanValue
 from fedvault.formats.round_ids import DEFAULT_TASK, TaskName
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
@@ -155,6 +157,18 @@ class SetParticipants(Document, frozen=True, tag="set_participants"):
     removed: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
 
 
+class SetPlan(Document, frozen=True, tag="set_plan"):
+    """Sets the named entries of the task's plan, and keeps the others. None deletes an entry."""
+
+    task: TaskName
+    entries: Annotated[tuple[tuple[Name, PlanValue | None], ...], Meta(max_length=2 * MAX_ENTRY_COUNT)]
+
+
+class SetMinWeightShare(Document, frozen=True, tag="set_min_weight_share"):
+    task: TaskName
+    share: Share
+
+
 class SetWeight(Document, frozen=True, tag="set_weight"):
     member: Name
     weight: Positive
@@ -214,6 +228,15 @@ class RollBack(Document, frozen=True, tag="roll_back"):
     task: TaskName = DEFAULT_TASK
 
 
+class TagModel(Document, frozen=True, tag="tag_model"):
+    """Gives the model of `round_number` a permanent `name`, which has the syntax of a task's."""
+
+    task: TaskName
+    name: TaskName
+    round_number: Unsigned
+    fingerprint: Digest
+
+
 class Redundancy(Document, frozen=True, tag="accept_redundancy"):
     """The shards that a stored blob of `code` lacks on active nodes, and the losses that it survives."""
 
@@ -245,13 +268,15 @@ ConfigChange: TypeAlias = (
     | CreateTask
     | SetTaskState
     | SetParticipants
+    | SetPlan
+    | SetMinWeightShare
     | SetWeight
     | SetParameters
     | SetTaskParameters
     | EditOrganization
     | RotateGroupKey
 )
-Change: TypeAlias = ConfigChange | RevokeUpdate | RollBack | Risk
+Change: TypeAlias = ConfigChange | RevokeUpdate | RollBack | TagModel | Risk
 
 
 class Proposal(Struct, frozen=True):

@@ -3,6 +3,7 @@
 from typing import TypeAlias
 
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.evaluations import EvaluationRecord
 from fedvault.formats.governance import GovernanceRecord
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
@@ -19,6 +20,7 @@ from fedvault.formats.round_records import (
     RestartRecord,
     RevocationRecord,
     TickRecord,
+    TimedCloseRecord,
     UpdateRecord,
 )
 from fedvault.formats.v1 import Version1Record
@@ -27,6 +29,7 @@ Record: TypeAlias = (
     UpdateRecord
     | RevocationRecord
     | CloseRecord
+    | TimedCloseRecord
     | ExclusionRecord
     | AbsenceRecord
     | DecisionRecord
@@ -35,6 +38,7 @@ Record: TypeAlias = (
     | AttestationEvidenceRecord
     | PartitionEvidenceRecord
     | TickRecord
+    | EvaluationRecord
     | RestartRecord
     | NodeStateRecord
     | NodeLossRecord
@@ -51,7 +55,8 @@ def compute_record_digest(record: Record) -> bytes:
 
 
 def get_record_kind(record: Record) -> str:
-    return str(record.__struct_config__.tag)
+    """Return the record's tag. The close records of both versions have the kind "close"."""
+    return "close" if isinstance(record, CloseRecord) else str(record.__struct_config__.tag)
 
 
 def get_record_subject(record: Record) -> tuple[RoundId | None, str | None]:

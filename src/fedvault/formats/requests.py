@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
-from fedvault.formats.config import KeyId
+from fedvault.formats.config import KeyId, Seconds
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
@@ -18,6 +18,8 @@ from fedvault.formats.state import RevocationLink, State
 from fedvault.formats.statements import SignedStatement, Statement
 
 MAX_WAIT_MS = 60_000
+MAX_QUERY_ROUNDS = 1000
+TAG_PAGE_SIZE = 2000
 MAX_FINISHED_TASK_PAGE = 32
 MAX_BATCH_BYTES = 4 * 2**20
 
@@ -35,7 +37,10 @@ class GetStatus(Struct, frozen=True, tag="get_status"):
 
 
 class Status(Struct, frozen=True):
-    """A server's state. A validator adds the open round's deadline in Unix time, and `Config.awaits_keys`."""
+    """A server's state. A validator adds the open round's deadline in Unix time, and `Config.awaits_keys`.
+
+    It casts no vote to close that round by deadline during the next `seconds_left`.
+    """
 
     state: Literal["ready", "recovering"]
     height: Unsigned
@@ -45,6 +50,7 @@ class Status(Struct, frozen=True):
     gauges: dict[str, float] = {}  # noqa: RUF012 (msgspec copies an empty default)
     awaits_keys: bool = False
     disk_fault: Text | None = None
+    seconds_left: Seconds = 0.0
 
 
 class ProbeOwnServers(Struct, frozen=True, tag="probe_own_servers"):
@@ -211,6 +217,26 @@ class ProposalQuery(Struct, frozen=True, tag="proposal"):
     digest: Digest
 
 
+class RoundRangeQuery(RoundScoped, frozen=True):
+    """Base of the queries about `round_count` rounds from `round_id` on."""
+
+    round_count: Annotated[int, Meta(ge=1, le=MAX_QUERY_ROUNDS)]
+
+
+class ModelsQuery(RoundRangeQuery, frozen=True, tag="models"):
+    """Answer: the ModelEntry of each round that has a model."""
+
+
+class EvaluationsQuery(RoundRangeQuery, frozen=True, tag="evaluations"):
+    """Answer: (EvaluationEntry values by round and member, the number of rounds that this page covers)."""
+
+
+class TagsQuery(Struct, frozen=True, tag="tags"):
+    """Answer: up to TAG_PAGE_SIZE TagEntry values of all tasks from `first_index`, in commit order."""
+
+    first_index: Unsigned
+
+
 class GroupKeyQuery(Struct, frozen=True, tag="group_key"):
     """Answer: a page of GroupKey values from `first` up to `last_generation`, with the shared secrets."""
 
@@ -232,6 +258,9 @@ Query: TypeAlias = (
     | EvidenceQuery
     | FingerprintQuery
     | ProposalQuery
+    | ModelsQuery
+    | EvaluationsQuery
+    | TagsQuery
     | GroupKeyQuery
 )
 

@@ -1,5 +1,6 @@
 """The records of a round. A record's tag is its `kind` in the ledger log."""
 
+from collections.abc import Mapping
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta
@@ -8,6 +9,7 @@ from fedvault.formats.blobs import MAX_SHARD_COUNT, Receipt
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
 from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.statements import (
+    MAX_MEMBER_COUNT,
     AttestedManifest,
     CertificationRequest,
     Manifest,
@@ -52,6 +54,27 @@ class CloseRecord(RoundScoped, frozen=True, tag="close"):
     epoch: Unsigned
     is_complete: bool
     votes: ValidatorSignatures
+
+
+class TimedCloseRecord(CloseRecord, frozen=True, tag="timed_close"):
+    """Version 2's close record. Each signer appends its Unix time, in `times_ms`, to the signed value."""
+
+    times_ms: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+
+    @classmethod
+    def from_votes(
+        cls, round_id: RoundId, epoch: int, is_complete: bool, votes: Mapping[int, tuple[bytes, int]]
+    ) -> "TimedCloseRecord":
+        """`votes` has the signature and the time of each validator index."""
+        signatures = ValidatorSignatures.from_mapping({signer: vote[0] for signer, vote in votes.items()})
+        return cls(
+            round_id, epoch, is_complete, signatures, tuple(votes[item][1] for item in signatures.signers)
+        )
+
+    @property
+    def time_ms(self) -> int:
+        """The round's time, on which no rule depends. A quorum's median lies between two correct clocks."""
+        return sorted(self.times_ms)[(len(self.times_ms) - 1) // 2]
 
 
 class ExclusionRecord(RoundScoped, frozen=True, tag="exclusion"):

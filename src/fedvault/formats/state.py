@@ -45,6 +45,9 @@ class RoundState(RoundScoped, frozen=True):
     def number(self) -> int:
         return self.round_number
 
+    def list_senders(self) -> list[str]:
+        return [entry.member for entry in self.updates]
+
     def find_update(self, member: str) -> UpdateEntry | None:
         return next((entry for entry in self.updates if entry.member == member), None)
 
@@ -115,6 +118,7 @@ class TaskState(Struct, frozen=True):
     round: RoundState
     decision: DecisionLink | None = None
     absent_aggregators: tuple[Name, ...] = ()
+    last_close_ms: Unsigned | None = None
 
 
 class FinishedTask(Struct, frozen=True):
@@ -130,7 +134,8 @@ class State(Struct, frozen=True):
 
     As in Config, the fields of TaskState are those of a selected task, which is `default` in a stored state.
     `all_rollbacks` and `last_revocation` let a reader prove that it knows every one, without the history.
-    `decision` and `absent_aggregators`, which is sorted, are those of the current round.
+    `decision` and `absent_aggregators`, which is sorted, are those of the current round. `last_close_ms` is
+    the time of the task's latest close record, so the state after a model record has that model's time.
     """
 
     epoch: Unsigned
@@ -145,6 +150,7 @@ class State(Struct, frozen=True):
     absent_aggregators: tuple[Name, ...] = ()
     other_tasks: tuple[TaskState, ...] = ()
     tick_count: Unsigned = 0
+    last_close_ms: Unsigned | None = None
 
     @property
     def task(self) -> str:
@@ -234,6 +240,19 @@ class FingerprintEntry(RoundScoped, frozen=True):
 
     parent: Digest
     is_revoked: bool
+
+
+class ModelEntry(RoundScoped, frozen=True):
+    """A certified model, and the time of its round's close record."""
+
+    fingerprint: Digest
+    ledger_index: Unsigned
+    close_time_ms: Unsigned | None
+
+
+class TagEntry(RoundScoped, frozen=True):
+    name: TaskName
+    ledger_index: Unsigned
 
 
 class EvidenceEntry(Struct, frozen=True):

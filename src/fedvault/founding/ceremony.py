@@ -109,15 +109,18 @@ def assemble_draft(
         rounds=formats.RoundParameters(
             float(rounds.deadline_seconds),
             rounds.close_early,
-            float(_apply_default(rounds.grace_seconds, rounds.deadline_seconds / 20)),
+            float(
+                _apply_default(rounds.grace_seconds, formats.compute_default_grace(rounds.deadline_seconds))
+            ),
             rounds.min_updates or formats.compute_default_min_updates(role_counts["trainer"]),
             rounds.key_rotation_rounds,
+            float(rounds.min_weight_share),
         ),
         storage=choose_storage(members, settings.storage),
         group_keys=(),
         version=2,
         members_aggregate=members_aggregate,
-    )
+    ).replace_task(plan=settings.plan.list_entries())
     check_config(config)
     # A smaller min_updates is an explicit choice, whose consequence the summary states to every signer.
     exposure = compute_exposure(config, max(config.rounds.min_updates, MIN_PRIVATE_INPUT_COUNT))

@@ -18,8 +18,10 @@ from fedvault.formats.config import (
     Positive,
     Rule,
     Seconds,
+    Share,
 )
 from fedvault.formats.encoding import Name, Text
+from fedvault.formats.plans import Plan
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.runtime.files import read_text_file
 from fedvault.runtime.setting_values import normalize_setting
@@ -38,6 +40,7 @@ class RoundSettings(Document, frozen=True):
     close_early: bool = True
     grace_seconds: Seconds | None = None
     min_updates: Positive | None = None
+    min_weight_share: Share = 0.0
     key_rotation_rounds: Positive = DEFAULT_KEY_ROTATION_ROUNDS
 
 
@@ -83,6 +86,7 @@ class ConsortiumSettings(Document, frozen=True):
     name: Text = "fedvault"
     update_readers: _UpdateReaders = "auditors"
     rounds: RoundSettings = RoundSettings()
+    plan: Plan = Plan()
     aggregation: AggregationSettings = AggregationSettings()
     storage: StorageSettings = StorageSettings()
     governance: GovernanceSettings = GovernanceSettings()
@@ -109,6 +113,7 @@ def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     except msgspec.ValidationError as error:
         problem, _, location = str(error).replace(" | null", "").partition(" - at `$.")
         raise InvalidInputError(f"{location[:-1]}: {problem}" if location else problem) from error
+    settings.plan.list_entries()
     names = {f"members[{index}].name": member.name for index, member in enumerate(settings.members)}
     for key, name in names.items():
         check_name(name, key)

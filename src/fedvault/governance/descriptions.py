@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from fedvault.formats import governance as formats
 from fedvault.formats.config import GROUPS, Config, Member, TaskConfig, TaskParticipant
+from fedvault.formats.plans import format_plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
 from fedvault.ledger.risks import describe_risk
@@ -31,7 +32,9 @@ def _flatten_parameters(values: dict[str, Any]) -> dict[str, Any]:
 
 
 def get_parameters(config: Config) -> dict[str, Any]:
-    return _flatten_parameters(asdict(config) | asdict(config.rounds) | asdict(config.storage))
+    values = _flatten_parameters(asdict(config) | asdict(config.rounds) | asdict(config.storage))
+    values["min_weight_share"] = config.rounds.min_weight_share
+    return values | {f"plan.{name}": value for name, value in config.task.plan}
 
 
 def describe_consortium(head: Head) -> dict[str, Any]:
@@ -137,6 +140,12 @@ def _describe_change(change: formats.Change) -> list[str]:
             return _describe_change(parameters)
         case formats.SetTaskState(task, task_state):
             return [f"{_STATE_VERBS[task_state]} the task {task}"]
+        case formats.SetPlan(_, entries):
+            return ["change the plan", *(format_plan([entry]) for entry in entries)]
+        case formats.SetMinWeightShare(_, share):
+            return [f"set min_weight_share = {share}"]
+        case formats.TagModel(_, name, round_number, fingerprint):
+            return [f"permanently tag model {round_number}, {fingerprint.hex()}, as {name}"]
         case formats.SetParticipants(_, participants, removed):
             details = [*_describe_participants(participants), *(f"remove {name}" for name in removed)]
             return ["change the participants, which read the models", *details]

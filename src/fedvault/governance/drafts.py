@@ -15,6 +15,7 @@ from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
 from fedvault.governance.own_keys import NewKey
+from fedvault.governance.plan_drafts import take_task_changes
 from fedvault.governance.task_drafts import NewTask, draft_task, list_participants
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
@@ -182,8 +183,10 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         for name, key_name, new_key in draft.replaced_keys
     ]
     changes += [formats.RotateGroupKey(group, task) for group in draft.rotated_groups]
-    if draft.parameters:
-        parameters = parse_parameters(config, draft.parameters)
+    task_changes, assignments = take_task_changes(task, draft.parameters)
+    changes += task_changes
+    if assignments:
+        parameters = parse_parameters(config, assignments)
         changes.append(parameters if task == DEFAULT_TASK else formats.SetTaskParameters(task, parameters))
     for round_number, member in draft.revoked:
         check_name(member, "the member of a revoked update")

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from itertools import pairwise
 
+from fedvault.aggregation.outcome import is_model_due
 from fedvault.aggregation.partitions import Partition
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
@@ -175,8 +176,10 @@ def check_manifest(
     """Like `check_decision`, and check the model."""
     check_decision(round_state, round_config, manifest)
     parent, model = round_state.parent, manifest.model
-    if (model is not None) != (parent is None or len(manifest.inputs) >= round_config.rounds.min_updates):
-        raise InvalidInputError(f"a model needs, and follows from, {round_config.rounds.min_updates} inputs")
+    if (model is not None) != is_model_due(round_state, round_config, manifest.inputs):
+        raise InvalidInputError(
+            "a model needs, and follows from, inputs that reach min_updates and min_weight_share"
+        )
     if model is None:
         return
     # After an upgrade in round 0, only a reader of model 0 can compare it with the version 1 fingerprint.

@@ -20,6 +20,7 @@ from fedvault.formats.config import (
     compute_majority,
     compute_min_threshold,
 )
+from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
@@ -215,6 +216,8 @@ def _check_counts(config: Config) -> None:
 def _check_task(config: Config) -> None:
     suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
     _check_range(f"the count of active participants{suffix}", trainer_count, 1, MAX_MEMBER_COUNT)
+    if merge_plan((), config.task.plan) != config.task.plan:
+        raise InvalidInputError(f"expected a plan{suffix} with distinct entries, sorted by name")
     _check_range(f"rounds.min_updates{suffix}", rounds.min_updates, 1, trainer_count)
     _require(
         rounds.deadline_seconds > 0,

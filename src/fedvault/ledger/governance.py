@@ -8,11 +8,10 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_ids import build_round_id
-from fedvault.formats.state import BlobEntry, ModelReference, OpenProposal, RollbackEntry, State
+from fedvault.formats.state import ModelReference, OpenProposal, RollbackEntry, State
 from fedvault.ledger import budgets, governance_checks
 from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.authorization import check_unfinished
@@ -31,7 +30,7 @@ from fedvault.ledger.governance_changes import (
 from fedvault.ledger.readers import request_due_rotations
 from fedvault.ledger.risks import check_risks_accepted, list_added_risks
 from fedvault.ledger.rounds import find_missing_members, revoke_update
-from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.tags import tag_model
 from fedvault.ledger.tasks import start_task
 from fedvault.ledger.transition import DuplicateRecordError, Rule, Transition
 
@@ -87,11 +86,7 @@ def _put_config(transition: Transition, config: Config) -> None:
 
 def _roll_back(transition: Transition, change: formats.RollBack) -> None:
     check_unfinished(transition.state.round)
-    if transition.has_history:
-        round_id = build_round_id(change.task, change.round_number)
-        entry = transition.tables.get(build_key(Table.BLOB, round_id, MODEL_MEMBER), BlobEntry)
-        if entry is None or entry.fingerprint != change.fingerprint:
-            raise RefusedError(f"round {round_id} has no such certified model", "not_found")
+    transition.check_model(build_round_id(change.task, change.round_number), change.fingerprint)
     if transition.config.version > 1:
         state = transition.state
         rollback = RollbackEntry(
@@ -113,9 +108,9 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
         if missing_slot_count > count_missing_slots(previous, round_config.storage):
             raise RefusedError("the remaining storage nodes cannot hold model 0; retry once it is certified")
         return
-    sender_count = len(round_state.updates) + len(find_missing_members(round_state, round_config, config))
+    senders = find_missing_members(round_state, round_config, config).union(round_state.list_senders())
     if missing_slot_count > count_missing_slots(config, config.storage) or (
-        round_state.phase == "open" and sender_count < round_config.rounds.min_updates
+        round_state.phase == "open" and not round_config.has_required_updates(senders)
     ):
         if transition.state.decision:
             # The model counts as disclosed, so the approvers must abandon it explicitly.
@@ -152,6 +147,9 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
             _roll_back(transition, rollbacks[name])
         elif config.version > 1 and not transition.state.is_finished:
             _end_unfinishable_round(transition, previous)
+    for change in proposal.changes:
+        if isinstance(change, formats.TagModel):
+            tag_model(transition, change)
 
 
 def _execute_if_approved(transition: Transition, entry: OpenProposal, proposal: formats.Proposal) -> bool:

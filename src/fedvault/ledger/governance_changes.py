@@ -17,7 +17,9 @@ from fedvault.formats.config import (
     Document,
     Endpoint,
     Member,
+    RoundParameters,
     StorageNode,
+    compute_default_grace,
 )
 from fedvault.ledger import task_changes
 
@@ -257,6 +259,15 @@ def _replace_fields(document: D, change: formats.SetParameters) -> D:
     return replace(document, **values)
 
 
+def _set_round_parameters(config: Config, change: formats.SetParameters) -> RoundParameters:
+    """From version 2, a default `grace_seconds` follows `deadline_seconds`."""
+    rounds = config.rounds
+    is_default = rounds.grace_seconds == compute_default_grace(rounds.deadline_seconds)
+    if config.version > 1 and is_default and change.deadline_seconds is not None:
+        rounds = replace(rounds, grace_seconds=compute_default_grace(change.deadline_seconds))
+    return _replace_fields(rounds, change)
+
+
 def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterator[int]) -> Config:
     match change:
         case formats.AddMember():
@@ -279,6 +290,10 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
             return task_changes.create_task(config, change.config)
         case formats.SetTaskState():
             return task_changes.set_task_state(config, change)
+        case formats.SetMinWeightShare():
+            return task_changes.set_min_weight_share(config, change)
+        case formats.SetPlan():
+            return task_changes.set_plan(config, change)
         case formats.SetParticipants():
             return task_changes.set_participants(config, change)
         case formats.SetWeight() if config.for_task(change.task).task.participants is not None:
@@ -291,7 +306,7 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
         case formats.SetTaskParameters(task, parameters):
             return _apply_change(config.for_task(task), parameters, node_ids)
         case formats.SetParameters():
-            rounds, storage = _replace_fields(config.rounds, change), _replace_fields(config.storage, change)
+            rounds, storage = _set_round_parameters(config, change), _replace_fields(config.storage, change)
             return replace(_replace_fields(config, change), rounds=rounds, storage=storage)
         case formats.EditOrganization():
             return _edit_organization(config, change, node_ids)

@@ -62,12 +62,23 @@ def verify_quorum(
     validator_keys: Sequence[bytes], tag: Tag, consortium_id: bytes, value: object, votes: ValidatorSignatures
 ) -> None:
     """Check that a quorum of distinct validators signed `value`, and that every signature is valid."""
+    verify_votes(validator_keys, tag, consortium_id, [value] * len(votes.signers), votes)
+
+
+def verify_votes(
+    validator_keys: Sequence[bytes],
+    tag: Tag,
+    consortium_id: bytes,
+    values: Sequence[object],
+    votes: ValidatorSignatures,
+) -> None:
+    """Like `verify_quorum`, with one of `values` for each signer."""
     signers, quorum = votes.signers, compute_quorum(len(validator_keys))
-    if len(signers) < quorum or len(signers) != len(votes.signatures):
+    if len(signers) < quorum or not len(signers) == len(votes.signatures) == len(values):
         raise IntegrityError(f"{tag.name} certificate has {len(signers)} signers, expected {quorum}")
     if any(left >= right for left, right in pairwise((-1, *signers, len(validator_keys)))):
         raise IntegrityError(f"{tag.name} signers are not increasing indexes below {len(validator_keys)}")
-    for signer, signature in zip(signers, votes.signatures, strict=True):
+    for signer, signature, value in zip(signers, votes.signatures, values, strict=True):
         if not is_signature_valid(validator_keys[signer], tag, consortium_id, value, signature):
             raise IntegrityError(f"the {tag.name} signature of validator {signer} is invalid")
 

@@ -14,12 +14,13 @@ from fedvault.formats.round_records import (
     ExclusionRecord,
     ModelRecord,
     RevocationRecord,
+    TimedCloseRecord,
     UpdateRecord,
 )
 from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, RoundState, UpdateEntry
 from fedvault.formats.statements import CertificationRequest, PublishedManifest
 from fedvault.ledger import authorization
-from fedvault.ledger.proofs import verify_quorum
+from fedvault.ledger.proofs import verify_votes
 from fedvault.ledger.retractions import append_revocation
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
@@ -137,13 +138,17 @@ def apply_close(transition: Transition, record: CloseRecord) -> None:
         raise InvalidInputError(f"the close votes are from epoch {record.epoch}, expected {state.epoch}")
     if record.is_complete and not is_round_complete(state.round, transition.round_config, transition.config):
         raise InvalidInputError(f"not every member has a certificate in round {record.round_number}")
+    value = (record.epoch, record.round_id, record.is_complete)
+    values: list[object] = [value] * len(record.votes.signers)
+    if isinstance(record, TimedCloseRecord):
+        values = [(*value, time_ms) for time_ms in record.times_ms]
     if transition.verify_signatures:
-        keys, value = (
-            transition.config.validator_keys,
-            (record.epoch, record.round_id, record.is_complete),
-        )
-        verify_quorum(keys, Tag.CLOSE, transition.genesis.consortium_id, value, record.votes)
+        keys, consortium_id = transition.config.validator_keys, transition.genesis.consortium_id
+        verify_votes(keys, Tag.CLOSE, consortium_id, values, record.votes)
     transition.put_round(replace(state.round, phase="closed", close_index=transition.ledger_index))
+    if isinstance(record, TimedCloseRecord):
+        transition.state = replace(transition.state, last_close_ms=record.time_ms)
+        transition.tables.put(build_key(Table.CLOSE_TIME, record.round_id), record.time_ms)
 
 
 def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:

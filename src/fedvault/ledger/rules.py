@@ -6,11 +6,22 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import round_records
+from fedvault.formats.evaluations import EvaluationRecord
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind, get_record_round
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.ledger import decisions, evidence, governance, group_keys, repair, restarts, rounds, tasks
+from fedvault.ledger import (
+    decisions,
+    evaluations,
+    evidence,
+    governance,
+    group_keys,
+    repair,
+    restarts,
+    rounds,
+    tasks,
+)
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
@@ -19,7 +30,6 @@ from fedvault.ledger.v1.rules import VERSION_1_RULES
 _COMMON_RULES: dict[type, Rule] = {
     round_records.UpdateRecord: rounds.apply_update,
     round_records.RevocationRecord: rounds.apply_revocation,
-    round_records.CloseRecord: rounds.apply_close,
     round_records.ExclusionRecord: decisions.apply_exclusion,
     round_records.ModelRecord: decisions.apply_model,
     round_records.EvidenceRecord: evidence.apply_evidence,
@@ -33,10 +43,12 @@ RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
     1: _COMMON_RULES | VERSION_1_RULES,
     2: {
         **_COMMON_RULES,
+        round_records.TimedCloseRecord: rounds.apply_close,
         round_records.AbsenceRecord: decisions.apply_absence,
         round_records.DecisionRecord: decisions.apply_decision,
         round_records.PartitionEvidenceRecord: evidence.apply_partition_evidence,
         round_records.TickRecord: tasks.apply_tick,
+        EvaluationRecord: evaluations.apply_evaluation,
         RelocationRecord: repair.apply_relocation,
         KeyGenerationRecord: group_keys.apply_key_generation,
         SecretSharesRecord: group_keys.apply_secret_shares,

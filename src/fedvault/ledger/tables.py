@@ -13,6 +13,9 @@ T = TypeVar("T")
 class Table(Enum):
     """Key prefixes. The comments give each table's key parts and value. Version 1 databases also use "n"."""
 
+    TAG = b"A"  # ledger index, task and name in lower case: TagEntry
+    CLOSE_TIME = b"C"  # round: Unix time in ms
+    EVALUATION = b"E"  # round, member: EvaluationEntry
     BLOB = b"b"  # round, member: BlobEntry
     CONFIG = b"c"  # digest: Config
     EVIDENCE = b"e"  # ledger index: EvidenceEntry

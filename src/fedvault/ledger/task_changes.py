@@ -16,6 +16,7 @@ from fedvault.formats.config import (
     compute_default_min_updates,
     scale_parameter,
 )
+from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
 
@@ -82,6 +83,16 @@ def set_task_state(config: Config, change: formats.SetTaskState) -> Config:
     if config.task.state == change.state:
         raise InvalidInputError(f"the task {change.task!r} is already {change.state}")
     return config.replace_task(state=change.state)
+
+
+def set_plan(config: Config, change: formats.SetPlan) -> Config:
+    config = select_unfinished_task(config, change.task)
+    return config.replace_task(plan=merge_plan(config.task.plan, change.entries))
+
+
+def set_min_weight_share(config: Config, change: formats.SetMinWeightShare) -> Config:
+    config = select_unfinished_task(config, change.task)
+    return replace(config, rounds=replace(config.rounds, min_weight_share=change.share))
 
 
 def set_participants(config: Config, change: formats.SetParticipants) -> Config:

@@ -1,5 +1,6 @@
 """The context in which one record is applied."""
 
+import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
@@ -8,12 +9,14 @@ from typing import Any, ClassVar, TypeAlias
 from msgspec.structs import asdict, replace
 
 from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import GROUPS, Config, Identity
 from fedvault.formats.encoding import Tag, decode
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id, split_round_id
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.formats.state import FinishedTask, ModelReference, RoundState, State, TaskState
+from fedvault.formats.state import BlobEntry, FinishedTask, ModelReference, RoundState, State, TaskState
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
@@ -143,6 +146,12 @@ class Transition:
         config = round_state and find_config(self.tables, round_state.config_digest)
         return config.for_task(split_round_id(round_id)[0]) if config else None
 
+    def check_model(self, round_id: RoundId, fingerprint: bytes | None = None) -> None:
+        """Raise RefusedError if the history lacks a model of that round, with `fingerprint` if given."""
+        entry = self.tables.get(build_key(Table.BLOB, round_id, MODEL_MEMBER), BlobEntry)
+        if self.has_history and (entry is None or fingerprint not in (None, entry.fingerprint)):
+            raise RefusedError(f"round {round_id} has no such certified model", "not_found")
+
     def put_round(self, round_state: RoundState) -> None:
         if self._find_current_round(round_state.round_id):
             self.state = replace(self.state.for_task(round_state.task), round=round_state).for_task(
@@ -169,13 +178,18 @@ class Transition:
 
     def end_round(self, next_parent: ModelReference | None) -> None:
         """End the round with this record, and open the next on `next_parent`, unless the task is finished."""
+        task = self.config.task
+        if task.state != "finished" and self.state.round.number >= (
+            parse_plan(task.plan).last_round or math.inf
+        ):
+            self.put_config(self.config.replace_task(state="finished"))
         config, ended = self.config, replace(self.state.round, phase="ended", end_index=self.ledger_index)
         opened = RoundState(
             build_round_id(ended.task, ended.number + 1), config.digest, next_parent, self.height
         )
         if config.task.state == "finished":
             opened = replace(opened, phase="ended")
-        self.state = replace(self.state, **asdict(TaskState(opened)))
+        self.state = replace(self.state, **asdict(TaskState(opened, last_close_ms=self.state.last_close_ms)))
         self.round_configs = {**self.round_configs, ended.task: config}
         self.put_round(ended)
         if config.version > 1 and opened.number % config.rounds.key_rotation_rounds == 0:

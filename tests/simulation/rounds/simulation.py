@@ -7,7 +7,7 @@ from collections import Counter
 from fedvault.aggregation.partitions import Machine
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import DEFAULT_LINK_MBIT
-from fedvault.formats.round_records import CloseRecord, DecisionRecord
+from fedvault.formats.round_records import DecisionRecord, TimedCloseRecord
 from fedvault.ledger.placement import rank_nodes
 from fedvault.shards.geometry import Geometry
 from tests.simulation.rounds.aggregator import Aggregator
@@ -92,7 +92,7 @@ class Simulation:
         self.counters[type(record).__name__] += 1
         self.checker.observe_commit(parent, record)
         self.faults.observe_phase(
-            number, {CloseRecord: "closed", DecisionRecord: "decided"}.get(type(record), "open")
+            number, {TimedCloseRecord: "closed", DecisionRecord: "decided"}.get(type(record), "open")
         )
 
     def _lacks_decided_input(self):

@@ -35,9 +35,15 @@ def describe_type(node, definitions):
         case inspect.UnionType(types=types):
             names = [describe_type(item, definitions) for item in types]
             aliases = {"UpdateRecord": "Record", "AddMember": "Change", "SetKey": "Edit"}
-            return aliases[names[0]] if len(names) > 2 else " | ".join(names).replace(" | nil", "?")
+            return (
+                aliases[names[0]]
+                if len(names) > 2 and names[0] in aliases
+                else " | ".join(names).replace(" | nil", "?")
+            )
         case inspect.VarTupleType(item_type=item_type):
             return f"{describe_type(item_type, definitions)}*"
+        case inspect.TupleType(item_types=item_types):
+            return f"[{', '.join(describe_type(item, definitions) for item in item_types)}]"
         case inspect.DictType():
             key, value = (describe_type(item, definitions) for item in (node.key_type, node.value_type))
             return f"map({key}, {value})"

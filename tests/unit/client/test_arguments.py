@@ -12,7 +12,14 @@ from fedvault.integrations.participant import Participant
 from fedvault.runtime.arguments import RoundNumber, check_arguments
 from tests.cluster.harness import SMALL_MODEL
 
-VALID_ARGUMENTS = {"adapter": SMALL_MODEL, "round_number": 1, "reason": "test", "member": "member-00"}
+VALID_ARGUMENTS = {
+    "adapter": SMALL_MODEL,
+    "round_number": 1,
+    "reason": "test",
+    "member": "member-00",
+    "metrics": {"loss": 1},
+    "example_count": 1,
+}
 # `run` takes the package's own coroutines, and `call_async` passes its arguments on.
 METHOD_NAMES = [name for name in vars(Client) if name[0] != "_" and name not in ("run", "call_async")]
 

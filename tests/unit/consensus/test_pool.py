@@ -12,7 +12,7 @@ from fedvault.consensus.settings import (
     MAX_PENDING_RECORDS_PER_SENDER,
 )
 from fedvault.formats.encoding import Tag, encode
-from fedvault.formats.round_records import CloseRecord, EvidenceRecord
+from fedvault.formats.round_records import EvidenceRecord, TimedCloseRecord
 from tests.support.consortium import create_digest
 from tests.support.replica_harness import ReplicaHarness, create_restart
 
@@ -148,12 +148,12 @@ def test_close_record_is_in_the_block_after_the_last_update():
     snapshot = harness.propose(*map(harness.create_update, range(4)))
     assert [vote.is_complete for vote in harness.get_sent(CloseVote)] == [True]
     for signer in (1, 2):
-        signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True))
-        harness.receive(signer, CloseVote(0, 1, True, signature))
+        signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True, 0))
+        harness.receive(signer, CloseVote(0, 1, True, 0, signature))
     harness.certify(VoteKind.NOTARIZE, snapshot)
     (proposal,) = harness.get_sent(BlockProposal)
     assert proposal.block.header.parent == snapshot.digest
-    assert [type(record) for record in proposal.block.records] == [CloseRecord]
+    assert [type(record) for record in proposal.block.records] == [TimedCloseRecord]
 
 
 def test_early_close_vote_waits_for_a_pending_revocation():
@@ -171,7 +171,7 @@ def test_early_close_vote_waits_for_a_pending_revocation():
 def test_deadline_vote_waits_for_min_updates_the_grace_period_and_timely_records():
     harness = create_harness(10, deadline_seconds=20.0)
     harness.commit(*map(harness.create_update, range(6)))
-    harness.advance_time(30_000)
+    harness.advance_time(19_900)
     harness.commit(harness.create_update(6))
     harness.advance_time(999)
     assert not harness.get_sent(CloseVote)

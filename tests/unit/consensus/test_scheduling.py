@@ -111,8 +111,8 @@ def test_complete_burst_and_its_close_share_a_block():
     forward_records(harness, *updates)
     assert [vote.is_complete for vote in harness.get_sent(CloseVote)] == [True]
     for signer in (1, 2):
-        signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True))
-        harness.receive(signer, CloseVote(0, 1, True, signature))
+        signature = harness.consortium.sign(harness.keys[signer], Tag.CLOSE, (0, 1, True, 0))
+        harness.receive(signer, CloseVote(0, 1, True, 0, signature))
     *proposed_updates, close = harness.get_proposed_records()
     assert proposed_updates == updates
     assert isinstance(close, CloseRecord)

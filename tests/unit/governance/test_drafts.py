@@ -142,6 +142,7 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.EditOrganization("north", (formats.RegisterValidator(endpoint),)),
         formats.RevokeUpdate(1, "north", value),
         formats.RollBack(1, value),
+        formats.TagModel("b", "v1", 1, value),
         formats.CreateTask(replace(config.selected_task, task=Task("b", definition=definition))),
     ]
     assert all(value.hex() in "".join(describe_change(change)) for change in changes)
@@ -170,6 +171,12 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
             "add a:1",
         ],
         formats.SetLinkRate("north", 200): ["set the link_mbit of north to 200"],
+        formats.SetPlan("b", (("steps", None), ("hyperparameters.a", "1"))): [
+            "change the plan in the task 'b'",
+            "steps = null",
+            'hyperparameters.a = "1"',
+        ],
+        formats.SetMinWeightShare("default", 0.5): ["set min_weight_share = 0.5"],
         formats.SetWeight("north", 2): ["set the weight of north to 2"],
         formats.SetParameters(close_early=False): ["set close_early = False"],
         formats.SetTaskParameters("b", formats.SetParameters(rule="mean")): [

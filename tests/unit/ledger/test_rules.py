@@ -7,6 +7,7 @@ from fedvault.formats.blobs import Code, PayloadShape, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
+    CloseRecord,
     EvidenceRecord,
     ExclusionRecord,
     RestartRecord,
@@ -168,14 +169,22 @@ def test_only_a_revocation_before_the_close_changes_the_input_set(consortium, le
 def test_close_needs_a_quorum_for_this_epoch_round_and_condition(consortium, ledger):
     close, complete = (consortium.create_close(ledger.head, is_complete) for is_complete in (False, True))
     keys = ledger.head.config.validator_keys
+
+    def sign_close_votes(epoch, round_number):
+        return consortium.sign_quorum(keys, Tag.CLOSE, (epoch, round_number, False, close.time_ms))
+
     cases = [
         (close, "valid"),
         (complete, "invalid_input"),
         (replace(complete, is_complete=False), "integrity"),
-        (replace(close, votes=consortium.sign_quorum(keys, Tag.CLOSE, (0, 1, False), [0, 1])), "integrity"),
-        (replace(close, votes=consortium.sign_quorum(keys, Tag.CLOSE, (0, 0, False))), "integrity"),
+        (consortium.create_close(ledger.head, times_ms=[0, 0]), "integrity"),
+        (replace(close, votes=sign_close_votes(0, 0)), "integrity"),
+        (replace(close, times_ms=(0, *close.times_ms[1:])), "integrity"),
+        (replace(close, times_ms=close.times_ms[1:]), "integrity"),
+        (CloseRecord(1, 0, False, consortium.sign_quorum(keys, Tag.CLOSE, (0, 1, False))), "invalid_input"),
+        (replace(close, votes=sign_close_votes(0, 1)), "valid"),
         (
-            replace(close, epoch=1, votes=consortium.sign_quorum(keys, Tag.CLOSE, (1, 1, False))),
+            replace(close, epoch=1, votes=sign_close_votes(1, 1)),
             "invalid_input",
         ),
         (replace(close, round_id=2), "round_not_open"),

@@ -78,7 +78,7 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         yield f"Group keys that the aggregators now rotate: {', '.join(status.due_groups)}."
 
 
-def _print_status(status: "ProposalStatus") -> None:
+def print_status(status: "ProposalStatus") -> None:
     print_result(status.to_json(), _format_status(status))
 
 
@@ -192,7 +192,7 @@ def propose(
             session, changes, reason, expire_after, accepts_risks=accept_risks, new_task=new_task
         )
 
-    _print_status(run_operation(home, timeout, submit, task="default" if new_task else None))
+    print_status(run_operation(home, timeout, submit, task="default" if new_task else None))
 
 
 @governance.command(epilog=format_examples("governance approve 1204"))
@@ -202,7 +202,7 @@ def approve(number: int, home: Path, timeout: float) -> None:
     """Approve a proposal. The approval that reaches the threshold executes it."""
     from fedvault.governance.proposals import approve_proposal
 
-    _print_status(run_operation(home, timeout, lambda session: approve_proposal(session, number)))
+    print_status(run_operation(home, timeout, lambda session: approve_proposal(session, number)))
 
 
 @governance.command(epilog=format_examples("governance withdraw 1204"))
@@ -212,7 +212,7 @@ def withdraw(number: int, home: Path, timeout: float) -> None:
     """Withdraw one of your open proposals."""
     from fedvault.governance.proposals import withdraw_proposal
 
-    _print_status(run_operation(home, timeout, lambda session: withdraw_proposal(session, number)))
+    print_status(run_operation(home, timeout, lambda session: withdraw_proposal(session, number)))
 
 
 @governance.command(epilog=format_examples("governance show 1204"))
@@ -222,7 +222,7 @@ def show(number: int, home: Path, timeout: float) -> None:
     """Show any proposal, open or not."""
     from fedvault.governance.proposals import get_proposal
 
-    _print_status(run_operation(home, timeout, lambda session: get_proposal(session.ledger, number)))
+    print_status(run_operation(home, timeout, lambda session: get_proposal(session.ledger, number)))
 
 
 @governance.command("list", epilog=format_examples("governance list"))

@@ -18,23 +18,30 @@ from fedvault.cli.options import (
     round_options,
 )
 from fedvault.cli.output import format_records, format_table, print_record_pages, print_result
+from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
     from fedvault.client.api import Client
-    from fedvault.client.results import Round
+    from fedvault.client.results import Round, RoundProgress
 
 SHORT_DIGEST_LENGTH = 16
 LOG_PAGE_SIZE = 20_000
 
 
-def _format_round(value: "Round") -> Iterator[str]:
+def _format_round(value: "Round", progress: "RoundProgress") -> Iterator[str]:
     yield f"Round {value.round_number}: {value.state}, {len(value.updates)} certified update(s)"
+    if value.round_number == progress.round_number:
+        yield f"Progress: {progress}"
+        if (progress.first_eligible_round or 0) > max(value.round_number, 1):
+            yield f"Your first round is {progress.first_eligible_round}"
+    if value.closed_at is not None:
+        yield f"Closed: {format_time(value.closed_at)}"
     if value.deadline_at is not None:
         remaining = value.deadline_at - time.time()
         yield (
             f"Deadline: in {remaining:.0f} s"
             if remaining > 0
-            else "Deadline: passed; waiting for enough updates"
+            else "Deadline: passed; it starts again once the round has its required updates"
         )
     if value.model:
         yield f"Model: {value.model.fingerprint} ({value.model.rule} of {len(value.model.inputs)} inputs)"
@@ -75,8 +82,11 @@ def rounds() -> None:
 def show_round(round_number: int | None, home: Path, timeout: float) -> None:
     """Show round N, by default the current one."""
     with open_client(home) as client:
+        from fedvault.client.progress import describe_progress
+
         result = client.get_round(round_number, timeout=timeout)
-    print_result(result.to_json(), _format_round(result))
+        progress = describe_progress(client.session.ledger.head, client.home.name)
+    print_result(result.to_json(), _format_round(result, progress))
 
 
 @click.group()

@@ -1,4 +1,4 @@
-"""`fedvault submit`, `revoke`, `update get`, `model get` and `fingerprint`."""
+"""`fedvault submit`, `revoke`, `update get` and `fingerprint`."""
 
 import threading
 from pathlib import Path
@@ -7,19 +7,16 @@ import click
 
 from fedvault.cli.client import open_client
 from fedvault.cli.options import (
-    DIRECTORY,
     OUTPUT_FILE,
     PATH,
     ROUND_NUMBER,
     format_examples,
-    get_explicit_timeout,
     offline_options,
     round_options,
 )
 from fedvault.cli.output import print_result
 
 TRANSFER_TIMEOUT_SECONDS = 300
-WAIT_TIMEOUT_SECONDS = 3600
 
 
 @click.command(
@@ -105,46 +102,6 @@ def get_update(round_number: int, member: str, output: Path, home: Path, timeout
         result = client.get_update(round_number, member, timeout=timeout)
         result.save(output)
     print_result(result.to_json(), f"Wrote update {result.fingerprint} to {output}")
-
-
-@click.group()
-def model() -> None:
-    """Read global models."""
-
-
-@model.command(
-    "get",
-    epilog=format_examples(
-        "model get --output ./global --home ~/north",
-        "model get --round 7 --wait --output ./global --home ~/north",
-    ),
-)
-@click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the latest model.")
-@click.option("--wait", is_flag=True, help="Wait until --round has ended. Without --round, it has no effect.")
-@click.option("--output", type=DIRECTORY, required=True, help="The PEFT adapter directory to write.")
-@round_options(WAIT_TIMEOUT_SECONDS)
-def get_model(round_number: int | None, wait: bool, output: Path, home: Path, timeout: float) -> None:
-    """Write a verified global model as a PEFT adapter.
-
-    Without --wait, the default timeout is 300 seconds.
-    """
-    if not wait and get_explicit_timeout() is None:
-        timeout = TRANSFER_TIMEOUT_SECONDS
-    with open_client(home) as client:
-        if wait and round_number is not None:
-            result = client.wait_for_model(round_number, timeout)
-        else:
-            result = client.get_model(round_number, timeout=timeout)
-        result.save(output)
-    print_result(
-        result.to_json(),
-        [
-            f"Wrote model {result.fingerprint} of round {result.round_number} to {output}",
-            f"Submit what you train from it to round {result.next_round}"
-            if result.rolled_back_index is None
-            else f"Do not train from it: it was rolled back at ledger index {result.rolled_back_index}",
-        ],
-    )
 
 
 @click.command(epilog=format_examples("fingerprint north.safetensors", "fingerprint ./global"))

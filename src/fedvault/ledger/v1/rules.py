@@ -27,6 +27,7 @@ def _apply_relocation(transition: Transition, record: v1.Version1RelocationRecor
 VERSION_1_RULES: dict[type, Rule] = {
     **dict.fromkeys(governance.RULES, _apply_governance),
     round_records.UpdateRecord: rounds.certify_update,
+    round_records.CloseRecord: rounds.apply_close,
     round_records.ExclusionRecord: rounds.apply_exclusion,
     round_records.ModelRecord: rounds.certify_model,
     round_records.EvidenceRecord: evidence.apply_evidence,

@@ -84,7 +84,9 @@ class ReplicaDriver:
                 # Disconnections come first, so that a message in the same batch overrides them.
                 events = [*map(PeerDisconnected, self._peers.get_disconnected_keys()), *self._events]
                 self._events = []
-                await self._execute_effects(self._replica.handle_events(events, get_time_ms()))
+                now_ms = get_time_ms()
+                self._replica.set_unix_offset(time.time_ns() // 1_000_000 - now_ms)
+                await self._execute_effects(self._replica.handle_events(events, now_ms))
                 if was_ready != self._replica.is_ready:
                     was_ready, height = self._replica.is_ready, self._replica.ledger.head.header.height
                     logger.info("%s at height %d", "ready" if was_ready else "recovering", height)

@@ -10,7 +10,15 @@ from fedvault.errors import UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
-from fedvault.formats.state import BlobEntry, EvidenceEntry, FingerprintEntry, FinishedTask, RoundState, State
+from fedvault.formats.state import (
+    BlobEntry,
+    EvidenceEntry,
+    FingerprintEntry,
+    FinishedTask,
+    RoundState,
+    State,
+    TagEntry,
+)
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_group_key_row
@@ -18,6 +26,7 @@ from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.ledger.transition import find_config
 from fedvault.runtime.tasks import ConditionWaiters
+from fedvault.services.validator.round_pages import read_evaluations, read_models
 
 EVIDENCE_PAGE_SIZE = 10_000
 GROUP_KEY_PAGE_BYTES = 2**18
@@ -141,6 +150,14 @@ class LedgerQueries:
                     for _, value in self.ledger.store.scan_values(start, end, limit)
                 )
                 return [task for task in tasks if task.ledger_index < record_count]
+            case requests.ModelsQuery():
+                return read_models(self.ledger, query, record_count)
+            case requests.EvaluationsQuery():
+                return read_evaluations(self.ledger, query, record_count)
+            case requests.TagsQuery(first_index):
+                start, end = build_key(Table.TAG, first_index), build_key(Table.TAG, record_count)
+                rows = self.ledger.store.scan_values(start, end, requests.TAG_PAGE_SIZE)
+                return [decode(value, TagEntry) for _, value in rows]
             case requests.GroupKeyQuery():
                 return self._read_group_keys(query)
             case requests.EvidenceQuery(first_index):

@@ -214,6 +214,7 @@ class Validator:
             None if deadline_ms is None else now + (deadline_ms - get_time_ms()) / 1000,
             replica.get_gauges(),
             head.round_config.awaits_keys,
+            seconds_left=replica.get_time_left_ms(task) / 1000,
         )
 
     async def _answer_request(self, sender: bytes, request: ClientRequest) -> object:

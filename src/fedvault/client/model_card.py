@@ -1,0 +1,71 @@
+"""The README.md of a saved model."""
+
+import json
+from typing import TYPE_CHECKING
+
+from fedvault.adapters.base_model import get_base_digest, get_base_name
+from fedvault.runtime.dates import format_time
+
+if TYPE_CHECKING:
+    from fedvault.client.results import Model
+
+_TEMPLATE = """\
+---
+library_name: peft
+tags: [fedvault, lora]
+---
+
+# Model {number} of the task `{task}`
+
+| Field | Value |
+| --- | --- |
+{rows}
+
+## Verification
+
+This file proves nothing by itself. Run the commands in this directory.
+
+A participant or auditor compares both adapter files with the ledger, and learns of a later rollback:
+
+```sh
+fedvault model verify . --round {number} --task {task} --home HOME
+```
+
+Anyone else needs the genesis file, and the bundle that an auditor writes with
+`fedvault audit export --round {number} --task {task} --output BUNDLE`. The first command recomputes the model
+offline. Both must print the fingerprint above. Use `b3sum` as the second for a model of release 0.1.
+
+```sh
+fedvault audit verify BUNDLE --genesis GENESIS_FILE
+fedvault fingerprint adapter_model.safetensors
+```
+"""
+
+
+def _quote_text(text: str) -> str:
+    """Return a JSON string as a code span, without a character that ends the span or its table cell."""
+    characters = json.dumps(text, ensure_ascii=False)
+    escaped = (
+        item if item.isprintable() and item not in "`|<" else f"\\u{ord(item):04x}" for item in characters
+    )
+    return f"`{''.join(escaped)}`"
+
+
+def format_model_card(model: "Model") -> str:
+    base_name, base_digest = get_base_name(model.spec)[0], get_base_digest(model.spec)
+    manifest = model.manifest
+    fields = {
+        "Consortium": _quote_text(model.consortium_name),
+        "Consortium id": f"`{model.consortium_id}`",
+        "Task": f"`{model.task}`",
+        "Round": model.round_number,
+        "Round closed": "no time on the ledger" if model.closed_at is None else format_time(model.closed_at),
+        "Fingerprint": f"`{model.fingerprint}`",
+        "Inputs": f"`{manifest.rule}` of {len(manifest.inputs)} updates" if manifest.inputs else "none",
+        "Base model": _quote_text(base_name) if base_name else "unnamed",
+        "Base model digest": _quote_text(base_digest) if base_digest else "not pinned",
+    }
+    if model.rolled_back_index is not None:
+        fields["Abandoned"] = f"by the rollback at ledger index {model.rolled_back_index}"
+    rows = "\n".join(f"| {name} | {value} |" for name, value in fields.items())
+    return _TEMPLATE.format(number=model.round_number, task=model.task, rows=rows)

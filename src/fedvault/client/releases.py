@@ -1,0 +1,96 @@
+"""A task's certified models and their tags."""
+
+from collections import defaultdict
+from pathlib import Path
+
+from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory
+from fedvault.client.blob_reads import fetch_model
+from fedvault.client.results import Model, ModelSummary, convert_time
+from fedvault.client.session import Session
+from fedvault.errors import IntegrityError, RefusedError
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.requests import MAX_QUERY_ROUNDS, TAG_PAGE_SIZE, ModelsQuery, TagsQuery
+from fedvault.formats.round_ids import describe_task
+from fedvault.formats.state import ModelEntry, TagEntry
+from fedvault.ledger.retractions import find_rollback_index
+from fedvault.remote.blob_lookup import locate_blob
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.shards.fingerprints import compute_fingerprint
+
+
+async def _fetch_tags(ledger: LedgerClient, head: Head) -> dict[str, int]:
+    """Return the round of each of the task's tags, oldest first."""
+    rounds: dict[str, int] = {}
+    first_index = 0
+    while True:
+        page: list[TagEntry] = await ledger.run_query(TagsQuery(first_index), list[TagEntry], head)
+        rounds |= {entry.name: entry.round_number for entry in page if entry.task == ledger.task}
+        if len(page) < TAG_PAGE_SIZE:
+            return rounds
+        # The page may end among the tags of one proposal.
+        first_index = page[-1].ledger_index
+
+
+async def fetch_tagged_model(session: Session, tag: str) -> Model:
+    """Raise RefusedError if no model has `tag`, or if a rollback has abandoned it."""
+    ledger = session.ledger
+    head = await ledger.read_barrier()
+    if (round_number := (await _fetch_tags(ledger, head)).get(tag)) is None:
+        raise RefusedError(
+            f"no model{describe_task(ledger.task)} has the tag {tag!r}; see `fedvault model list`",
+            "not_found",
+        )
+    if (index := find_rollback_index(head.state.rollbacks, round_number)) is not None:
+        raise RefusedError(
+            f"the tag {tag!r} is withdrawn: the rollback at ledger index {index} abandoned model "
+            f"{round_number}, which only its round number still selects",
+            "not_found",
+        )
+    return await fetch_model(session, round_number)
+
+
+async def list_models(
+    ledger: LedgerClient, first_round: int = 0, last_round: int | None = None
+) -> list[ModelSummary]:
+    head, tags = await ledger.read_barrier(), defaultdict(list)
+    for name, number in (await _fetch_tags(ledger, head)).items():
+        tags[number].append(name)
+    end_round = (
+        head.state.round.number if last_round is None else min(last_round + 1, head.state.round.number)
+    )
+    entries: list[ModelEntry] = []
+    for number in range(first_round, end_round, MAX_QUERY_ROUNDS):
+        query = ModelsQuery(ledger.get_round_id(number), min(end_round - number, MAX_QUERY_ROUNDS))
+        entries += await ledger.run_query(query, list[ModelEntry], head)
+    return [
+        ModelSummary(
+            entry.round_number,
+            entry.fingerprint.hex(),
+            entry.ledger_index,
+            convert_time(entry.close_time_ms),
+            tags[entry.round_number],
+            find_rollback_index(head.state.rollbacks, entry.round_number),
+        )
+        for entry in entries
+    ]
+
+
+async def verify_saved_model(session: Session, directory: Path, round_number: int) -> ModelSummary:
+    """Raise IntegrityError unless both adapter files in `directory` are those of the round's model."""
+    from fedvault.adapters.reader import prefix_errors
+
+    with prefix_errors(directory):
+        directory = find_adapter_directory(directory)
+    _, entry = await locate_blob(session.ledger, round_number, MODEL_MEMBER)
+    header, weights_path, config_path = entry.blob.header, directory / WEIGHTS_FILE, directory / CONFIG_FILE
+    if (
+        weights_path.stat().st_size != header.length
+        or compute_fingerprint(weights_path.read_bytes(), header.size) != entry.fingerprint
+    ):
+        raise IntegrityError(f"{weights_path} is not model {header.round_id}, {entry.fingerprint.hex()}")
+    if (
+        not config_path.is_file()
+        or config_path.read_bytes() != session.definition.spec.adapter_config.encode()
+    ):
+        raise IntegrityError(f"{config_path} is missing, or differs from the adapter config of the task")
+    return (await list_models(session.ledger, round_number, round_number))[0]

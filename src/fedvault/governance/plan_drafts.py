@@ -1,0 +1,52 @@
+"""The `--set` options that a task's own changes carry: the plan's entries and `min_weight_share`."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats import governance as formats
+from fedvault.formats.plans import HYPERPARAMETER_PREFIX, PlanValue, parse_plan
+from fedvault.ledger.config_rules import check_unique
+from fedvault.runtime.setting_values import fold_word, parse_number
+
+_PLAN_PREFIX = "plan."
+_SHARE_NAME = "min_weight_share"
+
+
+def _parse_plan_value(name: str, text: str) -> PlanValue | None:
+    """A hyperparameter is a JSON scalar, also one spelled like True or .5, or else the text itself."""
+    if fold_word(text) in ("none", "null"):
+        return None
+    if not name.startswith(HYPERPARAMETER_PREFIX):
+        return parse_number(_PLAN_PREFIX + name, text)
+    for candidate in (text, text.lower(), f"0{text}" if text.startswith(".") else text):
+        with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+            value: PlanValue = msgspec.json.decode(candidate, type=bool | int | float | str)
+            return value
+    return text
+
+
+def take_task_changes(
+    task: str, assignments: Sequence[tuple[str, str]]
+) -> tuple[list[formats.Change], list[tuple[str, str]]]:
+    """Return the changes for `task`, and the other (name, text) `assignments`."""
+    names = [fold_word(spelling).removeprefix("rounds.") for spelling, _ in assignments]
+    check_unique("name", ((f"{name}={item[1]}", name) for name, item in zip(names, assignments, strict=True)))
+    changes: list[formats.Change] = []
+    entries, others = [], []
+    for name, (spelling, text) in zip(names, assignments, strict=True):
+        if name.startswith(_PLAN_PREFIX):
+            entry_name = name.removeprefix(_PLAN_PREFIX)
+            entries.append((entry_name, _parse_plan_value(entry_name, text)))
+        elif name == _SHARE_NAME:
+            if not 0 <= (share := parse_number(name, text)) <= 1:
+                raise InvalidInputError(f"{name} is {text!r}, expected a number from 0 to 1")
+            changes.append(formats.SetMinWeightShare(task, float(share)))
+        else:
+            others.append((spelling, text))
+    if entries:
+        parse_plan(entry for entry in entries if entry[1] is not None)
+        changes.append(formats.SetPlan(task, tuple(entries)))
+    return changes, others
