@@ -56,7 +56,7 @@ def test_proposal_commands(cluster):
     for invalid, expected in [
         ((), "no change"),
         (("--set", "rules", "mean"), "unknown key rules (did you mean rule?)"),
-        (("--set", "min_updates", "many"), "min_updates=many"),
+        (("--set", "min_updates", "many"), "min_updates is 'many'"),
         (("--set", "min_updates", "5"), "from 1 to 4"),
         (("--set", "data_shards", "10"), "slots"),
         (("--weight", "member-00", 2**70), "invalid"),

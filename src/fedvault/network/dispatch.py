@@ -34,6 +34,7 @@ class Call:
     request: Any
     body: memoryview = _EMPTY_BODY
     request_bytes: int = 0
+    peer_address: str = ""
 
 
 @dataclass(slots=True)
@@ -49,11 +50,11 @@ class Reply:
 
 
 class ServerConnection(Connection):
-    """An accepted connection. `source` identifies the network that it comes from."""
+    """An accepted connection. `source` identifies the network that `peer_address` belongs to."""
 
-    def __init__(self, server: "Server", source: bytes) -> None:
+    def __init__(self, server: "Server", source: bytes, peer_address: str) -> None:
         super().__init__(server.context, server.limits)
-        self.source = source
+        self.source, self._peer_address = source, peer_address
         self.peer_key = b""
         # The organization's shared usage replaces this one when the connection is admitted.
         self.usage = OrganizationUsage("")
@@ -101,6 +102,7 @@ class ServerConnection(Connection):
 
     def refuse(self, error: FedvaultError) -> None:
         """End every call, tell the client `error`, and close soon. Nothing more is parsed."""
+        run_callback(self._server.on_refusal, self.peer_key, self._peer_address, error)
         self.parser.stop()
         self._cancel_calls()
         self.send_frame(frames.ERROR, 0, frames.encode_error(error))
@@ -165,7 +167,9 @@ class ServerConnection(Connection):
         except FedvaultError as error:
             self._fail_call(call_id, error)
             return
-        call = Call(self.peer_key, request, request_bytes=DECODED_SIZE_FACTOR * len(payload))
+        call = Call(
+            self.peer_key, request, _EMPTY_BODY, DECODED_SIZE_FACTOR * len(payload), self._peer_address
+        )
         if body_length:
             self._start_upload(call_id, call, body_length)
         else:
@@ -262,6 +266,7 @@ class ServerConnection(Connection):
 
     def _fail_call(self, call_id: int, error: BaseException) -> None:
         reported_error = report_exception(error)
+        run_callback(self._server.on_refusal, self.peer_key, self._peer_address, reported_error)
         if call_id > 0:
             self._cancel_call(call_id)
             self.send_frame(frames.ERROR, call_id, frames.encode_error(reported_error))

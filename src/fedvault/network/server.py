@@ -6,7 +6,7 @@ import socket
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.config import Identity
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.dispatch import Call, Reply, ServerConnection
@@ -65,6 +65,8 @@ class Server:
         self.request_type = request_type
         self.find_identity = find_identity
         self.explain_refusal = explain_refusal
+        # Called with the key, the IP address and the error of each refused connection and failed request.
+        self.on_refusal: Callable[[bytes, str, FedvaultError], object] | None = None
         self.allocate_body = allocate_body
         self.on_body_abandoned = on_body_abandoned
         self.limits = fit_to_descriptor_limit(limits)
@@ -127,7 +129,9 @@ class Server:
                 return
             try:
                 stream.setblocking(False)
-                connection = ServerConnection(self, _get_source(stream.family, peer_address[0]))
+                connection = ServerConnection(
+                    self, _get_source(stream.family, peer_address[0]), peer_address[0]
+                )
             except BaseException:
                 stream.close()
                 raise

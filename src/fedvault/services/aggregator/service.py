@@ -21,6 +21,7 @@ from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
 from fedvault.runtime.buffers import retain_freed_memory
 from fedvault.runtime.tasks import ConditionWaiters, open_task_group
+from fedvault.services.access_log import AccessLog
 from fedvault.services.aggregator.absences import report_absences
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.distribution import ModelServer
@@ -177,9 +178,11 @@ async def _serve(
         compute_slice_memory_limit(options.process_count),
     )
     aggregator = AggregatorService(context, identity.notify_commit)
+    server = Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity)
     await run_server(
-        Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity),
+        server,
         identity,
+        AccessLog(server, home.genesis.config, lambda: ledger.head.config).run,
         identity.wait_for_replacement,
         partial(maintain_group_keys, context, aggregator.wait_for_change),
         partial(report_absences, context),

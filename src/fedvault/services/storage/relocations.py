@@ -75,7 +75,9 @@ class Relocator:
             receipt = Receipt(node_id, reply.signature)
             check_receipt(node.consortium_id, node.replica.config, claim, receipt)
         except FedvaultError as error:
-            logger.info("node %d did not take a repaired shard: %s", node_id, error)
+            logger.info(
+                "%s did not take a repaired shard: %s", node.replica.config.nodes[node_id].name, error
+            )
             self._node.repair_downloads.record_failure(endpoint)
             return None
         return receipt

@@ -12,6 +12,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.files import create_empty_file
 from fedvault.runtime.tasks import open_task_group
+from fedvault.services.access_log import AccessLog
 from fedvault.services.lifecycle import (
     ServerIdentity,
     ServiceOptions,
@@ -112,6 +113,7 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
             storage_server.server,
             identity,
             serve_shards,
+            AccessLog(storage_server.server, options.home.genesis.config, lambda: node.replica.config).run,
             is_address_outdated=is_address_outdated,
             check_writes=partial(_check_writes, node),
         )

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 from typing import Generic, TypeVar
 
 from fedvault.consensus import effects
@@ -11,6 +11,7 @@ from fedvault.consensus.events import BarrierRequested, Event, PeerDisconnected,
 from fedvault.consensus.replica import Replica
 from fedvault.errors import FedvaultError
 from fedvault.formats.records import Record, compute_record_digest
+from fedvault.ledger.executor import Snapshot
 from fedvault.services.validator.data_directory import remove_recovery_request
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.vote_log import VoteLog
@@ -49,7 +50,9 @@ class _Waiters(Generic[K, V]):
 class ReplicaDriver:
     """Disk writes block the event loop on purpose: what arrives meanwhile forms the next batch."""
 
-    def __init__(self, replica: Replica, log: VoteLog, peers: Peers, on_commit: Callable[[], None]) -> None:
+    def __init__(
+        self, replica: Replica, log: VoteLog, peers: Peers, on_commit: Callable[[Sequence[Snapshot]], None]
+    ) -> None:
         self._replica, self._log, self._peers, self._on_commit = replica, log, peers, on_commit
         self._events: list[Event] = []
         self._wakeup = asyncio.Event()
@@ -114,8 +117,8 @@ class ReplicaDriver:
                 case effects.DiscardLog():
                     logger.error("discarding %s: it lacks a vote that this validator sent", self._log.path)
                     self._log.discard()
-                case effects.BlocksCommitted():
-                    self._on_commit()
+                case effects.BlocksCommitted(snapshots):
+                    self._on_commit(snapshots)
                 case effects.RecordCommitted(digest, outcome) | effects.RecordRefused(digest, outcome):
                     self._submissions.set_value(digest, outcome)
                 case effects.BarrierReached(last_id):

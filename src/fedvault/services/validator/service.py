@@ -5,7 +5,7 @@ import logging
 import os
 import secrets
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -21,10 +21,12 @@ from fedvault.formats.storage_requests import ReportNode, ScanBlobs, StorageLedg
 from fedvault.home.directory import Home
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.refusals import explain_refusal
 from fedvault.network.server import Call, Server
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import stop_process
+from fedvault.services.access_log import AccessLog
 from fedvault.services.lifecycle import (
     ServerIdentity,
     ServiceOptions,
@@ -35,6 +37,7 @@ from fedvault.services.lifecycle import (
 from fedvault.services.validator import data_directory as files
 from fedvault.services.validator.absences import AbsenceVoter
 from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
+from fedvault.services.validator.change_log import log_commits
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
 from fedvault.services.validator.peers import Peers
@@ -137,7 +140,7 @@ class Validator:
             settings,
             offline_members,
         )
-        self._config = ledger.head.config
+        self._config = self._logged_config = ledger.head.config
         self._peers = Peers(self.identity.key)
         self._peers.set_config(self._config)
         self._queries = LedgerQueries(ledger)
@@ -171,14 +174,16 @@ class Validator:
                 self.identity,
                 lambda: self._database_failure,
                 self._driver.run,
+                AccessLog(server, self._ledger.genesis.config, lambda: self._ledger.head.config).run,
                 partial(self.identity.wait_for_replacement, lambda: self._ledger.is_catching_up),
                 partial(
                     fetch_blocks_when_stalled, self._replica, self._options.load_keys, self._driver.add_event
                 ),
             )
 
-    def _handle_commit(self) -> None:
+    def _handle_commit(self, snapshots: Sequence[Snapshot]) -> None:
         self._queries.notify_commit()
+        self._logged_config = log_commits(self._logged_config, snapshots)
         config = self._ledger.head.config
         if config is not self._config:
             self._config = config
