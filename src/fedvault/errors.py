@@ -38,6 +38,7 @@ class RefusedError(FedvaultError):
         "round_closed",
         "round_not_open",
         "not_found",
+        "erased",
         "task_finished",
     )
     exit_status = 3

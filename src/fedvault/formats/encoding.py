@@ -89,6 +89,7 @@ class Tag(Enum):
     PARTITION = b"fedvault/2/partition\0"
     EVALUATION = b"fedvault/2/evaluation\0"
     ABSENCE = b"fedvault/2/absence\0"
+    AUDIT = b"fedvault/2/audit\0"
     SHARD_PERMIT = b"fedvault/2/shard-permit\0"
     TICK = b"fedvault/2/tick\0"
 
@@ -117,6 +118,12 @@ def decode(data: Buffer, value_type: type[T]) -> T:
     """
     value: T = decode_typed(data, value_type)
     return value
+
+
+def shorten_text(text: str, max_bytes: int) -> str:
+    """Return `text`, or its beginning and "...", in at most `max_bytes` of UTF-8."""
+    data = text.encode(errors="replace")
+    return (data if len(data) <= max_bytes else data[: max_bytes - 3] + b"...").decode(errors="ignore")
 
 
 def compute_digest(tag: Tag, value: object) -> bytes:

@@ -19,6 +19,7 @@ class Genesis(Document, Definition, frozen=True, dict=True):
     spec: AdapterSpec
     update_length: Positive
     model_fingerprint: Digest
+    allows_erasure: bool = False
 
     @cached_property
     def consortium_id(self) -> bytes:

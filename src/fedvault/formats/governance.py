@@ -4,7 +4,8 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
-from fedvault.formats.blobs import Code
+from fedvault.formats.audits import Dispute
+from fedvault.formats.blobs import Blob, Code
 from fedvault.formats.config import (
     MAX_AGGREGATOR_MACHINES,
     Aggregator,
@@ -220,6 +221,26 @@ class RevokeUpdate(Document, frozen=True, tag="revoke_update"):
     task: TaskName = DEFAULT_TASK
 
 
+class AnnulRevocation(Document, frozen=True, tag="annul_revocation"):
+    """Undoes a revocation that followed its round's close, such as one made with a stolen submit key."""
+
+    round_number: Unsigned
+    member: Name
+    fingerprint: Digest
+    task: TaskName = DEFAULT_TASK
+
+
+class EraseUpdate(Document, frozen=True, tag="erase_update"):
+    """Revokes an update, and makes every node delete its shards. `blob` names the files without history."""
+
+    blob: Blob
+    fingerprint: Digest
+
+
+class DismissDispute(Document, frozen=True, tag="dismiss_dispute"):
+    dispute: Dispute
+
+
 class RollBack(Document, frozen=True, tag="roll_back"):
     """Ends the current round without a model, and opens the next on the model of `round_number`."""
 
@@ -229,12 +250,16 @@ class RollBack(Document, frozen=True, tag="roll_back"):
 
 
 class TagModel(Document, frozen=True, tag="tag_model"):
-    """Gives the model of `round_number` a permanent `name`, which has the syntax of a task's."""
+    """Gives the model of `round_number` a permanent `name`, which has the syntax of a task's.
+
+    With `requires_audit`, an auditor must have confirmed the round, and no open dispute may affect it.
+    """
 
     task: TaskName
     name: TaskName
     round_number: Unsigned
     fingerprint: Digest
+    requires_audit: bool = False
 
 
 class Redundancy(Document, frozen=True, tag="accept_redundancy"):
@@ -276,7 +301,9 @@ ConfigChange: TypeAlias = (
     | EditOrganization
     | RotateGroupKey
 )
-Change: TypeAlias = ConfigChange | RevokeUpdate | RollBack | TagModel | Risk
+Change: TypeAlias = (
+    ConfigChange | RevokeUpdate | AnnulRevocation | EraseUpdate | DismissDispute | RollBack | TagModel | Risk
+)
 
 
 class Proposal(Struct, frozen=True):

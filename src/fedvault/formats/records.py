@@ -2,6 +2,7 @@
 
 from typing import TypeAlias
 
+from fedvault.formats.audits import AuditRecord
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.evaluations import EvaluationRecord
 from fedvault.formats.governance import GovernanceRecord
@@ -39,6 +40,7 @@ Record: TypeAlias = (
     | PartitionEvidenceRecord
     | TickRecord
     | EvaluationRecord
+    | AuditRecord
     | RestartRecord
     | NodeStateRecord
     | NodeLossRecord

@@ -8,6 +8,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
+from fedvault.formats.audits import AuditsQuery
 from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId, Seconds
@@ -256,6 +257,7 @@ Query: TypeAlias = (
     | RoundQuery
     | BlobQuery
     | EvidenceQuery
+    | AuditsQuery
     | FingerprintQuery
     | ProposalQuery
     | ModelsQuery

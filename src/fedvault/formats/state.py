@@ -1,16 +1,19 @@
 """The ledger's state. Every header commits to `State`; the entry types are rows of its history tables."""
 
-from typing import Literal
+from typing import Literal, TypeAlias
 
 from msgspec.structs import asdict, astuple, replace
 
 from fedvault.errors import RefusedError
+from fedvault.formats.audits import Dispute
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Group, TaskConfig
-from fedvault.formats.encoding import Digest, Name, Struct, Tag, Unsigned, compute_digest
-from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, RoundScoped, TaskName
+from fedvault.formats.encoding import Digest, Name, Struct, Tag, Text, Unsigned, compute_digest
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, RoundScoped, TaskName, split_round_id
 
 VERSION_1_FIELD_COUNT = 6
+
+RetractionKind: TypeAlias = Literal["revocation", "erasure", "annulment"]
 
 
 class ModelReference(Struct, frozen=True):
@@ -97,12 +100,15 @@ class RevocationLink(Struct, frozen=True):
 
 
 class RevocationEntry(Struct, frozen=True):
-    """An element of the hash chain of all revocations, by senders and by governance."""
+    """An element of the hash chain of all revocations, erasures and annulments. An erasure also revokes."""
 
     ledger_index: Unsigned
     member: Name
     fingerprint: Digest
     previous: RevocationLink | None
+    round_id: RoundId
+    kind: RetractionKind
+    reason: Text
 
 
 class DecisionLink(Struct, frozen=True):
@@ -150,6 +156,8 @@ class State(Struct, frozen=True):
     absent_aggregators: tuple[Name, ...] = ()
     other_tasks: tuple[TaskState, ...] = ()
     tick_count: Unsigned = 0
+    disputes: tuple[Dispute, ...] = ()
+    audited_rounds: tuple[RoundId, ...] = ()
     last_close_ms: Unsigned | None = None
 
     @property
@@ -178,6 +186,11 @@ class State(Struct, frozen=True):
     def period(self) -> int:
         """The clock of budgets and proposals. Each round of `default`, and each tick, ends a period."""
         return self.current_rounds[DEFAULT_TASK].number + self.tick_count
+
+    @property
+    def audited_round(self) -> int | None:
+        """The task's highest round that an auditor has confirmed or disputed, until the task finishes."""
+        return dict(map(split_round_id, self.audited_rounds)).get(self.task)
 
     @property
     def rollbacks(self) -> tuple[RollbackEntry, ...]:
@@ -233,6 +246,10 @@ class BlobEntry(Struct, frozen=True):
     holders: tuple[Unsigned, ...]
     generations: tuple[Unsigned, ...]
     former_holders: tuple[Unsigned, ...] = ()
+
+    @property
+    def is_erased(self) -> bool:
+        return not self.holders
 
 
 class FingerprintEntry(RoundScoped, frozen=True):

@@ -11,6 +11,7 @@ from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.signatures import SigningKey
 
 MAX_MEMBER_COUNT = 1000
+MAX_REFERENCE_BYTES = 256
 
 ExclusionReason: TypeAlias = Literal[
     "unreadable", "spec_mismatch", "corrupt_payload", "non_finite", "out_of_range"
@@ -55,22 +56,30 @@ class SignedStatement(Struct, frozen=True, tag="statement"):
 
 
 class CertificationRequest(SignedStatement, frozen=True, tag="certification_request"):
-    """A submit key's signature that lets the ledger certify the update on `holders`, in shard order."""
+    """A submit key's signature that lets the ledger certify the update on `holders`, in shard order.
+
+    `reference` is the sender's claim about the update's origin, such as the id of a data set or a consent.
+    """
 
     holders: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
+    reference: Annotated[str, Meta(max_length=MAX_REFERENCE_BYTES)] = ""
 
     def get_signed_value(self) -> tuple[Tag, object]:
-        return Tag.CERTIFICATION, (self.statement, self.holders)
+        return Tag.CERTIFICATION, (self.statement, self.holders, self.reference)
 
 
 def sign_statement(
-    key: SigningKey, consortium_id: bytes, statement: Statement, holders: tuple[int, ...] | None = None
+    key: SigningKey,
+    consortium_id: bytes,
+    statement: Statement,
+    holders: tuple[int, ...] | None = None,
+    reference: str = "",
 ) -> SignedStatement:
     """Return an upload authorization or, with `holders`, a certification request."""
     if holders is None:
         return SignedStatement(statement, key.sign(Tag.STATEMENT, consortium_id, statement))
-    signature = key.sign(Tag.CERTIFICATION, consortium_id, (statement, holders))
-    return CertificationRequest(statement, signature, holders)
+    signature = key.sign(Tag.CERTIFICATION, consortium_id, (statement, holders, reference))
+    return CertificationRequest(statement, signature, holders, reference)
 
 
 class ManifestInput(Struct, frozen=True):

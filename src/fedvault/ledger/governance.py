@@ -11,8 +11,9 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_ids import build_round_id
+from fedvault.formats.round_records import Revocation
 from fedvault.formats.state import ModelReference, OpenProposal, RollbackEntry, State
-from fedvault.ledger import budgets, governance_checks
+from fedvault.ledger import audits, budgets, governance_checks, revocations
 from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.config_rules import check_config, count_missing_slots
@@ -29,7 +30,7 @@ from fedvault.ledger.governance_changes import (
 )
 from fedvault.ledger.readers import request_due_rotations
 from fedvault.ledger.risks import check_risks_accepted, list_added_risks
-from fedvault.ledger.rounds import find_missing_members, revoke_update
+from fedvault.ledger.rounds import find_missing_members
 from fedvault.ledger.tags import tag_model
 from fedvault.ledger.tasks import start_task
 from fedvault.ledger.transition import DuplicateRecordError, Rule, Transition
@@ -93,6 +94,7 @@ def _roll_back(transition: Transition, change: formats.RollBack) -> None:
             transition.ledger_index, state.round.number, change.round_number, change.task
         )
         transition.state = replace(state, all_rollbacks=(*state.all_rollbacks, rollback))
+    audits.close_abandoned_disputes(transition, change.task, change.round_number)
     transition.end_round(ModelReference(change.round_number, change.fingerprint))
 
 
@@ -133,7 +135,10 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
             # The sender may have revoked the update since the proposal was made.
             with suppress(DuplicateRecordError):
                 round_id = build_round_id(change.task, change.round_number)
-                revoke_update(transition, round_id, change.member, change.fingerprint)
+                revocation = Revocation(round_id, change.member, change.fingerprint, proposal.reason)
+                revocations.revoke_update(transition, revocation)
+        elif isinstance(change, formats.AnnulRevocation):
+            revocations.annul_revocation(transition, change, proposal.reason)
     config = apply_changes(previous, transition.round_config, proposal.changes)
     if config is not previous:
         _put_config(transition, config)
@@ -147,6 +152,12 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
             _roll_back(transition, rollbacks[name])
         elif config.version > 1 and not transition.state.is_finished:
             _end_unfinishable_round(transition, previous)
+    # These depend on the rounds that the proposal has ended, and on the auditors that it has suspended.
+    for change in proposal.changes:
+        if isinstance(change, formats.EraseUpdate):
+            revocations.erase_update(transition, change, proposal.reason)
+        elif isinstance(change, formats.DismissDispute):
+            audits.dismiss_dispute(transition, change.dispute)
     for change in proposal.changes:
         if isinstance(change, formats.TagModel):
             tag_model(transition, change)

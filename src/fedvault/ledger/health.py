@@ -36,7 +36,8 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
     entries = [decode(value, BlobEntry) for _, value in rows]
     degraded_count = unreadable_count = missing_shard_count = pending_shard_count = pending_bytes = 0
     blocked_shard_count = 0
-    for entry in entries[:PAGE_SIZE]:
+    stored = [entry for entry in entries[:PAGE_SIZE] if not entry.is_erased]
+    for entry in stored:
         header = entry.blob.header
         missing, pending = unavailable.intersection(entry.holders), inactive.intersection(entry.holders)
         if damaged_nodes := damaged.get((header.round_id, header.member)):
@@ -55,7 +56,7 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
     if len(entries) > PAGE_SIZE:
         next_name = BlobName(entries[-1].blob.header.round_id, entries[-1].blob.header.member)
     return HealthPage(
-        min(len(entries), PAGE_SIZE),
+        len(stored),
         degraded_count,
         unreadable_count,
         missing_shard_count,

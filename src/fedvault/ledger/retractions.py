@@ -2,10 +2,17 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 
+from msgspec.structs import astuple
+
 from fedvault.errors import IntegrityError
-from fedvault.formats.encoding import Tag, compute_digest
-from fedvault.formats.state import RevocationEntry, RevocationLink, RollbackEntry
+from fedvault.formats.encoding import Tag, compute_digest, shorten_text
+from fedvault.formats.round_ids import RoundId
+from fedvault.formats.round_records import Revocation
+from fedvault.formats.state import RetractionKind, RevocationEntry, RevocationLink, RollbackEntry
 from fedvault.ledger.tables import Table, Tables, build_key
+
+# An export has every later entry, and one member can revoke all its updates.
+MAX_CHAINED_REASON_BYTES = 200
 
 
 def _create_link(entry: RevocationEntry) -> RevocationLink:
@@ -13,9 +20,15 @@ def _create_link(entry: RevocationEntry) -> RevocationLink:
 
 
 def append_revocation(
-    tables: Tables, previous: RevocationLink | None, ledger_index: int, member: str, fingerprint: bytes
+    tables: Tables,
+    previous: RevocationLink | None,
+    ledger_index: int,
+    revocation: Revocation,
+    kind: RetractionKind = "revocation",
 ) -> RevocationLink:
-    entry = RevocationEntry(ledger_index, member, fingerprint, previous)
+    round_id, member, fingerprint, reason = astuple(revocation)
+    reason = shorten_text(reason, MAX_CHAINED_REASON_BYTES)
+    entry = RevocationEntry(ledger_index, member, fingerprint, previous, round_id, kind, reason)
     link = _create_link(entry)
     tables.put(build_key(Table.REVOCATION, link.digest), entry)
     return link
@@ -45,12 +58,27 @@ def verify_revocations(
     return link is None or link.ledger_index < first_index
 
 
+def find_revocation(
+    entries: Iterable[RevocationEntry], member: str, fingerprint: bytes
+) -> RevocationEntry | None:
+    """Return the update's first revocation or erasure after its last annulment. `entries` is newest first."""
+    found = None
+    for entry in entries:
+        if (entry.member, entry.fingerprint) == (member, fingerprint):
+            if entry.kind == "annulment":
+                break
+            found = entry
+    return found
+
+
 def find_revocation_index(entries: Iterable[RevocationEntry], member: str, fingerprint: bytes) -> int | None:
-    """Return the ledger index of the update's first revocation in `entries`."""
-    indexes = (
-        item.ledger_index for item in entries if item.fingerprint == fingerprint and item.member == member
-    )
-    return min(indexes, default=None)
+    entry = find_revocation(entries, member, fingerprint)
+    return entry.ledger_index if entry else None
+
+
+def find_erasures(entries: Iterable[RevocationEntry], round_id: RoundId) -> dict[str, RevocationEntry]:
+    """Return the first erasure of each of the round's updates, by member. `entries` is newest first."""
+    return {item.member: item for item in entries if (item.kind, item.round_id) == ("erasure", round_id)}
 
 
 def _is_abandoned(rollbacks: Sequence[RollbackEntry], round_number: int) -> bool:

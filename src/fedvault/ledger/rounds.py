@@ -13,7 +13,6 @@ from fedvault.formats.round_records import (
     CloseRecord,
     ExclusionRecord,
     ModelRecord,
-    RevocationRecord,
     TimedCloseRecord,
     UpdateRecord,
 )
@@ -21,7 +20,6 @@ from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, 
 from fedvault.formats.statements import CertificationRequest, PublishedManifest
 from fedvault.ledger import authorization
 from fedvault.ledger.proofs import verify_votes
-from fedvault.ledger.retractions import append_revocation
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 
@@ -74,50 +72,6 @@ def apply_update(transition: Transition, record: UpdateRecord) -> None:
         record.receipts
     ):
         raise RefusedError(f"{record.signed.statement.member!r} has not signed the holders of the receipts")
-
-
-def _mark_revoked(transition: Transition, round_state: RoundState, member: str, fingerprint: bytes) -> None:
-    updates = tuple(
-        replace(entry, revoked_index=transition.ledger_index)
-        if (entry.member, entry.fingerprint, entry.revoked_index) == (member, fingerprint, None)
-        else entry
-        for entry in round_state.updates
-    )
-    transition.put_round(replace(round_state, updates=updates))
-
-
-def revoke_update(transition: Transition, round_id: RoundId, member: str, fingerprint: bytes) -> None:
-    """Mark a certified update as revoked. The caller has checked the authority."""
-    if transition.config.version > 1:
-        # Also for a proposal that repeats a revocation: without history, a replay could not tell.
-        link = append_revocation(
-            transition.tables, transition.state.last_revocation, transition.ledger_index, member, fingerprint
-        )
-        transition.state = replace(transition.state, last_revocation=link)
-    round_state = transition.find_round(round_id)
-    # The same update may have been certified again: after a round without a model, or in another task.
-    for current in transition.state.current_rounds.values():
-        _mark_revoked(transition, current, member, fingerprint)
-    if round_state is None and not transition.has_history:
-        return
-    entry = round_state and round_state.find_update(member)
-    if not round_state or not entry or entry.fingerprint != fingerprint:
-        raise RefusedError(f"{member!r} has no such certified update in round {round_id}", "not_found")
-    if entry.revoked_index is not None:
-        raise DuplicateRecordError(entry.revoked_index)
-    _mark_revoked(transition, round_state, member, fingerprint)
-    key = build_key(Table.FINGERPRINT, fingerprint, member)
-    if usage := transition.tables.get(key, FingerprintEntry):
-        transition.tables.put(key, replace(usage, is_revoked=True))
-
-
-def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
-    revocation = record.revocation
-    member = transition.config.get_active_member(revocation.member)
-    transition.check_signature(
-        [member.submit_key, member.admin_key], Tag.REVOCATION, revocation, record.signature
-    )
-    revoke_update(transition, revocation.round_id, revocation.member, revocation.fingerprint)
 
 
 def find_missing_members(round_state: RoundState, round_config: Config, config: Config) -> set[str]:

@@ -6,12 +6,14 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import round_records
+from fedvault.formats.audits import AuditRecord
 from fedvault.formats.evaluations import EvaluationRecord
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind, get_record_round
 from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger import (
+    audits,
     decisions,
     evaluations,
     evidence,
@@ -19,6 +21,7 @@ from fedvault.ledger import (
     group_keys,
     repair,
     restarts,
+    revocations,
     rounds,
     tasks,
 )
@@ -29,7 +32,7 @@ from fedvault.ledger.v1.rules import VERSION_1_RULES
 # The kinds of record that every version has, with their rules in version 2.
 _COMMON_RULES: dict[type, Rule] = {
     round_records.UpdateRecord: rounds.apply_update,
-    round_records.RevocationRecord: rounds.apply_revocation,
+    round_records.RevocationRecord: revocations.apply_revocation,
     round_records.ExclusionRecord: decisions.apply_exclusion,
     round_records.ModelRecord: decisions.apply_model,
     round_records.EvidenceRecord: evidence.apply_evidence,
@@ -49,6 +52,7 @@ RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
         round_records.PartitionEvidenceRecord: evidence.apply_partition_evidence,
         round_records.TickRecord: tasks.apply_tick,
         EvaluationRecord: evaluations.apply_evaluation,
+        AuditRecord: audits.apply_audit,
         RelocationRecord: repair.apply_relocation,
         KeyGenerationRecord: group_keys.apply_key_generation,
         SecretSharesRecord: group_keys.apply_secret_shares,

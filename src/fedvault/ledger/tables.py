@@ -16,6 +16,8 @@ class Table(Enum):
     TAG = b"A"  # ledger index, task and name in lower case: TagEntry
     CLOSE_TIME = b"C"  # round: Unix time in ms
     EVALUATION = b"E"  # round, member: EvaluationEntry
+    AUDIT = b"A"  # round, ledger index: AuditEntry
+    ERASURE = b"E"  # shard root: Blob
     BLOB = b"b"  # round, member: BlobEntry
     CONFIG = b"c"  # digest: Config
     EVIDENCE = b"e"  # ledger index: EvidenceEntry

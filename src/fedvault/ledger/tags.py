@@ -4,6 +4,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.governance import TagModel
 from fedvault.formats.round_ids import build_round_id, describe_task
 from fedvault.formats.state import TagEntry
+from fedvault.ledger.audits import check_confirmed
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
@@ -16,6 +17,8 @@ def tag_model(transition: Transition, change: TagModel) -> None:
     transition.check_model(round_id, change.fingerprint)
     if find_rollback_index(transition.state.list_rollbacks(change.task), change.round_number) is not None:
         raise RefusedError(f"a rollback has abandoned model {round_id}", "not_found")
+    if change.requires_audit:
+        check_confirmed(transition, round_id)
     subject = f"tag/{change.task}/{change.name.lower()}"
     try:
         transition.claim_unique(0, subject)

@@ -10,9 +10,9 @@ from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import Task, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
-from fedvault.governance.descriptions import describe_change
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
+from fedvault.ledger.descriptions import describe_change
 from fedvault.ledger.governance_changes import apply_changes
 from tests.support.consortium import create_genesis, create_member
 from tests.support.governance import create_auditor

@@ -54,7 +54,7 @@ def test_statement_must_match_the_round(consortium, ledger, statement_changes, h
 def test_statement_needs_the_senders_submit_key_and_this_consortium(consortium, ledger):
     update = consortium.create_update(ledger.head, MEMBER)
     statement, foreign_id = update.signed.statement, Consortium(name="other").consortium_id
-    value = (statement, update.signed.holders)
+    _, value = update.signed.get_signed_value()
     signatures = [
         get_key(MEMBERS[1], "submit").sign(Tag.CERTIFICATION, consortium.consortium_id, value),
         get_key(MEMBER, "client").sign(Tag.CERTIFICATION, consortium.consortium_id, value),

@@ -54,7 +54,7 @@ def run_operation(
 
 def _format_status(status: "ProposalStatus") -> Iterator[str]:
     from fedvault.formats.round_ids import describe_task
-    from fedvault.governance.descriptions import describe_change
+    from fedvault.ledger.descriptions import describe_change
 
     proposal = status.proposal
     yield f"Proposal {status.number} by {proposal.proposer}: {proposal.reason}"

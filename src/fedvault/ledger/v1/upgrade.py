@@ -6,7 +6,7 @@ from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import GROUPS, Config
 from fedvault.formats.records import Record
-from fedvault.formats.round_records import RestartRecord
+from fedvault.formats.round_records import RestartRecord, Revocation
 from fedvault.formats.state import RollbackEntry, RoundState
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.former_readers import list_reading_members, record_former_readers
@@ -37,13 +37,13 @@ def _find_key_holders(config: Config) -> set[str]:
 def derive_upgrade_record(tables: Tables, current: RoundState) -> UpgradeRecord:
     """Return the only valid upgrade record in the round `current`, and put its revocations into `tables`."""
     rollbacks: list[RollbackEntry] = []
-    revocations: set[tuple[int, str, bytes]] = set()
+    revocations: set[tuple[int, str, bytes, int]] = set()
     round_state: RoundState | None = current
     config_digests = []
     while round_state:
         config_digests.append(round_state.config_digest)
         revocations.update(
-            (entry.revoked_index, entry.member, entry.fingerprint)
+            (entry.revoked_index, entry.member, entry.fingerprint, round_state.number)
             for entry in round_state.updates
             if entry.revoked_index is not None
         )
@@ -54,8 +54,8 @@ def derive_upgrade_record(tables: Tables, current: RoundState) -> UpgradeRecord:
         if round_state and not tables.read_value(build_key(Table.MANIFEST, number)):
             rollbacks.insert(0, RollbackEntry(round_state.end_index or 0, number, parent.round_number))
     link = None
-    for revocation in sorted(revocations):
-        link = append_revocation(tables, link, *revocation)
+    for ledger_index, member, fingerprint, number in sorted(revocations):
+        link = append_revocation(tables, link, ledger_index, Revocation(number, member, fingerprint, ""))
     codes: dict[Code, None] = {}
     past_readers: set[str] = set()
     for digest in dict.fromkeys(config_digests):

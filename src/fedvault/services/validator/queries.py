@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import UnavailableError
 from fedvault.formats import requests
+from fedvault.formats.audits import AuditsQuery
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
 from fedvault.formats.state import (
@@ -20,6 +21,7 @@ from fedvault.formats.state import (
     TagEntry,
 )
 from fedvault.ledger import prover
+from fedvault.ledger.audits import read_audits
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.retractions import iterate_revocations
@@ -158,6 +160,8 @@ class LedgerQueries:
                 start, end = build_key(Table.TAG, first_index), build_key(Table.TAG, record_count)
                 rows = self.ledger.store.scan_values(start, end, requests.TAG_PAGE_SIZE)
                 return [decode(value, TagEntry) for _, value in rows]
+            case AuditsQuery():
+                return read_audits(self.ledger.store, query, record_count)
             case requests.GroupKeyQuery():
                 return self._read_group_keys(query)
             case requests.EvidenceQuery(first_index):

@@ -1,0 +1,136 @@
+"""Rules for auditors' results, and for the disputes that they open."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.audits import (
+    AUDIT_RESULTS,
+    MAX_DETAIL_BYTES,
+    Audit,
+    AuditEntry,
+    AuditRecord,
+    AuditResult,
+    AuditsQuery,
+    Dispute,
+)
+from fedvault.formats.config import Config
+from fedvault.formats.encoding import Tag, decode
+from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
+from fedvault.formats.state import State
+from fedvault.ledger.retractions import find_rollback_index
+from fedvault.ledger.store import LedgerStore
+from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import Transition
+
+# Above the rows that any query can cover, so that no answer is truncated.
+_MAX_ROW_COUNT = 2**30
+
+
+def get_auditor_keys(config: Config) -> dict[str, bytes]:
+    """Return the client key of each active auditor. A member could confirm its own aggregator's lie."""
+    return {item.name: item.client_key for item in config.auditors if item.state == "active"}
+
+
+def _get_subject(auditor: str, result: AuditResult) -> str:
+    return f"audit/{result}/{auditor}"
+
+
+def _put_disputes(transition: Transition, disputes: Iterable[Dispute]) -> None:
+    transition.state = replace(transition.state, disputes=tuple(disputes))
+
+
+def _open_dispute(transition: Transition, audit: Audit) -> None:
+    """An auditor has one range in each task, so a lying one cannot enlarge the state."""
+    disputes = {(item.task, item.auditor): item for item in transition.state.disputes}
+    key, numbers = (audit.task, audit.member), [audit.round_number]
+    if earlier := disputes.get(key):
+        numbers += earlier.first_round, earlier.last_round
+    disputes[key] = Dispute(*key, min(numbers), max(numbers))
+    _put_disputes(transition, disputes.values())
+
+
+def _advance_audited_round(transition: Transition, audit: Audit) -> None:
+    state = transition.state
+    numbers = dict(map(split_round_id, state.audited_rounds))
+    numbers[audit.task] = max(audit.round_number, numbers.get(audit.task, 0))
+    round_ids = (build_round_id(task, numbers[task]) for task in state.task_names if task in numbers)
+    transition.state = replace(state, audited_rounds=tuple(round_ids))
+
+
+def apply_audit(transition: Transition, record: AuditRecord) -> None:
+    audit = record.audit
+    if (key := get_auditor_keys(transition.config).get(audit.member)) is None:
+        raise RefusedError(f"{audit.member!r} is not an active auditor")
+    transition.check_signature([key], Tag.AUDIT, audit, record.signature)
+    if (byte_count := len(audit.detail.encode())) > MAX_DETAIL_BYTES:
+        raise InvalidInputError(f"the detail has {byte_count} bytes, expected at most {MAX_DETAIL_BYTES}")
+    ended = transition.find_round(audit.round_id)
+    if transition.has_history and (ended is None or ended.end_index is None):
+        raise RefusedError(f"round {audit.round_id} has not ended", "not_found")
+    for result in reversed(AUDIT_RESULTS[AUDIT_RESULTS.index(audit.result) :]):
+        transition.check_unique(audit.round_id, _get_subject(audit.member, result))
+    transition.put_unique(audit.round_id, _get_subject(audit.member, audit.result))
+    entry = AuditEntry(audit, transition.ledger_index)
+    transition.tables.put(build_key(Table.AUDIT, audit.round_id, entry.ledger_index), entry)
+    if audit.result != "incomplete":
+        _advance_audited_round(transition, audit)
+    rollback_index = find_rollback_index(transition.state.list_rollbacks(audit.task), audit.round_number)
+    if audit.result == "disputed" and rollback_index is None:
+        _open_dispute(transition, audit)
+
+
+def close_abandoned_disputes(transition: Transition, task: str, restored_round: int) -> None:
+    """Remove the rounds that a rollback to `restored_round` abandons from the task's disputes."""
+    disputes = (
+        replace(item, last_round=min(item.last_round, restored_round)) if item.task == task else item
+        for item in transition.state.disputes
+    )
+    _put_disputes(transition, (item for item in disputes if item.first_round <= item.last_round))
+
+
+def dismiss_dispute(transition: Transition, dismissed: Dispute) -> None:
+    """A dispute stays if an active auditor has extended it beyond what the approvers saw."""
+    is_active = dismissed.auditor in get_auditor_keys(transition.config)
+
+    def is_dismissed(item: Dispute) -> bool:
+        is_extended = item.first_round < dismissed.first_round or item.last_round > dismissed.last_round
+        is_named = (item.task, item.auditor) == (dismissed.task, dismissed.auditor)
+        return is_named and not (is_active and is_extended)
+
+    _put_disputes(transition, (item for item in transition.state.disputes if not is_dismissed(item)))
+
+
+def list_model_disputes(state: State, round_id: RoundId) -> list[Dispute]:
+    """Return the open disputes about the round, or about an earlier one of its task."""
+    task, number = split_round_id(round_id)
+    return [item for item in state.disputes if item.task == task and item.first_round <= number]
+
+
+def check_confirmed(transition: Transition, round_id: RoundId) -> None:
+    """Raise RefusedError unless an active auditor confirms the round, and no open dispute affects it.
+
+    `transition` must have history.
+    """
+
+    def has_result(auditor: str, result: AuditResult) -> bool:
+        key = build_key(Table.UNIQUE, round_id, _get_subject(auditor, result))
+        return transition.tables.read_value(key) is not None
+
+    if disputes := list_model_disputes(transition.state, round_id):
+        raise RefusedError(f"model {round_id} is not confirmed: {disputes[0].describe()}", "conflict")
+    if not any(
+        has_result(name, "confirmed") and not has_result(name, "disputed")
+        for name in get_auditor_keys(transition.config)
+    ):
+        raise RefusedError(
+            f"no active auditor has confirmed round {round_id} with `fedvault audit watch`", "not_found"
+        )
+
+
+def read_audits(store: LedgerStore, query: AuditsQuery, record_count: int) -> list[AuditEntry]:
+    end_id = build_round_id(query.task, query.round_number + query.round_count)
+    start, end = build_key(Table.AUDIT, query.round_id), build_key(Table.AUDIT, end_id)
+    entries = (decode(value, AuditEntry) for _, value in store.scan_values(start, end, _MAX_ROW_COUNT))
+    return [entry for entry in entries if entry.ledger_index < record_count]

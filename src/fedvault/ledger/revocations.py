@@ -1,0 +1,124 @@
+"""Rules for revoking an update, for annulling a revocation, and for erasing an update's bytes."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedvault.errors import RefusedError
+from fedvault.formats.encoding import Tag
+from fedvault.formats.governance import AnnulRevocation, EraseUpdate
+from fedvault.formats.round_ids import RoundId, build_round_id
+from fedvault.formats.round_records import Revocation, RevocationRecord
+from fedvault.formats.state import BlobEntry, FingerprintEntry, RetractionKind, RoundState, UpdateEntry
+from fedvault.ledger.retractions import append_revocation
+from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import DuplicateRecordError, Transition
+
+
+def _extend_chain(transition: Transition, revocation: Revocation, kind: RetractionKind) -> None:
+    state = transition.state
+    link = append_revocation(transition.tables, state.last_revocation, state.record_count, revocation, kind)
+    transition.state = replace(state, last_revocation=link)
+
+
+def _get_update(round_state: RoundState | None, revocation: Revocation) -> UpdateEntry:
+    entry = round_state.find_update(revocation.member) if round_state else None
+    if entry is None or entry.fingerprint != revocation.fingerprint:
+        raise RefusedError(
+            f"{revocation.member!r} has no such certified update in round {revocation.round_id}", "not_found"
+        )
+    return entry
+
+
+def _put_revoked_index(
+    transition: Transition, round_state: RoundState, entry: UpdateEntry, ledger_index: int | None
+) -> None:
+    changed = replace(entry, revoked_index=ledger_index)
+    updates = tuple(changed if item == entry else item for item in round_state.updates)
+    transition.put_round(replace(round_state, updates=updates))
+
+
+def _mark_fingerprint(transition: Transition, revocation: Revocation, *, is_revoked: bool) -> None:
+    key = build_key(Table.FINGERPRINT, revocation.fingerprint, revocation.member)
+    if usage := transition.tables.get(key, FingerprintEntry):
+        transition.tables.put(key, replace(usage, is_revoked=is_revoked))
+
+
+def revoke_update(
+    transition: Transition, revocation: Revocation, kind: RetractionKind = "revocation"
+) -> None:
+    """Mark a certified update as revoked. The caller has checked the authority."""
+    if transition.config.version > 1:
+        # Also for a proposal that repeats a revocation: without history, a replay could not tell.
+        _extend_chain(transition, revocation, kind)
+    round_state = transition.find_round(revocation.round_id)
+    # The same update may have been certified again: after a round without a model, or in another task.
+    for current in transition.state.current_rounds.values():
+        entry = current.find_update(revocation.member)
+        if entry and (entry.fingerprint, entry.revoked_index) == (revocation.fingerprint, None):
+            _put_revoked_index(transition, current, entry, transition.ledger_index)
+    if round_state is None and not transition.has_history:
+        return
+    entry = _get_update(round_state, revocation)
+    if entry.revoked_index is not None:
+        raise DuplicateRecordError(entry.revoked_index)
+    assert round_state
+    _put_revoked_index(transition, round_state, entry, transition.ledger_index)
+    _mark_fingerprint(transition, revocation, is_revoked=True)
+
+
+def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
+    revocation = record.revocation
+    member = transition.config.get_active_member(revocation.member)
+    transition.check_signature(
+        [member.submit_key, member.admin_key], Tag.REVOCATION, revocation, record.signature
+    )
+    revoke_update(transition, revocation)
+
+
+def _find_blob(transition: Transition, round_id: RoundId, member: str) -> BlobEntry | None:
+    return transition.tables.get(build_key(Table.BLOB, round_id, member), BlobEntry)
+
+
+def annul_revocation(transition: Transition, change: AnnulRevocation, reason: str) -> None:
+    """A revocation before the close stays, because the round's input set follows from it."""
+    round_id = build_round_id(change.task, change.round_number)
+    revocation = Revocation(round_id, change.member, change.fingerprint, reason)
+    _extend_chain(transition, revocation, "annulment")
+    if (round_state := transition.find_round(round_id)) is None and not transition.has_history:
+        return
+    entry, subject = _get_update(round_state, revocation), f"the update of {change.member!r}"
+    if entry.revoked_index is None:
+        raise RefusedError(f"{subject} in round {round_id} is not revoked", "not_found")
+    assert round_state
+    if entry not in round_state.get_input_set():
+        raise RefusedError(f"{subject} was revoked before round {round_id} closed, which is final")
+    if (blob := _find_blob(transition, round_id, change.member)) and blob.is_erased:
+        raise RefusedError(f"{subject} in round {round_id} is erased, which is final", "erased")
+    _put_revoked_index(transition, round_state, entry, None)
+    _mark_fingerprint(transition, revocation, is_revoked=False)
+
+
+def erase_update(transition: Transition, change: EraseUpdate, reason: str) -> None:
+    """Revoke the update, and take its holders off the ledger. Its certificate stays."""
+    header = change.blob.header
+    if not transition.genesis.allows_erasure:
+        raise RefusedError("the genesis does not allow erasure, and no proposal can change that")
+    if header.is_model:
+        raise RefusedError("only an update can be erased, not a model")
+    # A decided round would wait for the input forever, and aggregators keep their slices until the end.
+    if any(item.round_id == header.round_id for item in transition.state.current_rounds.values()):
+        raise RefusedError(
+            f"round {header.round_id} has not ended; revoke the update now and erase it afterwards, or "
+            "add a rollback, which ends the round"
+        )
+    with suppress(DuplicateRecordError):
+        revocation = Revocation(header.round_id, header.member, change.fingerprint, reason)
+        revoke_update(transition, revocation, "erasure")
+    if transition.has_history:
+        entry = _find_blob(transition, header.round_id, header.member)
+        if entry is None or entry.blob != change.blob:
+            raise RefusedError(f"the blob is not that of the update of {header.member!r}", "not_found")
+        erased = replace(entry, holders=(), generations=(), former_holders=())
+        transition.tables.put(build_key(Table.BLOB, header.round_id, header.member), erased)
+    transition.tables.put(build_key(Table.ERASURE, change.blob.shard_root), change.blob)
