@@ -3,15 +3,19 @@
 import re
 import shlex
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise, product
 from types import SimpleNamespace
 
 import pytest
 
 from fedvault.errors import RefusedError
+from fedvault.monitor.conditions import format_duration
+from fedvault.runtime.dates import format_time
 from tests.cluster.governance_support import approve_proposal, execute_proposal
 from tests.cluster.harness import ADAPTERS, TIMEOUT, run_cli, wait_until
-from tests.cluster.monitoring_support import fetch, run_monitor
+from tests.cluster.monitoring_support import fetch, open_monitor_process, run_monitor
 from tests.support.storage import locate_shards, set_node_states
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
@@ -218,3 +222,72 @@ def test_failed_nodes_are_named_with_the_action(cluster, page):
         wait_for_text(page, "#servers", f"{node} is lost")
         assert "erase none" in wait_for_text(page, "#problems.error li", "blobs are unreadable")
         wait_for_text(page, "#storage .alert", "cannot be repaired")
+
+
+@pytest.fixture
+def overdue_cluster(create_cluster):
+    """A round's deadline passes at once, and its grace period does not."""
+    return create_cluster(rounds={"deadline_seconds": 1, "grace_seconds": 3600})
+
+
+def test_page_says_what_a_round_waits_for_and_takes_its_times_from_the_ledger(overdue_cluster, page):
+    cluster = overdue_cluster
+    updates = {member: cluster.create_update(member, 1) for member in cluster.members}
+
+    def submit_update(index):
+        cluster.get_client(cluster.members[index]).submit_update(
+            updates[cluster.members[index]], 1, timeout=TIMEOUT
+        )
+
+    submit_update(0)
+    submit_update(1)
+    cluster.get_client(REVOKER).revoke_update(1, "test")
+    with open_monitor_process(cluster.get_home(SENDER)) as (process, url):
+        page.goto(url)
+        wait_for_text(
+            page,
+            "#current",
+            "1 of 4 saved, 1 revoked; 3 needed. It waits for 1 more update. The deadline passed",
+        )
+        assert "member-02, member-03" in wait_for_text(
+            page, "#problems li", "round 1 of task default is stalled"
+        )
+        submit_update(2)
+        wait_for_text(
+            page,
+            "#current",
+            re.compile("closes in [0-9]+ min.*without 1 more update it ends without a model"),
+        )
+
+        cluster.kill(*cluster.list_names("aggregator"))
+        submit_update(3)
+        assert "start them" in wait_for_text(
+            page, "#problems.error li", re.compile("is stalled.*has no model")
+        )
+
+        process.send_signal(signal.SIGSTOP)
+        start_servers(cluster)
+        cluster.get_client().wait_for_model(1, timeout=TIMEOUT)
+        for _ in range(3):
+            cluster.run_round()
+        process.send_signal(signal.SIGCONT)
+        wait_for_text(page, "#round-4", "UTC")
+        times = [cluster.get_client().get_round(number).closed_at for number in (4, 3, 2, 1)]
+        expected = [[format_time(end), format_duration(end - start)] for end, start in pairwise(times)]
+        assert [row[2:4] for row in read_rows(page, "rounds")[1:4]] == expected
+
+
+def test_tags_and_curves_are_found(history, page):
+    cluster = history.cluster
+    for number, member in product((1, 2, 9), cluster.members[:4]):
+        loss = 1e308 if member == DIVERGED else 3.0 - number / 2
+        cluster.get_client(member).report_metrics(number, {"loss": loss}, 100)
+    approve_proposal(
+        cluster, cluster.run_cli("model", "tag", "v1.0", "--round", 2, "--reason", "test", home=SENDER)
+    )
+    page.goto(history.url)
+    wait_for_text(page, "#curves figcaption", "loss 2 from 4 members")
+    assert page.locator("#curves circle").count() == 2, "model 9 is abandoned"
+    assert "nan" not in page.inner_html("#curves")
+    page.click("#tags span:has-text('v1.0') a")
+    wait_for_text(page, "#model dl", re.compile(f"{history.models[2].fingerprint}v1.0"))

@@ -18,7 +18,7 @@ from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.shards.fingerprints import compute_fingerprint
 
 
-async def _fetch_tags(ledger: LedgerClient, head: Head) -> dict[str, int]:
+async def fetch_tags(ledger: LedgerClient, head: Head) -> dict[str, int]:
     """Return the round of each of the task's tags, oldest first."""
     rounds: dict[str, int] = {}
     first_index = 0
@@ -35,7 +35,7 @@ async def fetch_tagged_model(session: Session, tag: str) -> Model:
     """Raise RefusedError if no model has `tag`, or if a rollback has abandoned it."""
     ledger = session.ledger
     head = await ledger.read_barrier()
-    if (round_number := (await _fetch_tags(ledger, head)).get(tag)) is None:
+    if (round_number := (await fetch_tags(ledger, head)).get(tag)) is None:
         raise RefusedError(
             f"no model{describe_task(ledger.task)} has the tag {tag!r}; see `fedvault model list`",
             "not_found",
@@ -53,7 +53,7 @@ async def list_models(
     ledger: LedgerClient, first_round: int = 0, last_round: int | None = None
 ) -> list[ModelSummary]:
     head, tags = await ledger.read_barrier(), defaultdict(list)
-    for name, number in (await _fetch_tags(ledger, head)).items():
+    for name, number in (await fetch_tags(ledger, head)).items():
         tags[number].append(name)
     end_round = (
         head.state.round.number if last_round is None else min(last_round + 1, head.state.round.number)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fedvault.client.results import Evidence
 from fedvault.formats.config import Config
+from fedvault.formats.round_ids import describe_task
 from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance import get_open_proposals
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
@@ -132,9 +133,7 @@ def detect_new_evidence(observation: Observation) -> Iterator[Finding]:
     first_index = _get_baseline(observation).record_count
     entries = observation.require_value(observation.evidence)
     for name, item in {item.member: item for item in entries if item.ledger_index >= first_index}.items():
-        message = (
-            f"{describe_evidence(item)} in round {item.round_number}, at ledger index {item.ledger_index}"
-        )
+        message = f"{describe_evidence(item)} in round {item.round_number}{describe_task(item.task)}"
         if name == observation.viewer:
             fix = f"The key may be stolen: see Runbooks in docs/governance.md, then run {ACKNOWLEDGE_COMMAND}"
             yield Condition.EVIDENCE_AGAINST_US.create_finding(name, message, fix)

@@ -1,12 +1,16 @@
 """Cached reads of the ledger's past. Callers bound them with `fetch_optional`."""
 
 import asyncio
+import time
 from collections import OrderedDict
 from collections.abc import Awaitable
 from contextlib import suppress
-from typing import TypeVar
+from dataclasses import replace
+from typing import NamedTuple, TypeVar
 
 from fedvault.client import ledger_reads, results
+from fedvault.client.evaluations import list_metrics
+from fedvault.client.releases import fetch_tags
 from fedvault.client.tasks import list_task_heads
 from fedvault.errors import FedvaultError
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
@@ -21,6 +25,15 @@ T = TypeVar("T")
 
 MAX_CACHED_ROUNDS = 256
 MAX_CACHED_REASONS = 4096
+CURVE_ROUND_COUNT = 100
+REPORTS_PER_SECOND = 100
+
+
+class _CachedReports(NamedTuple):
+    key: tuple[str, int]
+    record_count: int
+    time: float
+    reports: list[results.MetricsReport]
 
 
 async def fetch_optional(operation: Awaitable[T], timeout: float) -> T | None:
@@ -40,6 +53,8 @@ class History:
         self._rounds: OrderedDict[RoundId, tuple[object, RoundSummary]] = OrderedDict()
         self._tasks: list[Head] = []
         self._tasks_digest = b""
+        self._tags: dict[str, tuple[int, dict[str, int]]] = {}
+        self._reports: _CachedReports | None = None
         self._reasons: dict[int, str] = {}
         self._evidence: list[results.Evidence] = []
         self._evidence_record_count = 0
@@ -50,7 +65,9 @@ class History:
         ledger, current = self._ledger.for_task(head.state.task), head.state.round
         round_id = ledger.get_round_id(number)
         if number == current.number:
-            return RoundSummary(results.Round.from_state(current, None, None), head.round_config)
+            closed_at = results.convert_time(head.state.last_close_ms) if current.close_index else None
+            value = replace(results.Round.from_state(current, None, None), closed_at=closed_at)
+            return RoundSummary(value, head.round_config)
         revision, summary = self._rounds.get(round_id, (None, None))
         if summary is None or revision != _get_revision(head):
             value = await ledger_reads.get_round(ledger, number, head)
@@ -81,6 +98,29 @@ class History:
             or head.restore_task(FinishedTask(0, item.config.selected_task, item.state.selected_task))
             for item in self._tasks
         ]
+
+    async def get_tags(self, head: Head) -> dict[str, int]:
+        """Return the round of each of the task's tags."""
+        task = head.state.task
+        record_count, tags = self._tags.get(task, (None, {}))
+        if record_count != head.state.record_count:
+            tags = await fetch_tags(self._ledger.for_task(task), head)
+            self._tags[task] = head.state.record_count, tags
+        return tags
+
+    async def list_reports(self, head: Head, last_number: int) -> list[results.MetricsReport]:
+        """Return the evaluations of CURVE_ROUND_COUNT rounds. A long list is refetched less often."""
+        key, cached = (head.state.task, last_number), self._reports
+        is_fresh = cached and (
+            cached.record_count == head.state.record_count
+            or time.monotonic() - cached.time < len(cached.reports) / REPORTS_PER_SECOND
+        )
+        if cached and is_fresh and cached.key == key:
+            return cached.reports
+        first_number = max(last_number - CURVE_ROUND_COUNT + 1, 0)
+        reports = await list_metrics(self._ledger.for_task(key[0]), first_number, last_number, head)
+        self._reports = _CachedReports(key, head.state.record_count, time.monotonic(), reports)
+        return reports
 
     async def get_reason(self, ledger_index: int) -> str:
         """Return the reason that the revocation or the proposal at `ledger_index` gives."""

@@ -50,7 +50,6 @@ class TaskObservation:
     head: Head
     remaining_seconds: float | None = None
     ended_rounds: list[RoundSummary] | None = None
-    closed_at: float | None = None
 
     @property
     def name(self) -> str:

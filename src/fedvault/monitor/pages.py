@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.monitor import round_sections, server_sections
+from fedvault.monitor.curve_section import render_curves
 from fedvault.monitor.elements import Content, create_element, create_note, create_section
 from fedvault.monitor.history import fetch_optional
 from fedvault.monitor.layout import create_round_form, create_round_link, render_page
@@ -79,8 +80,10 @@ class Pages:
         task = next((item for item in tasks if item.name == name), TaskObservation(head) if tasks else None)
         current_number = round_sections.get_last_round(head)
         last_number = current_number if last_number is None else min(last_number, current_number)
-        heads, rounds, reasons = await asyncio.gather(
+        heads, tags, reports, rounds, reasons = await asyncio.gather(
             self._list_tasks(observation),
+            fetch_optional(self._history.get_tags(head), PROBE_TIMEOUT_SECONDS),
+            fetch_optional(self._history.list_reports(head, last_number), PROBE_TIMEOUT_SECONDS),
             fetch_optional(
                 self._history.list_rounds(head, last_number, round_sections.PAGE_ROUND_COUNT + 1),
                 PROBE_TIMEOUT_SECONDS,
@@ -95,7 +98,9 @@ class Pages:
             round_sections.render_current_round(
                 head, await self._history.get_round(head, head.state.round.number), task
             ),
-            round_sections.render_rounds(head, last_number, rounds if is_known else None),
+            round_sections.render_rounds(head, last_number, rounds if is_known else None, tags),
+            render_curves(head, reports if observation.has_quorum else None),
+            round_sections.render_tags(head, tags if observation.has_quorum else None),
             round_sections.render_rollbacks(name, head.state.rollbacks, reasons),
             server_sections.render_servers(observation),
             create_element(
@@ -117,11 +122,16 @@ class Pages:
                 "p", "It has not opened. The latest one is ", create_round_link(name, current_number), "."
             )
             return self._create_absence_page(observation, title, text, create_round_form(name))
-        summary = await fetch_optional(self._history.get_round(head, number), PROBE_TIMEOUT_SECONDS)
+        summary, tags = await asyncio.gather(
+            fetch_optional(self._history.get_round(head, number), PROBE_TIMEOUT_SECONDS),
+            fetch_optional(self._history.get_tags(head), PROBE_TIMEOUT_SECONDS),
+        )
         if summary is None:
             return self._create_unknown_page(observation, title)
         value = summary.round
         reasons = await self._fetch_reasons(
             [value.rolled_back_index, *(entry.revoked_index for entry in value.updates)]
         )
-        return self._create_page(observation, title, round_sections.render_round(head, summary, reasons))
+        return self._create_page(
+            observation, title, round_sections.render_round(head, summary, reasons, tags)
+        )

@@ -1,13 +1,24 @@
 """The conditions of each task's rounds."""
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Sequence
 
+from fedvault.formats.config import Config
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.monitor.conditions import Condition, Finding, format_duration, join_names
 from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import MISSED_ROUND_COUNT
 
 MIN_MODEL_WAIT_SECONDS = 10.0
+
+
+def _describe_shortfall(config: Config, senders: Sequence[str]) -> str | None:
+    """Return what the updates of `senders` lack for a model."""
+    if (missing_count := config.rounds.min_updates - len(senders)) > 0:
+        return f"{missing_count} more update{'s' * (missing_count > 1)}"
+    if (missing_share := config.rounds.min_weight_share - config.compute_weight_share(senders)) > 0:
+        return f"another {missing_share:.1%} of the weight"
+    return None
 
 
 def describe_wait(task: TaskObservation) -> str:
@@ -19,18 +30,19 @@ def describe_wait(task: TaskObservation) -> str:
         return "It waits for the aggregators to confirm new group keys."
     if current.phase != "open":
         return "It waits for the aggregators' model." if current.number else "It waits for the initial model."
-    min_updates = head.round_config.rounds.min_updates
-    if (missing_count := min_updates - len(current.updates)) > 0:
-        text = f"It waits for {missing_count} more update{'s' * (missing_count > 1)}."
-        if remaining is None or remaining == float("inf"):
-            return text
+    remaining = None if remaining == math.inf else remaining
+    if shortfall := _describe_shortfall(head.round_config, current.list_senders()):
+        if remaining is None:
+            return f"It waits for {shortfall}."
         tense = "is in {}" if remaining > 0 else "passed {} ago"
-        return f"{text} The deadline {tense.format(format_duration(abs(remaining)))}."
-    text = "It is about to close."
-    if remaining is not None and 0 < remaining < float("inf"):
-        text = f"It closes in {format_duration(remaining)}."
-    if (missing_count := min_updates - len(current.get_input_set())) > 0:
-        text += f" Revoked updates are not usable, so without {missing_count} more it ends without a model."
+        return f"It waits for {shortfall}. The deadline {tense.format(format_duration(abs(remaining)))}."
+    text = (
+        f"It closes in {format_duration(remaining)}."
+        if remaining and remaining > 0
+        else "It is due to close."
+    )
+    if shortfall := _describe_shortfall(head.round_config, [item.member for item in current.get_input_set()]):
+        text += f" Revoked updates are not usable, so without {shortfall} it ends without a model."
     return text
 
 
@@ -58,9 +70,9 @@ def detect_overdue_rounds(observation: Observation) -> Iterator[Finding]:
 def detect_overdue_models(observation: Observation) -> Iterator[Finding]:
     for task in _list_running_tasks(observation):
         current = task.head.state.round
-        if current.phase != "closed" or (closed_at := task.closed_at) is None:
+        if current.phase != "closed" or (close_ms := task.head.state.last_close_ms) is None:
             continue
-        elapsed = observation.time + observation.require_value(observation.clock_offset) - closed_at
+        elapsed = observation.time + observation.require_value(observation.clock_offset) - close_ms / 1000
         if elapsed > max(task.head.round_config.rounds.deadline_seconds / 2, MIN_MODEL_WAIT_SECONDS):
             message = (
                 f"round {current.number} of task {task.name} is stalled: it closed "

@@ -6,7 +6,10 @@ from xml.etree.ElementTree import Element
 
 from fedvault.client.results import Round
 from fedvault.client.tasks import TaskSummary
+from fedvault.formats.plans import format_plan
 from fedvault.formats.state import RollbackEntry
+from fedvault.ledger.retractions import find_rollback_index
+from fedvault.monitor.conditions import format_duration
 from fedvault.monitor.elements import (
     Content,
     create_badge,
@@ -21,6 +24,7 @@ from fedvault.monitor.layout import build_task_path, create_round_form, create_r
 from fedvault.monitor.observation import Observation, RoundSummary, TaskObservation
 from fedvault.monitor.round_detectors import describe_wait
 from fedvault.remote.ledger_client import Head
+from fedvault.runtime.dates import format_time
 
 PAGE_ROUND_COUNT = 10
 OUTCOMES = ("input", "clipped", "saved", "excluded", "revoked", "missing")
@@ -110,11 +114,18 @@ def render_current_round(head: Head, summary: RoundSummary, task: TaskObservatio
     )
 
 
-def _render_result(value: Round) -> Content:
+def _render_tags(tags: Mapping[str, int] | None, number: int) -> list[Element]:
+    return [
+        create_badge(name, "tag") for name, tagged_number in (tags or {}).items() if tagged_number == number
+    ]
+
+
+def _render_result(value: Round, tags: Mapping[str, int] | None) -> Content:
     if value.model is None or value.model.fingerprint is None:
         return create_badge("no model", "missing") if value.state == "ended" else create_badge(value.state)
     mark = None if value.rolled_back_index is None else create_badge("abandoned")
-    return create_element("div", mark, create_fingerprint(value.model.fingerprint), css="result")
+    fingerprint = create_fingerprint(value.model.fingerprint)
+    return create_element("div", fingerprint, mark, *_render_tags(tags, value.round_number), css="result")
 
 
 def _render_strip(summary: RoundSummary) -> Content:
@@ -125,19 +136,26 @@ def _render_strip(summary: RoundSummary) -> Content:
     return create_element("div", *cells, css="strip", role="img", aria_label=label)
 
 
-def render_rounds(head: Head, last_number: int, rounds: Sequence[RoundSummary] | None) -> Element:
+def render_rounds(
+    head: Head, last_number: int, rounds: Sequence[RoundSummary] | None, tags: Mapping[str, int] | None
+) -> Element:
     """`rounds` starts at `last_number`, and has one more than is shown, for the last row's duration."""
     name, current_number = head.state.task, get_last_round(head)
-    rows = [
-        (
-            create_round_link(name, number, str(number)),
-            _render_strip(summary) if number else "initial model",
-            _render_result(summary.round),
+    close_times = {item.round.round_number: item.round.closed_at for item in rounds or ()}
+    rows = []
+    for summary in (rounds or ())[:PAGE_ROUND_COUNT]:
+        number = summary.round.round_number
+        start_time, close_time = close_times.get(number - 1), close_times[number]
+        rows.append(
+            (
+                create_round_link(name, number, str(number)),
+                _render_strip(summary) if number else "initial model",
+                format_time(close_time) if close_time else None,
+                format_duration(close_time - start_time) if start_time and close_time else None,
+                _render_result(summary.round, tags),
+            )
         )
-        for summary in (rounds or ())[:PAGE_ROUND_COUNT]
-        for number in [summary.round.round_number]
-    ]
-    table = create_table(["Round", "Members", "Model"], rows)
+    table = create_table(["Round", "Members", "Closed", "Duration", "Model"], rows)
     for row, summary in zip(table.findall("tbody/tr"), rounds or (), strict=False):
         row.set("id", f"round-{summary.round.round_number}")
     pages = {
@@ -179,6 +197,23 @@ def render_rollbacks(
     return create_section("rollbacks", "Rollbacks", table) if rows else None
 
 
+def render_tags(head: Head, tags: Mapping[str, int] | None) -> Content:
+    items = [
+        create_element(
+            "span",
+            create_badge(tag, "tag"),
+            " ",
+            create_round_link(head.state.task, number, f"model {number}"),
+            None
+            if find_rollback_index(head.state.rollbacks, number) is None
+            else " (withdrawn by a rollback)",
+        )
+        for tag, number in reversed(dict(tags or {}).items())
+    ]
+    content = create_note(UNKNOWN_TEXT) if tags is None else create_element("nav", *items)
+    return create_section("tags", "Tags", content) if tags != {} else None
+
+
 def _render_updates(summary: RoundSummary, reasons: Mapping[int, str | None]) -> Element:
     value, outcomes = summary.round, summary.get_outcomes()
     inputs = {item.member: item for item in value.model.inputs} if value.model else {}
@@ -206,23 +241,31 @@ def _render_updates(summary: RoundSummary, reasons: Mapping[int, str | None]) ->
     return create_table(["Member", "Outcome", "Weight", "Update", "Note"], rows)
 
 
-def render_round(head: Head, summary: RoundSummary, reasons: Mapping[int, str | None]) -> Element:
-    name, value, model, number = (
-        head.state.task,
-        summary.round,
-        summary.round.model,
-        summary.round.round_number,
-    )
+def render_round(
+    head: Head, summary: RoundSummary, reasons: Mapping[int, str | None], tags: Mapping[str, int] | None
+) -> Element:
+    name, value = head.state.task, summary.round
+    model, number = value.model, value.round_number
     facts: dict[str, list[Content]] = {"State": [create_badge(value.state)]}
+    if value.closed_at:
+        facts["Closed"] = [format_time(value.closed_at)]
     if model and model.fingerprint:
-        facts["Model"] = [create_fingerprint(model.fingerprint)]
+        facts["Model"] = [_render_result(value, tags)]
     elif value.state == "ended":
         facts["Model"] = ["none: too few usable updates, or a proposal ended the round"]
     if value.rolled_back_index is not None:
-        text = f" by the rollback at ledger index {value.rolled_back_index}: "
-        facts["State"] = [create_badge("abandoned"), text, _render_reason(reasons, value.rolled_back_index)]
+        text = f"by the rollback at ledger index {value.rolled_back_index}: "
+        facts["Abandoned"] = [text, _render_reason(reasons, value.rolled_back_index)]
+    if value.parent_round is not None:
+        fingerprint = create_fingerprint(model.parent) if model and model.parent else None
+        facts["Parent"] = [
+            fingerprint,
+            " ",
+            create_round_link(name, value.parent_round, f"model {value.parent_round}"),
+        ]
+    if plan := summary.config.task.plan:
+        facts["Plan"] = [create_user_text(format_plan(plan))]
     if model and model.parent:
-        facts["Parent"] = [create_fingerprint(model.parent)]
         facts["Rule"] = [f"{model.rule} of {len(model.inputs)} inputs"]
     terms = [
         element

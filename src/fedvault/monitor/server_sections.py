@@ -6,6 +6,7 @@ from xml.etree.ElementTree import Element
 from rich.filesize import decimal
 
 from fedvault.client.results import Evidence
+from fedvault.formats.round_ids import describe_task
 from fedvault.monitor.change_detectors import describe_evidence
 from fedvault.monitor.conditions import format_duration
 from fedvault.monitor.elements import (
@@ -118,7 +119,8 @@ def _render_evidence_entry(entry: Evidence) -> Element:
     return create_element(
         "li",
         f"{describe_evidence(entry)} in ",
-        create_round_link("default", entry.round_number),
+        create_round_link(entry.task, entry.round_number),
+        describe_task(entry.task),
         create_note(
             *format_commands(
                 f"To verify it, run {command}, then `fedvault audit verify proof --genesis genesis.json`"

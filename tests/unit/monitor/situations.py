@@ -95,7 +95,7 @@ class Situation(Scenario):
         for member in self.config.trainers:
             self.commit(self.consortium.create_update(self.ledger.head, member))
         self.commit(self.consortium.create_close(self.ledger.head))
-        self.task_fields["closed_at"] = time.time() - elapsed_seconds
+        self.fields["time"] = self.state.last_close_ms / 1000 + elapsed_seconds
 
     def add_evidence(self, member):
         evidence = results.Evidence("conflicting_updates", member, 1, self.state.record_count)
