@@ -191,6 +191,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [51 Monitoring](51-monitoring.md) | One monitor per member queries the servers, and renders its page without scripts. | Revised by [290](290-one-list-of-conditions.md) and [291](291-status-page-and-runbooks.md) |
 | [290 One list of conditions](290-one-list-of-conditions.md) | Alerts, `doctor`, `/readyz` and the page share detectors. Changes stay until acknowledged, and one liar silences nothing. | Holds |
 | [291 Status page and runbooks](291-status-page-and-runbooks.md) | A small script patches the page in place. Tests run the runbooks' own commands. | Holds |
+| [280 Access log](280-access-log.md) | One wrapper logs every reply with a body before it is sent. A reader that needs too many lines waits. | Holds |
+| [281 HTTP proxies](281-http-proxies.md) | Every connection can be a tunnel. A failing proxy is never bypassed, and loopback stays direct. | Holds |
+| [282 Keys at rest](282-keys-at-rest.md) | The admin key takes OpenSSH's encryption, and each role has its own user and credentials. | Holds |
+| [283 Settings as typed](283-settings-as-typed.md) | One function normalizes settings by their types. Ambiguous units are refused. | Holds |
 | [52 Command start-up](52-command-start-up.md) | Commands import their dependencies late, and use no huge pages. | Revised by [97](97-command-times.md) (the figures) |
 | [97 Command times](97-command-times.md) | A thread touches a submission's buffers before they are needed. | Holds |
 | [214 Crash at exit](214-crash-at-exit.md) | An exit handler closes open clients, because their event loops crashed some processes. | Holds |

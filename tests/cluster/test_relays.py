@@ -18,6 +18,7 @@ from fedvault.shards.geometry import Geometry
 from fedvault.transfers.model_routes import ModelRoutes
 from tests.cluster.harness import TIMEOUT, wait_until, write_small_layout
 from tests.support import faulty_aggregators, faulty_storage
+from tests.support.access_logs import read_events
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, start_faulty, wrap_method
 from tests.support.storage import call_endpoint, get_endpoint, get_gauge, load_key
@@ -103,6 +104,9 @@ def check_read_without_holders(cluster):
 
 def test_member_reads_from_relays_and_returns_only_after_the_certification(cluster):
     check_read_without_holders(cluster)
+    assert read_events(
+        cluster, "read", *RELAYS, organization=READER, key="client", request="read_model_slice"
+    )
 
 
 def test_relay_fetches_each_slice_once_for_all_members(cluster):

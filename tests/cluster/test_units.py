@@ -135,4 +135,7 @@ def test_units_complete_a_round_with_only_their_credentials(create_cluster, tmp_
             wait_until(lambda: re.search(r'^{"url".*}$', log_path.read_text(), re.MULTILINE))[0]
         )["url"]
         opener = build_opener(ProxyHandler({}))
-        wait_until(lambda: b"fedvault_ledger_quorum 1" in opener.open(f"{url.rstrip('/')}/metrics").read())
+        expected = {"fedvault_ledger_quorum 1.0", 'fedvault_condition{condition="client_key_outdated"} 0.0'}
+        wait_until(
+            lambda: expected <= set(opener.open(f"{url.rstrip('/')}/metrics").read().decode().splitlines())
+        )
