@@ -9,6 +9,7 @@ from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import StorageParameters, WrappedSecret
 from fedvault.formats.encoding import Tag, encode
+from fedvault.formats.evaluations import MAX_METRIC_COUNT
 from fedvault.formats.key_records import SecretShare
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, ExclusionRecord
 from fedvault.ledger import budgets
@@ -211,6 +212,8 @@ class ExpensiveMember:
         wrong = replace(manifest, parent=bytes(32))
         (attestation,) = consortium.sign_as_aggregators(head, Tag.ATTESTATION, wrong, [NAME])
         self._commit_block(AttestationEvidenceRecord(wrong, attestation))
+        metrics = tuple((f"x{index:063}", 0.5) for index in range(MAX_METRIC_COUNT))
+        self._commit_block(consortium.create_evaluation(self._head, manifest.round_id, NAME, metrics, 2**40))
 
     def _take_byte_count(self, block_count):
         """Add an empty block for each view that the member led meanwhile, and reset the count."""

@@ -120,7 +120,7 @@ PLANTED_BUGS = {
     ),
     "receipts_unchecked": ("forged record", (authorization, "check_receipts", ignore_call)),
     "sender_unchecked": ("forged record", (authorization, "check_sender", ignore_call)),
-    "close_votes_unchecked": ("forged record", (rounds, "verify_quorum", ignore_call)),
+    "close_votes_unchecked": ("forged record", (rounds, "verify_votes", ignore_call)),
     "revocation_ignored": (
         "promise 4",
         (RoundState, "get_input_set", lambda self: sorted(self.updates, key=lambda entry: entry.member)),

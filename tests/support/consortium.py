@@ -19,6 +19,7 @@ from fedvault.formats.blobs import (
 )
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
 from fedvault.formats.encoding import Tag
+from fedvault.formats.evaluations import Evaluation, EvaluationRecord
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.round_records import (
@@ -209,6 +210,13 @@ class Consortium:
         revocation = Revocation(statement.round_number, statement.member, statement.fingerprint, "test")
         key = snapshot.config.members_by_name[statement.member].submit_key
         return RevocationRecord(revocation, self.sign(key, Tag.REVOCATION, revocation))
+
+    def create_evaluation(self, snapshot, round_id, member, metrics=(("loss", 1.0),), example_count=1):
+        evaluation, key = (
+            Evaluation(round_id, member, example_count, metrics),
+            snapshot.config.members_by_name[member].submit_key,
+        )
+        return EvaluationRecord(evaluation, self.sign(key, Tag.EVALUATION, evaluation))
 
     def create_close(self, snapshot, is_complete=False, times_ms=None):
         """`times_ms` has the time of each signer from validator 0 on; by default of a quorum."""

@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
-import msgspec
-
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.plans import HYPERPARAMETER_PREFIX, PlanValue, parse_plan
@@ -16,16 +14,17 @@ _SHARE_NAME = "min_weight_share"
 
 
 def _parse_plan_value(name: str, text: str) -> PlanValue | None:
-    """A hyperparameter is a JSON scalar, also one spelled like True or .5, or else the text itself."""
-    if fold_word(text) in ("none", "null"):
+    """A hyperparameter is a boolean or a number if it reads as one. Double quotes make it text."""
+    if (word := fold_word(text)) in ("none", "null"):
         return None
     if not name.startswith(HYPERPARAMETER_PREFIX):
         return parse_number(_PLAN_PREFIX + name, text)
-    for candidate in (text, text.lower(), f"0{text}" if text.startswith(".") else text):
-        with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
-            value: PlanValue = msgspec.json.decode(candidate, type=bool | int | float | str)
-            return value
-    return text
+    if word in ("true", "false"):
+        return word == "true"
+    for number_type in (int, float):
+        with suppress(ValueError):
+            return number_type(text)
+    return text[1:-1] if len(text) > 1 and text[0] == text[-1] == '"' else text
 
 
 def take_task_changes(

@@ -123,6 +123,15 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
         transition.end_round(round_state.parent)
 
 
+def _check_last_round(state: State, change: formats.SetPlan) -> None:
+    """Finishing is final, so a `last_round` that has passed must not cause it unnoticed."""
+    current, last_round = state.current_rounds.get(change.task), dict(change.entries).get("last_round")
+    if current and isinstance(last_round, int) and last_round < current.number:
+        raise InvalidInputError(
+            f"plan.last_round is {last_round}, expected at least the current round, {current.number}"
+        )
+
+
 def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> None:
     """A rollback comes last, so that the round it opens has the proposal's other changes."""
     previous, rollbacks = transition.config, dict[str, formats.RollBack]()
@@ -131,6 +140,8 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
             if change.task in rollbacks:
                 raise InvalidInputError("the proposal has 2 rollbacks of one task, expected at most 1")
             rollbacks[change.task] = change
+        elif isinstance(change, formats.SetPlan):
+            _check_last_round(transition.state, change)
         elif isinstance(change, formats.RevokeUpdate):
             # The sender may have revoked the update since the proposal was made.
             with suppress(DuplicateRecordError):

@@ -1,0 +1,93 @@
+"""When a validator votes to close by deadline. 10 members, of weights 1 to 10, need 7 updates."""
+
+import pytest
+
+from fedvault.consensus.messages import CloseVote
+from fedvault.formats.governance import SetMinWeightShare, SetTaskState
+from tests.support.governance import create_approved_proposal
+from tests.support.replica_harness import ReplicaHarness
+
+DEADLINE_MS, GRACE_MS = 20_000, 1000
+
+
+@pytest.fixture
+def harness():
+    harness = ReplicaHarness(10, deadline_seconds=DEADLINE_MS / 1000)
+    harness.commit()
+    return harness
+
+
+def commit_updates(harness, *indexes):
+    harness.commit(*map(harness.create_update, indexes))
+
+
+def commit_changes(harness, *changes):
+    harness.commit(*create_approved_proposal(harness.consortium, harness.ledger.head, *changes))
+
+
+def get_time_left_ms(harness):
+    return harness.replica.get_time_left_ms("default")
+
+
+def check_vote_after(harness, duration_ms):
+    assert get_time_left_ms(harness) == duration_ms
+    assert harness.replica.get_deadline_ms("default") == harness.now_ms + duration_ms
+    harness.advance_time(duration_ms - 1)
+    assert not harness.get_sent(CloseVote)
+    harness.advance_time(1)
+    assert {vote.is_complete for vote in harness.get_sent(CloseVote)} == {False}
+    assert get_time_left_ms(harness) == 0
+
+
+@pytest.mark.parametrize(
+    ("elapsed_ms", "expected_ms"),
+    [
+        (0, DEADLINE_MS),
+        (5000, 15_000),
+        (DEADLINE_MS, GRACE_MS),
+        (DEADLINE_MS + 1, DEADLINE_MS),
+        (90_000, DEADLINE_MS),
+    ],
+)
+def test_time_left_once_the_round_has_its_required_updates(harness, elapsed_ms, expected_ms):
+    harness.advance_time(elapsed_ms)
+    assert get_time_left_ms(harness) == expected_ms
+    commit_updates(harness, *range(7))
+    check_vote_after(harness, expected_ms)
+
+
+def test_early_updates_start_no_clock_and_late_ones_extend_none(harness):
+    commit_updates(harness, *range(6))
+    harness.advance_time(3 * DEADLINE_MS)
+    commit_updates(harness, 6)
+    for index in (7, 8):
+        harness.advance_time(9000)
+        commit_updates(harness, index)
+    check_vote_after(harness, DEADLINE_MS - 18_000)
+
+
+def test_resumed_round_has_its_whole_time(harness):
+    commit_updates(harness, *range(7))
+    harness.advance_time(DEADLINE_MS - 1)
+    commit_changes(harness, SetTaskState("default", "paused"))
+    harness.advance_time(2 * DEADLINE_MS)
+    assert get_time_left_ms(harness) == DEADLINE_MS
+    commit_changes(harness, SetTaskState("default", "running"))
+    check_vote_after(harness, DEADLINE_MS)
+
+
+def test_round_stays_open_until_it_has_its_share_of_the_weight(harness):
+    commit_changes(harness, SetMinWeightShare("default", 0.6))
+    harness.commit(harness.consortium.create_close(harness.ledger.head))
+    harness.commit(harness.consortium.create_model(harness.ledger.head))
+    commit_updates(harness, *range(7))
+    harness.advance_time(2 * DEADLINE_MS)
+    commit_updates(harness, 7)
+    check_vote_after(harness, DEADLINE_MS)
+
+
+def test_vote_carries_the_unix_time(harness):
+    harness.replica.set_unix_offset(10**12)
+    commit_updates(harness, *range(7))
+    check_vote_after(harness, DEADLINE_MS)
+    assert {vote.time_ms for vote in harness.get_sent(CloseVote)} == {10**12 + DEADLINE_MS}
