@@ -12,7 +12,6 @@ from pathlib import Path
 from benchmarks.repair import TIMEOUT, open_operator, print_figures
 from fedvault.founding.settings import ConsortiumSettings, MemberSettings
 from fedvault.local_cluster.bench.scenario import Conditions, run_benchmark_cluster
-from fedvault.local_cluster.bench.topology import override_aggregators
 from fedvault.local_cluster.emulation.profile import load_profile
 
 LOST_NODE_COUNT = 2
@@ -46,7 +45,7 @@ def main():
     parser.add_argument("--directory", type=Path, help="a new directory, deleted afterwards")
     arguments = parser.parse_args()
     members = (MemberSettings(f"member-{index:02}", storage_nodes=1) for index in range(arguments.members))
-    settings = override_aggregators(ConsortiumSettings(tuple(members)), "members", None)
+    settings = ConsortiumSettings(tuple(members))
     conditions = Conditions(profile=load_profile("equal"), scale=arguments.scale)
     options = (None, arguments.directory, arguments.rounds, TIMEOUT, conditions)
     with run_benchmark_cluster(settings, *options) as benchmark, open_operator(benchmark) as operator:

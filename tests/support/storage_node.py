@@ -24,8 +24,3 @@ def create_node(directory):
         replica.state, round=replace(replica.state.round, round_id=CURRENT_ROUND, phase="open")
     )
     return NodeContext("member-00", SigningKey(bytes(32)), replica, files, lambda step: step.close())
-
-
-def set_update_bytes(node, byte_count):
-    """Make the node's pacer expect updates of `byte_count` bytes."""
-    node.genesis = node.replica.genesis = replace(node.genesis, update_length=byte_count)

@@ -8,12 +8,11 @@ from typing import Literal, TypeAlias
 WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance"]
 
 # The part of the node's rate that each class gets while it contends with a round.
-SHARES: dict[WorkClass, float] = {"repair": 0.08, "restoration": 0.08, "audit": 0.4, "maintenance": 0.02}
+SHARES: dict[WorkClass, float] = {"repair": 0.08, "restoration": 0.08, "audit": 0.1, "maintenance": 0.02}
 # A class may use this much of its unused share at once. For audits it is a shard, so one read never waits.
 BURST_SECONDS: dict[WorkClass, float] = dict.fromkeys(SHARES, 0.0) | {"audit": 2.0}
-# An audit read uses only the holder's uplink, which is mostly idle in a round. While the round needs that
-# uplink, a read costs this multiple of its bytes.
-BUSY_UPLINK_COST_FACTOR = 4
+# The shares grow by this factor while the round leaves the links that a class needs mostly idle.
+IDLE_LINK_FACTOR = 4
 MIN_COST_BYTES = 10_000
 # A round's transfer contends for this multiple of its time on an idle link, which covers its encoding, its
 # parity shards and the other transfers that share the link.

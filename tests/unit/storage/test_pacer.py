@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.server import StorageServer
 from fedvault.transfers import pacing
-from tests.support.storage_node import create_node, set_update_bytes
+from tests.support.storage_node import create_node
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 NODE_RATE = pacing.compute_node_rate(1000, 2)
@@ -26,7 +27,7 @@ STEP_BYTES, STEP_SECONDS = 1_250_000, 0.01
 def node(tmp_path):
     node = create_node(tmp_path)
     node.pacer = Pacer(node.replica, node.organization, read_loop_time)
-    set_update_bytes(node, UPDATE_BYTES)
+    node.genesis = node.replica.genesis = replace(node.genesis, update_length=UPDATE_BYTES)
     return node
 
 
@@ -37,7 +38,7 @@ def set_round(node, phase, update_count):
     node.pacer.observe_ledger()
 
 
-def count_steps(node, work_classes, seconds, uplink_bytes=0):
+def count_steps(node, work_classes, seconds, record_traffic):
     """Return the steps by class of one task for each entry, during `seconds` of round traffic."""
     counts = Counter()
 
@@ -50,32 +51,38 @@ def count_steps(node, work_classes, seconds, uplink_bytes=0):
     async def send_round_traffic():
         async with start_tasks(*map(run_steps, work_classes)):
             for _ in range(seconds):
-                node.pacer.record_round_traffic(uplink_bytes)
+                record_traffic()
                 await asyncio.sleep(1)
 
     run_in_virtual_time(send_round_traffic())
     return counts
 
 
-def test_each_class_gets_its_share_however_many_requests_wait(node):
-    counts = count_steps(node, ["audit"] * 50 + [*pacing.SHARES] * 2, 30)
-    burst_seconds = {"repair": 0, "restoration": 0, "audit": 2, "maintenance": 0}
-    expected = {
-        name: (30 + burst_seconds[name]) * share * NODE_RATE / STEP_BYTES
-        for name, share in pacing.SHARES.items()
-    }
+@pytest.mark.parametrize(
+    ("organization", "method", "uplink_bytes", "audit_factor", "other_factor"),
+    [
+        ("member-03", "record_round_traffic", UPDATE_BYTES, 1, 1),
+        ("member-03", "record_round_traffic", 0, 4, 1),
+        ("member-03", "record_aggregator_read", 0, 4, 4),
+        ("member-00", "record_aggregator_read", 0, 4, 1),
+    ],
+)
+def test_each_class_gets_its_share_however_many_requests_wait(
+    node, organization, method, uplink_bytes, audit_factor, other_factor
+):
+    """member-00 aggregates, and member-03 does not."""
+    node.pacer = Pacer(node.replica, organization, read_loop_time)
+    record_traffic = partial(getattr(node.pacer, method), UPDATE_BYTES, uplink_bytes)
+    counts = count_steps(node, ["audit"] * 50 + [*pacing.SHARES] * 2, 30, record_traffic)
+    seconds = dict.fromkeys(pacing.SHARES, 30 * other_factor) | {"audit": (30 + 2) * audit_factor}
+    expected = {name: seconds[name] * share * NODE_RATE / STEP_BYTES for name, share in pacing.SHARES.items()}
     assert counts == pytest.approx(expected, abs=1)
-
-
-def test_audits_get_a_tenth_of_the_rate_while_the_round_needs_the_uplink(node):
-    step_count = count_steps(node, ["audit"] * 50, 30, UPDATE_BYTES)["audit"]
-    assert step_count == pytest.approx(32 * 0.1 * NODE_RATE / STEP_BYTES, abs=1)
 
 
 def test_occasional_audit_read_of_a_shard_does_not_wait(node):
     async def read_shards():
         for _ in range(5):
-            node.pacer.record_round_traffic(UPDATE_BYTES)
+            node.pacer.record_round_traffic(UPDATE_BYTES, UPDATE_BYTES)
             for _ in range(10):
                 await node.pacer.wait_for_budget("audit", UPDATE_BYTES // 100)
             await asyncio.sleep(5)
@@ -84,7 +91,8 @@ def test_occasional_audit_read_of_a_shard_does_not_wait(node):
 
 
 def test_continuous_round_traffic_leaves_repair_a_share(node):
-    steps_per_task = count_steps(node, ["repair"] * 3, 160)["repair"] / 3
+    record_traffic = partial(node.pacer.record_round_traffic, UPDATE_BYTES)
+    steps_per_task = count_steps(node, ["repair"] * 3, 160, record_traffic)["repair"] / 3
     assert 0.25 <= steps_per_task * STEP_SECONDS / 160 <= 0.3
 
 
@@ -100,8 +108,7 @@ def measure_contention(node, record_traffic):
 
 @pytest.mark.parametrize(("update_bytes", "expected"), [(UPDATE_BYTES, 2), (UPDATE_BYTES // 4, 0.5)])
 def test_work_yields_only_for_the_time_that_an_update_needs(node, update_bytes, expected):
-    set_update_bytes(node, update_bytes)
-    assert measure_contention(node, node.pacer.record_round_traffic) == expected
+    assert measure_contention(node, partial(node.pacer.record_round_traffic, update_bytes)) == expected
 
 
 def test_closed_round_that_does_not_end_delays_repair_only_for_its_inputs(node):
@@ -117,8 +124,8 @@ def test_end_of_a_round_releases_the_time_of_its_inputs(node):
 
 
 def test_continuous_rounds_with_small_updates_delay_nothing(node):
-    set_update_bytes(node, 100_000)
-    assert min(count_steps(node, pacing.SHARES, 30).values()) >= 0.95 * 30 / STEP_SECONDS
+    counts = count_steps(node, pacing.SHARES, 30, partial(node.pacer.record_round_traffic, 100_000, 100_000))
+    assert min(counts.values()) >= 0.95 * 30 / STEP_SECONDS
 
 
 def test_max_seconds_includes_the_time_in_the_queue(node):

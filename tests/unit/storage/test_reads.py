@@ -14,11 +14,12 @@ from fedvault.runtime.tasks import start_tasks
 from fedvault.services.read_limits import MAX_READS_PER_PERIOD, PERIOD_SECONDS, ReadLimiter
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.cache import ENTRY_OVERHEAD_BYTES, MAX_CACHE_BYTES, LruCache
+from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.reads import MAX_PACED_READS_PER_ORGANIZATION, Reads
 from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
 from fedvault.shards.hashes import verify_table
 from tests.support.encoded_blobs import encode_blob
-from tests.support.storage_node import CURRENT_ROUND, create_node, set_update_bytes
+from tests.support.storage_node import CURRENT_ROUND, create_node
 
 SENDER = "member-00"
 
@@ -72,8 +73,8 @@ def record_waits(node):
 )
 def test_only_reads_that_the_round_does_not_need_are_paced(tmp_path, role, round_number, member, is_paced):
     stored = StoredShard(tmp_path, round_number, member)
+    stored.node.pacer = Pacer(stored.node.replica, stored.node.organization, read_clock=lambda: 0.0)
     waits = record_waits(stored.node)
-    set_update_bytes(stored.node, 10**12)
     stored.read(role)
     assert (waits, stored.node.pacer.is_pacing("repair")) == (
         [("audit", len(stored.data))] * is_paced,

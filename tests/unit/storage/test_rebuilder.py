@@ -14,7 +14,7 @@ from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
 from tests.support.consortium import create_genesis
 from tests.support.encoded_blobs import encode_blob
-from tests.support.storage_node import create_node, set_update_bytes
+from tests.support.storage_node import create_node
 
 GENESIS = create_genesis(4)
 STRIPES = range(4)
@@ -90,11 +90,10 @@ def test_round_traffic_replaces_the_running_reads_with_paced_ones(tmp_path):
     blob, table, shards = encode_blob(GENESIS.consortium_id, header, blake3().digest(header.length))
     assignment = Assignment(BlobEntry(0, bytes(32), blob, (0, 2, 4, 6), (0,) * 4), 3, True, 1)
     node, stripe_counts = create_node(tmp_path), []
-    set_update_bytes(node, 10**12)
 
     async def call(endpoint, request, response_type, into, timeout):
         if request.stripe_count == len(STRIPES):
-            node.pacer.record_round_traffic()
+            node.pacer.record_round_traffic(10**12)
             for _ in range(50):
                 await asyncio.sleep(0)
         stripe_counts.append(request.stripe_count)

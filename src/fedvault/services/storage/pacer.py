@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.transfers.pacing import (
-    BUSY_UPLINK_COST_FACTOR,
+    IDLE_LINK_FACTOR,
     PacingPolicy,
     WorkClass,
     compute_contention_seconds,
@@ -32,13 +32,13 @@ class Pacer:
         self._replica, self._organization, self._read_clock = replica, organization, read_clock
         self._policy, self._traffic_waiters = PacingPolicy(), ConditionWaiters()
         self._queues: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
-        # When the round is expected to release this member's uplink, and all links.
-        self._uplink_end_time = self._traffic_end_time = -math.inf
-        # When the aggregators are expected to have read the inputs of the closed round.
-        self._backlog_end_time = -math.inf
-        self._observed_states = {state.task: state.selected_task for state in replica.state.list_tasks()}
-        # The size of an update in the task that was last seen to advance.
-        self._update_length = 0
+        # When rounds are expected to release this member's uplink, the links of all members, and those of
+        # the aggregators, which read from a few holders at a time.
+        self._uplink_end_time = self._members_end_time = self._read_end_time = -math.inf
+        # By task: its last state, and when its aggregators are expected to have read a closed round's inputs.
+        self._observed = {
+            state.task: (state.selected_task, -math.inf) for state in replica.state.list_tasks()
+        }
 
     def _compute_end_time(self, byte_count: int) -> float:
         """A transfer also needs the link of a peer, which can be slower than the own one."""
@@ -46,37 +46,43 @@ class Pacer:
         link_mbit = min(rates[self._organization], statistics.median_low(rates.values()))
         return self._read_clock() + compute_contention_seconds(byte_count, link_mbit)
 
-    def record_round_traffic(self, uplink_bytes: int = 0) -> None:
-        """Call when an update or a model is in transfer, of which this member sends `uplink_bytes`."""
-        end_time = self._compute_end_time(
-            max(uplink_bytes, self._update_length or self._replica.genesis.update_length)
-        )
-        self._traffic_end_time = max(self._traffic_end_time, end_time)
-        self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(uplink_bytes))
+    def _reserve_uplink(self, byte_count: int) -> None:
+        self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(byte_count))
         self._traffic_waiters.notify()
+
+    def record_round_traffic(self, blob_bytes: int, uplink_bytes: int = 0) -> None:
+        """Call when members transfer an update or a model, of which this one sends `uplink_bytes`."""
+        self._members_end_time = max(self._members_end_time, self._compute_end_time(blob_bytes))
+        self._reserve_uplink(uplink_bytes)
+
+    def record_aggregator_read(self, blob_bytes: int, uplink_bytes: int) -> None:
+        self._read_end_time = max(self._read_end_time, self._compute_end_time(blob_bytes))
+        self._reserve_uplink(uplink_bytes)
 
     def observe_ledger(self) -> None:
         """Call after each batch of blocks. A round uses links also if none of its bytes reach this node."""
-        heads, genesis = self._replica.list_tasks(), self._replica.genesis
-        previous, self._observed_states = (
-            self._observed_states,
-            {head.state.task: head.state.selected_task for head in heads},
-        )
-        lengths = [
-            (head.state.round, genesis.get_definition(head.config).update_length)
-            for head in heads
-            if previous.get(head.state.task) != head.state.selected_task
-        ]
-        if not lengths:
-            return
-        closed = [(len(item.updates), length) for item, length in lengths if item.phase == "closed"]
-        self._update_length = max(length for _, length in lengths)
-        self._backlog_end_time = self._compute_end_time(sum(count * length for count, length in closed))
-        # Each member relays a model's bytes after the decision, which can closely follow the close.
-        self.record_round_traffic(sum(length for _, length in closed))
+        previous, self._observed = self._observed, {}
+        for head in self._replica.list_tasks():
+            task, state = head.state.task, head.state.selected_task
+            previous_state, end_time = previous.get(task, (None, -math.inf))
+            if state != previous_state:
+                length = self._replica.genesis.get_definition(head.config).update_length
+                # Each member relays a model's bytes after the decision, which can closely follow the close.
+                relayed_bytes = length if state.round.phase == "closed" else 0
+                self.record_round_traffic(length, relayed_bytes)
+                end_time = self._compute_end_time(len(state.round.updates) * relayed_bytes)
+            self._observed[task] = state, end_time
 
     def _get_end_time(self) -> float:
-        return max(self._traffic_end_time, self._backlog_end_time)
+        return max(
+            self._members_end_time, self._read_end_time, *(item[1] for item in self._observed.values())
+        )
+
+    def _is_link_busy(self, work_class: WorkClass, now: float) -> bool:
+        """An audit read needs only this member's uplink. Other work needs its downlink, and others' links."""
+        if work_class == "audit":
+            return now < self._uplink_end_time
+        return now < self._members_end_time or self._organization in self._replica.config.all_aggregators
 
     def is_pacing(self, work_class: WorkClass) -> bool:
         now = self._read_clock()
@@ -99,9 +105,10 @@ class Pacer:
             if not self.is_pacing(work_class):
                 return
             start_time = self._read_clock()
-            if work_class == "audit" and start_time < self._uplink_end_time:
-                byte_count *= BUSY_UPLINK_COST_FACTOR
-            delay = self._policy.reserve_share(work_class, byte_count, self._get_node_rate(), start_time)
+            factor = 1 if self._is_link_busy(work_class, start_time) else IDLE_LINK_FACTOR
+            delay = self._policy.reserve_share(
+                work_class, byte_count, factor * self._get_node_rate(), start_time
+            )
             try:
                 while (remaining := min(start_time + delay, self._get_end_time()) - self._read_clock()) > 0:
                     await asyncio.sleep(min(remaining, POLL_SECONDS))

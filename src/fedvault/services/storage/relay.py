@@ -146,6 +146,6 @@ class Relay:
         if model is None or model.header.round_id != request.round_id:
             raise RefusedError(f"the node does not relay the model of round {request.round_id}", "not_found")
         data = await model.read_slice(peer.organization, request.slice_index)
-        node.pacer.record_round_traffic(len(data))
+        node.pacer.record_round_traffic(model.header.length, len(data))
         node.counters["relay_sent_bytes"] += len(data)
         return Reply(None, data)

@@ -94,10 +94,9 @@ class StorageServer:
         head, slot = self._node.replica.find_task(task), (task, peer.organization)
         if head and peer.role == "member" and self._announced_rounds.get(slot) != head.state.round.number:
             self._announced_rounds[slot] = head.state.round.number
+            length = self._node.genesis.get_definition(head.config).update_length
             is_own = peer.organization == self._node.organization
-            self._node.pacer.record_round_traffic(
-                is_own * self._node.genesis.get_definition(head.config).update_length
-            )
+            self._node.pacer.record_round_traffic(length, length if is_own else 0)
 
     async def _identify_peer(self, peer_key: bytes) -> Identity:
         if not self._is_ready.is_set():

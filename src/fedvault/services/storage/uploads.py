@@ -179,7 +179,7 @@ class Uploads:
             )
         table = await self.authorize(peer, request)
         if purpose != "repair":
-            node.pacer.record_round_traffic()
+            node.pacer.record_round_traffic(blob.header.length)
         if key not in node.incoming and node.files.get_size(key) is None:
             await node.quota.check_capacity(size, purpose)
         account = _get_account(peer, purpose, key.task)
@@ -211,7 +211,7 @@ class Uploads:
         if arrival and not arrival.done():
             arrival.set_result(None)
         if upload.purpose != "repair":
-            node.pacer.record_round_traffic()
+            node.pacer.record_round_traffic(upload.claim.blob.header.length)
         if upload.key not in node.incoming and node.files.get_size(upload.key) is None:
             with suppress(sqlite3.OperationalError):
                 node.database.delete_unassigned(upload.key)
