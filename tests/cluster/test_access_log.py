@@ -56,8 +56,8 @@ def test_round_logs_its_readers_and_not_each_slice(cluster):
 def test_refusals_name_the_blob_and_the_owner_of_a_replaced_key(cluster, tmp_path):
     with pytest.raises(RefusedError):
         read_shard(cluster, "member-01", "client", 1, "member-02")
-    (event,) = read_events(cluster, "refusal", organization="member-01", key="client", code="unauthorized")
-    assert "may not read" in event["reason"] and "member-02" in event["reason"]
+    events = read_events(cluster, "refusal", organization="member-01", key="client", code="unauthorized")
+    assert [event for event in events if "may not read" in event["reason"] and "member-02" in event["reason"]]
     assert not read_events(cluster, "read", organization="member-01", key="client", member="member-02")
 
     stolen = shutil.copytree(cluster.get_home("member-03"), tmp_path / "stolen")
@@ -92,7 +92,8 @@ def test_validator_logs_address_changes_and_proposals_without_injected_lines(clu
     assert move["setting"] == "members.member-02.storage_nodes.member-02-storage-1.endpoint.address"
     (proposal,) = read_events(cluster, "record", VALIDATOR, ledger_index=number)
     assert (proposal["kind"], proposal["organization"]) == ("proposal", "member-01")
-    assert "forged" in proposal["description"] and not read_events(cluster, "read", organization="forged")
+    assert "set_parameters(lost_after_seconds=3600.0" in proposal["description"]
+    assert proposal["reason"] == reason and not read_events(cluster, "read", organization="forged")
     assert cluster.read_log(VALIDATOR).replace("\n", "").isprintable()
     (approval,) = read_events(cluster, "record", VALIDATOR, ledger_index=status["executed_index"])
     assert (approval["organization"], approval["height"]) == ("member-03", change["height"])

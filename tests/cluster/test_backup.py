@@ -63,7 +63,8 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
         cluster.start(*names)
         wait_until(lambda: runbook.run("doctor", expected_status=None)["ok"])
 
-    # The round now needs the restored validator and aggregator.
+    # A new aggregator key gets the group keys of the next round. That one needs both restored servers.
+    run_round()
     cluster.kill("member-02-validator", "member-02-aggregator")
     assert len(run_round().manifest.inputs) == 4
     assert cluster.get_client().list_evidence() == []

@@ -75,12 +75,13 @@ async def test_new_address_waits_for_the_end_of_catch_up(tmp_path):
 
 
 @run_async
-async def test_missing_key_is_adopted_when_the_key_file_gains_it(tmp_path):
+async def test_missing_key_is_adopted_when_the_key_file_gains_it(tmp_path, caplog):
     service = FakeService(tmp_path, [OLD_SEED])
     waits = service.identity.wait_for_endpoint_change(), service.identity.wait_for_replacement()
     async with start_tasks(*waits) as (change, restart):
         await service.commit_endpoint("old:1", NEW_SEED)
         assert (change.done(), restart.done()) == (True, False)
+        assert caplog.text.count(f"lacks public_key={SigningKey(NEW_SEED).public_key.hex()}") == 1
         service.home.save_secrets("validator", [OLD_SEED, NEW_SEED])
         await restart
 

@@ -60,10 +60,10 @@ class _LineBudget:
     full_time: float = float("-inf")
 
     async def take_line(self, read_clock: Callable[[], float]) -> None:
-        async with self.lock:
-            while (delay := self.full_time - read_clock() - READ_LINE_BURST / READ_LINES_PER_SECOND) >= 0:
-                await asyncio.sleep(delay + 1 / READ_LINES_PER_SECOND)
-            self.full_time = max(self.full_time, read_clock()) + 1 / READ_LINES_PER_SECOND
+        """The caller holds `lock`, so that only one of any number of waiters has a timer."""
+        while (delay := self.full_time - read_clock() - READ_LINE_BURST / READ_LINES_PER_SECOND) >= 0:
+            await asyncio.sleep(delay + 1 / READ_LINES_PER_SECOND)
+        self.full_time = max(self.full_time, read_clock()) + 1 / READ_LINES_PER_SECOND
 
 
 class AccessLog:
@@ -131,7 +131,11 @@ class AccessLog:
         event = call.peer_key, call.peer_address, request_kind, blob
         if event in self._logged_events:
             return
-        await self._budgets[reader.organization, reader.role].take_line(self._read_clock)
+        budget = self._budgets[reader.organization, reader.role]
+        async with budget.lock:
+            if event in self._logged_events:
+                return
+            await budget.take_line(self._read_clock)
         self._logged_events.add(event)
         task, round_number, member, shard_root = blob
         log_event(

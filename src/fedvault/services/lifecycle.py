@@ -77,11 +77,19 @@ class ServerIdentity:
         self.options, self._get_endpoint = options, get_endpoint
         self._endpoint = get_endpoint()
         self._waiters = ConditionWaiters()
+        self._missing_key: bytes | None = None
         self.key, self.address = self._select_key_and_address(self._endpoint)
 
     def _select_key_and_address(self, endpoint: Endpoint | None) -> tuple[SigningKey, str | None]:
         options = self.options
         key = options.home.load_signing_key(options.key_name, endpoint.public_key if endpoint else None)
+        if endpoint and endpoint.public_key not in (key.public_key, self._missing_key):
+            self._missing_key = endpoint.public_key
+            logger.warning(
+                "%s lacks public_key=%s of the ledger; if the file is a copy, such as a credential, renew it",
+                options.home.get_key_path(options.key_name),
+                endpoint.public_key.hex(),
+            )
         return key, options.listen_address or (endpoint.address if endpoint else None)
 
     def is_key_current(self) -> bool:

@@ -197,12 +197,15 @@ def test_other_encoding_is_named(tmp_path):
         ('"trimmed_mean"', '"Trimmed-Mean"'),
         ('["west", "north"]', '["west ", " north"]'),
         ("link_mbit = 2500", 'link_mbit = "2.5 Gbit/s"'),
+        ("steps = 20", 'STEPS = "20"'),
+        ("momentum = 0.5", 'momentum = ".5"'),
         ('region = "eu"', 'region = "eu "'),
         ('["trainer", "storage"]', '"Trainer, STORAGE"'),
     ],
 )
 def test_other_spelling_gives_the_same_settings(tmp_path, canonical, typed, encoding):
-    text = COMPLETE + MEMBERS + 'link_mbit = 2500\nregion = "eu"\nroles = ["trainer", "storage"]\n'
+    text = COMPLETE + "[plan]\nsteps = 20\nmomentum = 0.5\n" + MEMBERS
+    text += 'link_mbit = 2500\nregion = "eu"\nroles = ["trainer", "storage"]\n'
     assert text.count(canonical) == 1
     (tmp_path / "canonical.toml").write_text(text)
     (tmp_path / "typed.toml").write_text(text.replace(canonical, typed), encoding)

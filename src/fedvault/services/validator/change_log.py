@@ -14,7 +14,8 @@ from fedvault.ledger.executor import Snapshot
 from fedvault.services.access_log import log_event
 
 _LOGGED_RECORDS = GovernanceRecord | NodeStateRecord | RevocationRecord | SecretSharesRecord
-_OMITTED_VALUES = ("signature", "proof", "nonce", "ciphertext")
+# A reason has a field of its own, so that a long one cannot displace the changes from the description.
+_UNDESCRIBED_FIELDS = frozenset({"signature", "proof", "nonce", "ciphertext", "reason"})
 _OMITTED_FIELDS = frozenset({"name", "sequence", "wrapped_secrets", "definition"})
 
 
@@ -52,9 +53,17 @@ def iterate_changes(old: object, new: object, path: str = "") -> Iterator[tuple[
         )
 
 
-def _describe_record(record: msgspec.Struct) -> str:
-    values = iterate_changes(None, record)
-    return "; ".join(f"{path}={value}" for path, _, value in values if not path.endswith(_OMITTED_VALUES))
+def _describe_value(value: object) -> str:
+    if isinstance(value, msgspec.Struct):
+        fields = (
+            f"{name}={_describe_value(item)}"
+            for name, item in msgspec.structs.asdict(value).items()
+            if item is not None and name not in _UNDESCRIBED_FIELDS
+        )
+        return f"{value.__struct_config__.tag or ''}({', '.join(fields)})"
+    if isinstance(value, tuple):
+        return f"[{', '.join(map(_describe_value, value))}]"
+    return value.hex() if isinstance(value, bytes) else str(value)
 
 
 def log_commits(config: Config, snapshots: Sequence[Snapshot]) -> Config:
@@ -63,13 +72,15 @@ def log_commits(config: Config, snapshots: Sequence[Snapshot]) -> Config:
         header = snapshot.header
         for ledger_index, record in enumerate(snapshot.block.records, header.first_index):
             if isinstance(record, _LOGGED_RECORDS):
+                content = getattr(record, "revocation", record)
                 log_event(
                     "record",
                     kind=get_record_kind(record),
-                    organization=getattr(getattr(record, "revocation", record), "member", None),
+                    organization=getattr(content, "member", None),
                     ledger_index=ledger_index,
                     height=header.height,
-                    description=_describe_record(record),
+                    reason=getattr(getattr(content, "proposal", content), "reason", None),
+                    description=_describe_value(record),
                 )
         if snapshot.config is not config:
             for path, old, new in iterate_changes(config, snapshot.config):
