@@ -59,7 +59,9 @@ class Coordinator:
 
     def __init__(self, genesis: Genesis, key: SigningKey, machine: Machine, head: ChainHead) -> None:
         self._key, self.view = key, RoundView(genesis, machine, head)
-        self.inputs = InputTable(genesis.update_length // genesis.update_shape.slice_count)
+        self.inputs = InputTable(
+            self.view.definition.update_length // self.view.definition.update_shape.slice_count
+        )
         self.board = ReportBoard(self.view)
         # The ledger's decision or, before there is one, the candidate for the current inputs.
         self._decision: Manifest | None = None
@@ -138,7 +140,7 @@ class Coordinator:
         for slices in (partition.slices for partition in view.own_partitions):
             measurements = self.inputs.list_measurements(slices, view.members)
             unreadable = {
-                member: self._sign(Tag.EXCLUSION, (view.round.number, member)) if is_timed_out else None
+                member: self._sign(Tag.EXCLUSION, (view.round.round_id, member)) if is_timed_out else None
                 for (member, failed_slices), is_timed_out in failures.items()
                 if failed_slices == slices
             }
@@ -156,7 +158,7 @@ class Coordinator:
     ) -> RoundReport:
         view = self.view
         partitions = tuple(partition_reports[item.slices] for item in view.audiences[receiver])
-        report = RoundReport(view.round.number, view.machine.machine_index, partitions)
+        report = RoundReport(view.round.round_id, view.machine.machine_index, partitions)
         if self._decision and receiver in view.first_committee and view.machine in view.first_committee:
             report = replace(report, decision_signature=self._sign(Tag.DECISION, self._decision))
             if manifest := self._manifest:

@@ -5,7 +5,7 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta
 
 from fedvault.formats.encoding import Digest, Struct, Unsigned
-from fedvault.formats.round_ids import RoundScoped, TaskName
+from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 
 INITIAL_MODEL_PART_BYTES = 2**22
@@ -25,10 +25,9 @@ class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
     data: Annotated[bytes, Meta(min_length=1, max_length=INITIAL_MODEL_PART_BYTES)]
 
 
-class ReadInitialModel(Struct, frozen=True, tag="read_initial_model"):
+class ReadInitialModel(RoundScoped, frozen=True, tag="read_initial_model"):
     """Between the aggregators of a task in its round 0. Reply: None; the body has that part of model 0."""
 
-    task: TaskName
     part_index: PartIndex
 
 

@@ -2,21 +2,21 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
 from fedvault.aggregation.partitions import Machine
 from fedvault.formats.aggregator_requests import RoundReport
 from fedvault.runtime.tasks import ConditionWaiters
-from fedvault.services.aggregator import service
+from fedvault.services.aggregator import task_service
 from fedvault.services.aggregator.round_runner import RoundRunner
 from tests.support.consortium import Consortium
 from tests.unit.network.support import run_async
 
 
 def create_head(round_number):
-    state = SimpleNamespace(round=SimpleNamespace(number=round_number))
+    state = SimpleNamespace(round=SimpleNamespace(number=round_number), is_finished=False)
     round_config = SimpleNamespace(awaits_keys=False)
     return SimpleNamespace(
         state=state, round_config=round_config, header=SimpleNamespace(height=round_number)
@@ -25,18 +25,21 @@ def create_head(round_number):
 
 @run_async
 async def test_cancellation_at_the_end_of_a_round_is_not_lost(monkeypatch):
-    async def fetch_head(min_height):
+    async def wait_for_known_height(min_height, timeout):
         await asyncio.sleep(0)
-        return create_head(2)
+        ledger.head = create_head(2)
+        has_ended.set()
 
     def create_runner(*arguments):
-        return SimpleNamespace(run=asyncio.Event().wait)
+        return SimpleNamespace(run=asyncio.Event().wait, set_head=lambda head: None)
 
-    monkeypatch.setattr(service, "RoundRunner", create_runner)
-    ledger = SimpleNamespace(head=create_head(1), wait_for_head=fetch_head)
-    aggregator = service.AggregatorService(SimpleNamespace(ledger=ledger))
-    task = asyncio.create_task(aggregator.run_round())
-    await aggregator.wait_for_change()
+    monkeypatch.setattr(task_service, "RoundRunner", create_runner)
+    ledger = SimpleNamespace(
+        head=create_head(1), wait_for_known_height=wait_for_known_height, resolve_task=AsyncMock()
+    )
+    has_ended = asyncio.Event()
+    task = asyncio.create_task(task_service.TaskService(SimpleNamespace(ledger=ledger)).run_round())
+    await has_ended.wait()
     assert task.cancel()
     await asyncio.wait([task])
     assert task.cancelled()

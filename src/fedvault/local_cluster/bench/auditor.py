@@ -7,6 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from fedvault.client.api import Client
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.local_cluster.bench.traffic import Traffic
 
 MAX_CONCURRENT_READS = 8
@@ -17,7 +18,7 @@ class SimulatedAuditor:
 
     def __init__(self, home: Path, auditor_index: int, timeout: float) -> None:
         self._auditor_index, self._timeout = auditor_index, timeout
-        self._client = Client(home)
+        self._client = Client(home, task=DEFAULT_TASK)
         self._client.get_round(timeout=timeout)
         self._members = list(self._client.home.genesis.config.trainers)
         self._executor = ThreadPoolExecutor(1 + MAX_CONCURRENT_READS)

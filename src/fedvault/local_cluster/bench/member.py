@@ -11,6 +11,7 @@ from blake3 import blake3
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.client.api import Client
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.local_cluster.bench.traffic import Schedule
 from fedvault.local_cluster.emulation.namespaces import set_namespace
 from fedvault.local_cluster.synthetic import generate_update
@@ -32,10 +33,10 @@ def sleep_until(unix_time: float) -> None:
 
 
 class SimulatedMember:
-    def __init__(self, home: Path, member_index: int, timeout: float) -> None:
+    def __init__(self, home: Path, member_index: int, timeout: float, task: str = DEFAULT_TASK) -> None:
         self._member_index, self._timeout = member_index, timeout
         self._stages: list[tuple[float, str]] = []
-        self._client = Client(home, lambda stage: self._stages.append((time.time(), stage)))
+        self._client = Client(home, lambda stage: self._stages.append((time.time(), stage)), task=task)
         self._model = self._client.get_model(timeout=timeout)
         self._buffer = PayloadLayout(self._model.spec).create_buffer()
 
@@ -78,6 +79,7 @@ class MemberLocation(NamedTuple):
     home: Path
     member_index: int
     namespace_path: Path | None
+    task: str = DEFAULT_TASK
 
 
 class MemberGroup:
@@ -86,12 +88,12 @@ class MemberGroup:
     def __init__(self, locations: Sequence[MemberLocation], timeout: float) -> None:
         raise_descriptor_limit()
         self._members = []
-        for home, member_index, namespace_path in locations:
+        for home, member_index, namespace_path, task in locations:
             if namespace_path:
                 # The client's thread, which opens its sockets, inherits the namespace.
                 with open(namespace_path, "rb") as namespace:
                     set_namespace(namespace.fileno())
-            self._members.append(SimulatedMember(home, member_index, timeout))
+            self._members.append(SimulatedMember(home, member_index, timeout, task))
         self._executor = ThreadPoolExecutor(len(locations))
 
     def hash_models(self) -> list[str]:

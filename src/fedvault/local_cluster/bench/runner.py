@@ -15,6 +15,7 @@ from blake3 import blake3
 
 from fedvault.client.api import Client
 from fedvault.errors import IntegrityError
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.local_cluster.bench import figures, usage
 from fedvault.local_cluster.bench.auditor import SimulatedAuditor
 from fedvault.local_cluster.bench.checks import fetch_checked_model
@@ -59,7 +60,7 @@ class Benchmark:
         timeout: float,
     ) -> None:
         self.cluster, self.network, self.traffic, self._timeout = cluster, network, traffic, timeout
-        self._client = stack.enter_context(Client(cluster.auditor_home))
+        self._client = stack.enter_context(Client(cluster.auditor_home, task=DEFAULT_TASK))
         self.genesis = self._client.home.genesis
         self._names = list(self.genesis.config.trainers)
         groups = enumerate(_split_by_process(self._names))

@@ -1,4 +1,4 @@
-"""What the parts of an aggregator share."""
+"""What the parts of an aggregator share. Each task has a copy, whose `ledger` selects that task."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fedvault.aggregation.partitions import Machine
 from fedvault.formats.config import Endpoint
+from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
@@ -14,6 +15,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.transfers import Transfers
+from fedvault.services.aggregator.initial_models import InitialModels
 from fedvault.services.aggregator.workers import Worker
 
 
@@ -30,6 +32,11 @@ class AggregatorContext:
     machine: Machine
     data_directory: Path
     slice_memory_bytes: int
+    initial_models: InitialModels
+
+    @property
+    def definition(self) -> Definition:
+        return self.home.genesis.get_definition(self.ledger.head.config)
 
     def get_peers(self) -> list[Endpoint]:
         aggregators = self.ledger.head.config.active_aggregators

@@ -59,7 +59,7 @@ class InputReader:
     async def measure_input(self, job: ReadInput) -> InputMeasurement:
         """Raise FedvaultError if the store fails, or RefusedError without the group key."""
         context, statement, measurements = self._context, job.statement, list[InputMeasurement]()
-        if statement.blob.header.size != context.home.genesis.update_shape:
+        if statement.blob.header.size != context.definition.update_shape:
             return InputMeasurement("spec_mismatch")
 
         key = statement.member, statement.fingerprint

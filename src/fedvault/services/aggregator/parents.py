@@ -7,12 +7,11 @@ from contextlib import suppress
 from functools import partial
 
 from fedvault.adapters.payload import allocate_buffer
-from fedvault.errors import FedvaultError, InvalidInputError
+from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER, get_parts
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.statements import StoredModel
-from fedvault.home.directory import INITIAL_MODEL_FILE_NAME, Home
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
 from fedvault.runtime.tasks import gather_all
@@ -22,28 +21,11 @@ from fedvault.services.aggregator.workers import WorkerObject
 from fedvault.services.aggregator.workspace import ModelSlice, Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import ShardHashError
-from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, select_stripe, verify_shard
 
 
-def _read_initial_model(home: Home) -> bytes:
-    path, genesis = home.directory / INITIAL_MODEL_FILE_NAME, home.genesis
-    try:
-        payload = path.read_bytes()
-    except OSError as error:
-        raise InvalidInputError(f"cannot publish model 0: {error}") from error
-    if (
-        len(payload) != genesis.model_shape.length
-        or compute_fingerprint(payload, genesis.initial_model_size) != genesis.model_fingerprint
-    ):
-        raise InvalidInputError(
-            f"cannot publish model 0: {path} does not have the fingerprint that the genesis names"
-        )
-    return payload
-
-
 class ParentLoader:
-    """Gives `workspace` slices of the model of `round_number`, or of the home's model 0 if that is None.
+    """Gives `workspace` slices of the model of `round_number`, or of model 0 if that is None.
 
     `known` has the slices that this machine has computed in the previous round, which need no download.
     """
@@ -72,7 +54,7 @@ class ParentLoader:
         return self._model
 
     async def _set_whole_model(self, payload: Buffer) -> None:
-        shape = self._context.home.genesis.model_shape
+        shape = self._context.definition.model_shape
         for index in range(shape.slice_count):
             data = get_parts(payload, shape.locate_slice(index))[0]
             await self._workspace.call_method(Workspace.set_parent, index, data)
@@ -80,9 +62,9 @@ class ParentLoader:
 
     async def _load_whole_model(self) -> None:
         """Only model 0 and a version 1 model are verified whole."""
-        context, shape = self._context, self._context.home.genesis.model_shape
+        context, shape = self._context, self._context.definition.model_shape
         if self._round_number is None:
-            await self._set_whole_model(await asyncio.to_thread(_read_initial_model, context.home))
+            await self._set_whole_model(await context.initial_models.load_model(context.ledger.head.config))
             return
         model, source = await self._locate_model(self._round_number)
         if isinstance(model.blob.header.size, int):

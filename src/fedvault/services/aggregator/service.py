@@ -4,15 +4,20 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from fedvault.aggregation.partitions import Machine
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.aggregator_requests import AggregatorRequest, ConfirmGroupKey, ForwardShard, RoundReport
 from fedvault.formats.config import Endpoint, Identity
-from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
-from fedvault.formats.records import get_record_subject
+from fedvault.formats.model_requests import (
+    GetModelTable,
+    ReadInitialModel,
+    ReadModelShard,
+    ReadModelSlice,
+    StoreInitialModel,
+)
 from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
@@ -20,16 +25,16 @@ from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
 from fedvault.runtime.buffers import retain_freed_memory
-from fedvault.runtime.tasks import ConditionWaiters, open_task_group
+from fedvault.runtime.tasks import open_task_group
 from fedvault.services.access_log import AccessLog
 from fedvault.services.aggregator.absences import report_absences
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.forwarding import ShardForwarder
+from fedvault.services.aggregator.initial_models import InitialModels
 from fedvault.services.aggregator.key_maintenance import maintain_group_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
-from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.slice_store import compute_slice_memory_limit
+from fedvault.services.aggregator.task_service import TaskService
 from fedvault.services.aggregator.workers import Worker, compute_worker_count, start_workers, watch_workers
 from fedvault.services.lifecycle import (
     ServerIdentity,
@@ -40,6 +45,8 @@ from fedvault.services.lifecycle import (
 )
 
 RETRY_SECONDS = 1.0
+# Members may still be reading the last model of a task that has finished.
+FINISHED_TASK_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -55,20 +62,21 @@ async def _wait_for_head(ledger: LedgerClient, min_height: int | None) -> Head:
 
 
 class AggregatorService:
-    """The request handler and the round loop of an aggregator. `on_head` is called after each new head."""
+    """The request handler of an aggregator, which runs each task. `on_head` is called after each new head."""
 
     def __init__(self, context: AggregatorContext, on_head: Callable[[], None] = lambda: None) -> None:
         self._context, self._on_head = context, on_head
-        # The current round and the one before it, whose model members may still be reading.
-        self._runners: dict[int, RoundRunner] = {}
-        self._progress = ConditionWaiters()
-        self._models = ModelServer(context, self._runners, self._progress)
+        self._services: dict[str, TaskService] = {}
         self._forwarder = ShardForwarder(context)
         self._is_ready = False
-        self._head_changed = asyncio.Event()
 
     def find_identity(self, peer_key: bytes) -> Identity | None:
         return self._context.ledger.head.config.identities.get(peer_key)
+
+    def _handle_round_request(self, peer: Identity, call: Call, task: str) -> object:
+        if service := self._services.get(task):
+            return service.handle_request(peer, call.peer_key, call.request)
+        raise RefusedError(f"this aggregator does not run the task {task!r}", "not_found")
 
     def handle_call(self, call: Call) -> object:
         head, request = self._context.ledger.head, call.request
@@ -81,77 +89,53 @@ class AggregatorService:
             )
         identity = head.config.identities[call.peer_key]
         match request:
-            case AnnounceUpdate(statement) if (identity.role, identity.name) == ("member", statement.member):
-                if runner := self._runners.get(head.state.round.number):
-                    runner.add_announcement(request)
-            case GetModelTable():
-                return self._models.read_table(identity, request)
-            case ReadModelSlice():
-                return self._models.read_slice(identity, request)
-            case ReadModelShard():
-                return self._models.read_shard(call.peer_key, request)
+            case AnnounceUpdate(statement):
+                return self._handle_round_request(identity, call, statement.task)
+            case GetModelTable() | ReadModelSlice() | ReadModelShard() | RoundReport():
+                return self._handle_round_request(identity, call, request.task)
+            case StoreInitialModel():
+                return self._context.initial_models.store_part(identity, request)
             case _ if identity.role != "aggregator":
                 raise RefusedError(f"{identity.name} is not an aggregator")
-            case RoundReport() if request.round_number in self._runners:
-                self._runners[request.round_number].add_report(identity.organization, request)
+            case ReadInitialModel():
+                return self._context.initial_models.read_part(identity, request)
             case ConfirmGroupKey():
                 return confirm_group_key(self._context, identity.organization, request)
             case ForwardShard():
                 return self._forwarder.forward(identity.organization, request)
         return None
 
-    async def wait_for_head(self, min_height: int | None) -> Head:
-        head = await _wait_for_head(self._context.ledger, min_height)
-        self._head_changed.set()
-        self._head_changed.clear()
-        self._on_head()
-        return head
-
-    async def wait_for_change(self) -> None:
-        """Return with the next result of `wait_for_head`."""
-        await self._head_changed.wait()
-
-    async def run_round(self) -> None:
-        """Work on the current round, and return when it has ended."""
-        context, head = self._context, self._context.ledger.head
-        while head.round_config.awaits_keys:
-            head = await self.wait_for_head(head.header.height + 1)
-        round_number = head.state.round.number
-        for number in sorted(self._runners)[:-1]:
-            del self._runners[number]
-        known_slices = next((runner.list_published_slices() for runner in self._runners.values()), {})
-        runner = self._runners[round_number] = RoundRunner(context, head, known_slices, self._progress)
+    async def _run_task(self, name: str) -> None:
+        service = self._services[name]
         async with open_task_group() as tasks:
-            task = tasks.create_task(runner.run())
-            while (
-                head := await self.wait_for_head(head.header.height + 1)
-            ).state.round.number == round_number:
-                runner.set_head(head)
-            task.cancel()
-        logger.info("round %d has ended", round_number)
-
-    async def _submit_evidence(self, runner: RoundRunner) -> None:
-        """Submit the evidence of an ended round now, and once more for the reports that were under way."""
-        submitted = set()
-        for _ in range(2):
-            for record in list(runner.coordinator.iterate_evidence()):
-                if (subject := get_record_subject(record)) not in submitted:
-                    logger.warning("%s attested a wrong outcome of round %d", subject[1], subject[0])
-                    with suppress(FedvaultError):
-                        await self._context.ledger.submit_record(record)
-                        submitted.add(subject)
-            await asyncio.sleep(RETRY_SECONDS)
+            background = [
+                tasks.create_task(maintain_group_keys(service.context, service.wait_for_change)),
+                tasks.create_task(report_absences(service.context)),
+            ]
+            await service.run()
+            for task in background:
+                task.cancel()
+        await asyncio.sleep(FINISHED_TASK_SECONDS)
+        del self._services[name]
 
     async def run(self) -> None:
-        config = (await self.wait_for_head(None)).config
-        self._is_ready = True
-        machines = [endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints]
+        context = self._context
+        head = await _wait_for_head(context.ledger, None)
+        self._is_ready, config = True, head.config
+        machines = [endpoint for item in config.all_aggregators.values() for endpoint in item.endpoints]
         nodes = [node.endpoint for node in config.nodes.values() if node.state != "lost"]
         async with open_task_group() as tasks:
-            tasks.create_task(self._context.pool.connect_all(machines + nodes))
+            tasks.create_task(context.pool.connect_all(machines + nodes))
+            tasks.create_task(context.initial_models.collect_garbage())
             while True:
-                await self.run_round()
-                tasks.create_task(self._submit_evidence(self._runners[max(self._runners)]))
+                self._on_head()
+                for name, current in head.state.current_rounds.items():
+                    if name not in self._services and current.phase != "ended":
+                        self._services[name] = TaskService(
+                            replace(context, ledger=context.ledger.for_task(name))
+                        )
+                        tasks.create_task(self._run_task(name))
+                head = await _wait_for_head(context.ledger, head.header.height + 1)
 
 
 async def _serve(
@@ -176,6 +160,7 @@ async def _serve(
         Machine(home.name, options.machine_index),
         options.data_directory,
         compute_slice_memory_limit(options.process_count),
+        InitialModels(home, options.data_directory / "initial-models", ledger, pool),
     )
     aggregator = AggregatorService(context, identity.notify_commit)
     server = Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity)
@@ -184,8 +169,6 @@ async def _serve(
         identity,
         AccessLog(server, home.genesis.config, lambda: ledger.head.config).run,
         identity.wait_for_replacement,
-        partial(maintain_group_keys, context, aggregator.wait_for_change),
-        partial(report_absences, context),
         partial(watch_workers, workers),
         aggregator.run,
     )

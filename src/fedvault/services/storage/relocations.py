@@ -44,7 +44,7 @@ class Relocator:
     ) -> dict[int, int]:
         """Return the best node within the caps for each shard that has to move after `done`."""
         config, header = self._node.replica.config, entry.blob.header
-        ranking = rank_nodes(config, self._node.consortium_id, header.round_number, header.member)
+        ranking = rank_nodes(config, self._node.consortium_id, header.round_id, header.member)
         excluded = repair.find_excluded_members(config, entry, self._node.node_id)
         ranking = [
             node_id

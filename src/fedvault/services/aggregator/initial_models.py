@@ -1,0 +1,195 @@
+"""Model 0 of each task, from its proposal until its round 0 has stored it (journal/241-initial-models.md)."""
+
+import asyncio
+import os
+import shutil
+import time
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.config import Config, Endpoint, Identity
+from fedvault.formats.definitions import Definition
+from fedvault.formats.encoding import Buffer
+from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, ReadInitialModel, StoreInitialModel
+from fedvault.formats.round_ids import build_round_id
+from fedvault.formats.sizes import divide_rounding_up
+from fedvault.home.directory import INITIAL_MODEL_FILE_NAME, Home
+from fedvault.ledger.governance import get_open_proposals
+from fedvault.ledger.heads import Head
+from fedvault.network.pool import ConnectionPool
+from fedvault.network.server import Reply
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.runtime.files import create_directory, write_file
+from fedvault.shards.cipher import NONCE_BYTES
+from fedvault.shards.fingerprints import compute_fingerprint
+
+# The largest model that a proposal may name, and its header.
+MAX_BYTES_PER_MEMBER = 2**31 + 2**24
+MAX_MODELS_PER_MEMBER = 16
+# The model precedes its proposal.
+UNPROPOSED_SECONDS = 3600.0
+COLLECTION_INTERVAL_SECONDS = 10.0
+
+
+def _is_initial_model(definition: Definition, payload: Buffer) -> bool:
+    return len(payload) == definition.model_shape.length and (
+        compute_fingerprint(payload, definition.initial_model_size) == definition.model_fingerprint
+    )
+
+
+def _list_needed_digests(head: Head) -> set[str]:
+    """Return the open proposals, and the models that a round 0 needs, in hex."""
+    definitions = (item.config.task.definition for item in head.list_tasks() if item.state.round.number == 0)
+    proposals = {item.digest.hex() for item in get_open_proposals(head.state)}
+    return proposals | {item.model_fingerprint.hex() for item in definitions if item}
+
+
+class InitialModels:
+    """The encrypted files `directory`/MEMBER/FINGERPRINT-PROPOSAL/PART. The home has that of `default`."""
+
+    def __init__(self, home: Home, directory: Path, ledger: LedgerClient, pool: ConnectionPool) -> None:
+        self._home, self._directory, self._ledger, self._pool = home, directory, ledger, pool
+        self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._load_lock = asyncio.Lock()
+        # By task: the verified model, for the other aggregators.
+        self._payloads: dict[str, bytes] = {}
+
+    def _list_ciphers(self) -> list[AESGCM]:
+        """Return one cipher for each of the aggregator's decryption keys, the newest last."""
+        secrets = self._home.load_secrets("aggregator-decryption")
+        return [
+            AESGCM(blake3(item, derive_key_context="fedvault/2/initial-model").digest()) for item in secrets
+        ]
+
+    def _write_part(self, member: str, request: StoreInitialModel, needed: set[str]) -> None:
+        directory = self._directory / member / f"{request.fingerprint.hex()}-{request.proposal_digest.hex()}"
+        path, nonce = directory / str(request.part_index), os.urandom(NONCE_BYTES)
+
+        def is_full() -> bool:
+            byte_count = sum(item.stat().st_size for item in directory.parent.glob("*/*") if item != path)
+            model_count = len({directory, *directory.parent.glob("*")})
+            return (
+                byte_count + len(request.data) > MAX_BYTES_PER_MEMBER or model_count > MAX_MODELS_PER_MEMBER
+            )
+
+        for other in sorted(set(directory.parent.glob("*")) - {directory}, key=os.path.getmtime):
+            if needed.isdisjoint(other.name.split("-")) and is_full():
+                shutil.rmtree(other)
+        if is_full():
+            message = f"{member} has reached its limit of {MAX_BYTES_PER_MEMBER} bytes of proposed models"
+            raise UnavailableError(message, "no_capacity")
+        create_directory(directory)
+        write_file(path, nonce + self._list_ciphers()[-1].encrypt(nonce, request.data, None))
+
+    async def store_part(self, peer: Identity, request: StoreInitialModel) -> None:
+        head, member = self._ledger.head, peer.organization
+        if peer.role not in ("member", "operator") or member not in head.config.voters:
+            raise RefusedError(f"{peer.name} may not propose a task")
+        async with self._member_locks[member]:
+            try:
+                await asyncio.to_thread(self._write_part, member, request, _list_needed_digests(head))
+            except (OSError, DurabilityError) as error:
+                raise UnavailableError(f"the aggregator cannot store the model: {error}") from error
+
+    def _read_files(self, definition: Definition) -> bytes | None:
+        """Any member may have stored other bytes under the fingerprint."""
+        for directory in self._directory.glob(f"*/{definition.model_fingerprint.hex()}-*"):
+            payload = bytearray()
+            with suppress(OSError, ValueError):
+                for index in range(
+                    divide_rounding_up(definition.model_shape.length, INITIAL_MODEL_PART_BYTES)
+                ):
+                    stored = (directory / str(index)).read_bytes()
+                    for cipher in self._list_ciphers():
+                        with suppress(InvalidTag):
+                            payload += cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None)
+            if _is_initial_model(definition, payload):
+                return bytes(payload)
+        return None
+
+    async def _find_local_model(self, config: Config) -> bytes | None:
+        name, definition = config.task.name, self._home.genesis.get_definition(config)
+        async with self._load_lock:
+            if name not in self._payloads and (
+                payload := await asyncio.to_thread(self._read_files, definition)
+            ):
+                self._payloads[name] = payload
+        return self._payloads.get(name)
+
+    async def read_part(self, peer: Identity, request: ReadInitialModel) -> Reply:
+        head = self._ledger.head.for_task(request.task)
+        if peer.organization not in head.config.active_aggregators:
+            raise RefusedError(f"{peer.name} is not an aggregator of the task {request.task!r}")
+        if (
+            max(head.state.round.number, request.round_number) > 0
+            or (payload := await self._find_local_model(head.config)) is None
+        ):
+            raise RefusedError(f"this aggregator lacks model 0 of the task {request.task!r}", "not_found")
+        start = request.part_index * INITIAL_MODEL_PART_BYTES
+        return Reply(None, memoryview(payload)[start : start + INITIAL_MODEL_PART_BYTES])
+
+    async def _download_model(self, task: str, definition: Definition, endpoint: Endpoint) -> bytes | None:
+        payload = memoryview(bytearray(definition.model_shape.length))
+        with suppress(FedvaultError):
+            for index, start in enumerate(range(0, len(payload), INITIAL_MODEL_PART_BYTES)):
+                part = payload[start : start + INITIAL_MODEL_PART_BYTES]
+                timeout = compute_transfer_timeout(len(part))
+                await self._pool.call(
+                    endpoint,
+                    ReadInitialModel(build_round_id(task, 0), index),
+                    None,
+                    into=part,
+                    timeout=timeout,
+                )
+            if await asyncio.to_thread(_is_initial_model, definition, payload):
+                return bytes(payload)
+        return None
+
+    def _read_founding_model(self) -> bytes:
+        path = self._home.directory / INITIAL_MODEL_FILE_NAME
+        try:
+            payload = path.read_bytes()
+        except OSError as error:
+            raise InvalidInputError(f"cannot publish model 0: {error}") from error
+        if not _is_initial_model(self._home.genesis, payload):
+            raise InvalidInputError(
+                f"cannot publish model 0: {path} does not have the fingerprint that the genesis names"
+            )
+        return payload
+
+    async def load_model(self, config: Config) -> bytes:
+        """Return the verified model 0 of the task, also from another aggregator; raise FedvaultError."""
+        name, definition = config.task.name, config.task.definition
+        if definition is None:
+            return await asyncio.to_thread(self._read_founding_model)
+        if payload := await self._find_local_model(config):
+            return payload
+        for aggregator in config.active_aggregators.values():
+            if payload := await self._download_model(name, definition, aggregator.endpoint):
+                return self._payloads.setdefault(name, payload)
+        raise UnavailableError(
+            f"no aggregator has model 0; a member must run `fedvault task upload-model {name}`"
+        )
+
+    def _delete_unneeded_files(self, needed: set[str]) -> None:
+        for directory in list(self._directory.glob("*/*")):
+            with suppress(OSError):
+                is_old = time.time() > directory.stat().st_mtime + UNPROPOSED_SECONDS
+                if is_old and needed.isdisjoint(directory.name.split("-")):
+                    shutil.rmtree(directory)
+
+    async def collect_garbage(self) -> None:
+        """Run until cancelled, once the ledger's head is current."""
+        while True:
+            head = self._ledger.head
+            starting = {name for name, item in head.state.current_rounds.items() if item.number == 0}
+            self._payloads = {name: payload for name, payload in self._payloads.items() if name in starting}
+            await asyncio.to_thread(self._delete_unneeded_files, _list_needed_digests(head))
+            await asyncio.sleep(COLLECTION_INTERVAL_SECONDS)

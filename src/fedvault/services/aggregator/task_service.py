@@ -1,0 +1,103 @@
+"""An aggregator's rounds of one task, and the requests about them."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import TypeAlias
+
+from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.aggregator_requests import RoundReport
+from fedvault.formats.config import Identity
+from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
+from fedvault.formats.records import get_record_subject
+from fedvault.formats.requests import AnnounceUpdate
+from fedvault.ledger.heads import Head
+from fedvault.runtime.tasks import ConditionWaiters, open_task_group
+from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.distribution import ModelServer
+from fedvault.services.aggregator.round_runner import RoundRunner
+
+RETRY_SECONDS = 1.0
+
+RoundRequest: TypeAlias = AnnounceUpdate | GetModelTable | ReadModelSlice | ReadModelShard | RoundReport
+
+logger = logging.getLogger(__name__)
+
+
+class TaskService:
+    """`context.ledger` selects the task. The caller follows the ledger, so that all tasks share one poll."""
+
+    def __init__(self, context: AggregatorContext) -> None:
+        self.context = context
+        # The current round and the one before it, whose model members may still be reading.
+        self._runners: dict[int, RoundRunner] = {}
+        self._progress = ConditionWaiters()
+        self._models = ModelServer(context, self._runners, self._progress)
+
+    def handle_request(self, peer: Identity, peer_key: bytes, request: RoundRequest) -> object:
+        match request:
+            case GetModelTable():
+                return self._models.read_table(peer, request)
+            case ReadModelSlice():
+                return self._models.read_slice(peer, request)
+            case ReadModelShard():
+                return self._models.read_shard(peer_key, request)
+            case AnnounceUpdate(statement) if (peer.role, peer.name) == ("member", statement.member):
+                if runner := self._runners.get(self.context.ledger.head.state.round.number):
+                    runner.add_announcement(request)
+            case _ if peer.role != "aggregator":
+                raise RefusedError(f"{peer.name} is not an aggregator")
+            case RoundReport() if request.round_number in self._runners:
+                self._runners[request.round_number].add_report(peer.organization, request)
+        return None
+
+    async def wait_for_change(self, head: Head | None = None) -> None:
+        """Return once the ledger's head is newer than `head`, by default the current one."""
+        ledger = self.context.ledger
+        await ledger.wait_for_known_height((head or ledger.head).header.height + 1, None)
+        # A task that has left the head needs a query, which fails while governance omits this key.
+        while True:
+            with suppress(FedvaultError):
+                await ledger.resolve_task()
+                return
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def run_round(self) -> RoundRunner | None:
+        """Work on the current round, and return its runner when it has ended. None ends the task."""
+        ledger = self.context.ledger
+        while (head := ledger.head).round_config.awaits_keys and not head.state.is_finished:
+            await self.wait_for_change(head)
+        if head.state.is_finished:
+            return None
+        round_number = head.state.round.number
+        for number in sorted(self._runners)[:-1]:
+            del self._runners[number]
+        known_slices = next((runner.list_published_slices() for runner in self._runners.values()), {})
+        runner = self._runners[round_number] = RoundRunner(self.context, head, known_slices, self._progress)
+        async with open_task_group() as tasks:
+            task = tasks.create_task(runner.run())
+            while head.state.round.number == round_number:
+                runner.set_head(head)
+                await self.wait_for_change(head)
+                head = ledger.head
+            task.cancel()
+        logger.info("round %s has ended", ledger.get_round_id(round_number))
+        return runner
+
+    async def _submit_evidence(self, runner: RoundRunner) -> None:
+        """Submit the evidence of an ended round now, and once more for the reports that were under way."""
+        submitted = set()
+        for _ in range(2):
+            for record in list(runner.coordinator.iterate_evidence()):
+                if (subject := get_record_subject(record)) not in submitted:
+                    logger.warning("%s attested a wrong outcome of round %s", subject[1], subject[0])
+                    with suppress(FedvaultError):
+                        await self.context.ledger.submit_record(record)
+                        submitted.add(subject)
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def run(self) -> None:
+        """Return once the task has finished."""
+        async with open_task_group() as tasks:
+            while runner := await self.run_round():
+                tasks.create_task(self._submit_evidence(runner))
