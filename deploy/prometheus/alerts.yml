@@ -122,6 +122,16 @@ groups:
         for: 0m
         labels: {severity: info}
         annotations: {summary: "Another member had no usable update in the last 3 rounds{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultModelDisputed
+        expr: fedvault_problem{condition="model_disputed"}
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "An auditor's replay does not match a certified model{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultAuditLagging
+        expr: fedvault_problem{condition="audit_lagging"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The auditors' results are over 3 rounds behind{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultClientKeyOutdated
         expr: fedvault_problem{condition="client_key_outdated"}
         for: 2m

@@ -1,8 +1,10 @@
-"""Behaviors of servers that monitoring must see through."""
+"""Faults that monitoring must report, or see through."""
 
 from msgspec.structs import replace
 
 from fedvault.errors import UnavailableError
+from fedvault.formats.audits import Audit, AuditRecord
+from fedvault.formats.encoding import Tag
 from fedvault.ledger import health
 from fedvault.network.server import Server
 from fedvault.services.validator.reachability import ReachabilityProber
@@ -31,3 +33,9 @@ def refuse_other_members(member):
         if server.find_identity(connection.peer_key).organization not in (member, "auditor-0"):
             record_fault()
             connection.close(UnavailableError("the firewall drops the connection"))
+
+
+def sign_audit(consortium_id, key, round_number, result, detail=""):
+    """Return the record of auditor-0, whose client key is `key`, without a replay."""
+    audit = Audit(round_number, "auditor-0", result, detail)
+    return AuditRecord(audit, key.sign(Tag.AUDIT, consortium_id, audit))

@@ -47,6 +47,8 @@ class Condition(Enum):
     MODEL_OVERDUE = "rounds", "error", 1, "A round has no model half a deadline after its close"
     ROUNDS_MISSED = "rounds", "warning", 0, "This member had no usable update in the last 3 rounds"
     PEER_ROUNDS_MISSED = "rounds", "notice", 0, "Another member had no usable update in the last 3 rounds"
+    MODEL_DISPUTED = "audit", "error", 0, "An auditor's replay does not match a certified model"
+    AUDIT_LAGGING = "audit", "warning", 10, "The auditors' results are over 3 rounds behind"
     CLIENT_KEY_OUTDATED = "keys", "error", 2, "The ledger has another client key than this home"
     PROPOSAL_OPEN = "governance", "notice", 0, "A proposal awaits approvals"
     OWN_KEY_CHANGED = "keys", "warning", 0, "An own key or address has changed"

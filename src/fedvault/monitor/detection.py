@@ -34,6 +34,8 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
     round_detectors.detect_overdue_rounds: (Condition.ROUND_OVERDUE,),
     round_detectors.detect_overdue_models: (Condition.MODEL_OVERDUE,),
     round_detectors.detect_missed_rounds: (Condition.ROUNDS_MISSED, Condition.PEER_ROUNDS_MISSED),
+    round_detectors.detect_disputes: (Condition.MODEL_DISPUTED,),
+    round_detectors.detect_audit_lag: (Condition.AUDIT_LAGGING,),
     change_detectors.detect_outdated_client_key: (Condition.CLIENT_KEY_OUTDATED,),
     change_detectors.detect_open_proposals: (Condition.PROPOSAL_OPEN,),
     change_detectors.detect_key_changes: (Condition.OWN_KEY_CHANGED, Condition.PEER_KEY_CHANGED),

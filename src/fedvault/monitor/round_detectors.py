@@ -10,6 +10,7 @@ from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import MISSED_ROUND_COUNT
 
 MIN_MODEL_WAIT_SECONDS = 10.0
+MAX_UNAUDITED_ROUNDS = 3
 
 
 def _describe_shortfall(config: Config, senders: Sequence[str]) -> str | None:
@@ -102,3 +103,29 @@ def detect_missed_rounds(observation: Observation) -> Iterator[Finding]:
                     else f"Tell the operator of {name}"
                 )
                 yield condition.create_finding(f"{task.name}/{name}", message, fix)
+
+
+def detect_disputes(observation: Observation) -> Iterator[Finding]:
+    """A dispute concerns certified models, so it is also reported for a task that is paused or finished."""
+    observation.require_quorum()
+    for dispute in observation.head.state.disputes:
+        fix = "Stop using these models, and see 'A round is disputed' in docs/audit.md"
+        yield Condition.MODEL_DISPUTED.create_finding(
+            f"{dispute.task}/{dispute.auditor}", dispute.describe(), fix
+        )
+
+
+def detect_audit_lag(observation: Observation) -> Iterator[Finding]:
+    """A task that no auditor has ever watched is not expected to have results."""
+    for task in _list_running_tasks(observation):
+        state = task.head.state
+        if (
+            state.audited_round is not None
+            and state.round.number - 1 - state.audited_round > MAX_UNAUDITED_ROUNDS
+        ):
+            message = (
+                f"task {task.name} is in round {state.round.number}, and audited up to {state.audited_round}"
+            )
+            yield Condition.AUDIT_LAGGING.create_finding(
+                task.name, message, "Ask an auditor to check `fedvault audit watch`"
+            )

@@ -120,12 +120,15 @@ def _render_tags(tags: Mapping[str, int] | None, number: int) -> list[Element]:
     ]
 
 
-def _render_result(value: Round, tags: Mapping[str, int] | None) -> Content:
+def _render_result(head: Head, value: Round, tags: Mapping[str, int] | None) -> Content:
     if value.model is None or value.model.fingerprint is None:
         return create_badge("no model", "missing") if value.state == "ended" else create_badge(value.state)
-    mark = None if value.rolled_back_index is None else create_badge("abandoned")
+    marks = [] if value.rolled_back_index is None else [create_badge("abandoned")]
+    disputes = (item for item in head.state.disputes if item.task == head.state.task)
+    if any(item.first_round <= value.round_number <= item.last_round for item in disputes):
+        marks.append(create_badge("disputed"))
     fingerprint = create_fingerprint(value.model.fingerprint)
-    return create_element("div", fingerprint, mark, *_render_tags(tags, value.round_number), css="result")
+    return create_element("div", fingerprint, *marks, *_render_tags(tags, value.round_number), css="result")
 
 
 def _render_strip(summary: RoundSummary) -> Content:
@@ -152,7 +155,7 @@ def render_rounds(
                 _render_strip(summary) if number else "initial model",
                 format_time(close_time) if close_time else None,
                 format_duration(close_time - start_time) if start_time and close_time else None,
-                _render_result(summary.round, tags),
+                _render_result(head, summary.round, tags),
             )
         )
     table = create_table(["Round", "Members", "Closed", "Duration", "Model"], rows)
@@ -250,7 +253,7 @@ def render_round(
     if value.closed_at:
         facts["Closed"] = [format_time(value.closed_at)]
     if model and model.fingerprint:
-        facts["Model"] = [_render_result(value, tags)]
+        facts["Model"] = [_render_result(head, value, tags)]
     elif value.state == "ended":
         facts["Model"] = ["none: too few usable updates, or a proposal ended the round"]
     if value.rolled_back_index is not None:

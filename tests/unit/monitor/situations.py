@@ -14,6 +14,8 @@ from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition
 from fedvault.monitor.observation import Baseline, BlobCount, Observation, RoundSummary, TaskObservation
 from fedvault.remote.status_probes import Probe, ServerEntry, list_servers
+from tests.support.consortium import get_key
+from tests.support.faulty_monitoring import sign_audit
 from tests.support.governance import create_auditor
 from tests.support.ledger_scenario import Scenario
 
@@ -97,6 +99,11 @@ class Situation(Scenario):
         self.commit(self.consortium.create_close(self.ledger.head))
         self.fields["time"] = self.state.last_close_ms / 1000 + elapsed_seconds
 
+    def audit_first_round(self, result, round_count):
+        for _ in range(round_count):
+            self.run_round()
+        self.commit(sign_audit(self.consortium.consortium_id, get_key("auditor-0", "client"), 1, result))
+
     def add_evidence(self, member):
         evidence = results.Evidence("conflicting_updates", member, 1, self.state.record_count)
         self.fields["evidence"] = [evidence]
@@ -151,6 +158,11 @@ SITUATIONS = {
     Condition.MODEL_OVERDUE: (lambda situation: situation.close_round(301), "default"),
     Condition.ROUNDS_MISSED: (lambda situation: situation.miss_rounds(VIEWER), f"default/{VIEWER}"),
     Condition.PEER_ROUNDS_MISSED: (lambda situation: situation.miss_rounds(PEER), f"default/{PEER}"),
+    Condition.MODEL_DISPUTED: (
+        lambda situation: situation.audit_first_round("disputed", 4),
+        "default/auditor-0",
+    ),
+    Condition.AUDIT_LAGGING: (lambda situation: situation.audit_first_round("confirmed", 5), "default"),
     Condition.CLIENT_KEY_OUTDATED: (set_fields(is_client_key_outdated=True), None),
     Condition.PROPOSAL_OPEN: (
         lambda situation: situation.commit(situation.create_proposal(SetWeight(PEER, 2))),
