@@ -1,4 +1,4 @@
 """Offline verification of rounds, of the whole ledger and of single records, and the exports that feed it.
 
-Only `live`, `readers`, `export`, `replay` and `queries` use the network. No other module here imports them.
+Only the package `online` uses the network. No other module here imports it.
 """

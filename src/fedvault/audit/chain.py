@@ -1,20 +1,26 @@
 """Offline execution of committed blocks with the validators' own rules."""
 
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fedvault.audit.anchors import verify_trust_root
 from fedvault.audit.bundle import BundleProof, Opening
 from fedvault.audit.checks import Check, CheckError, run_check
+from fedvault.audit.record_descriptions import describe_proposal, describe_record, get_reference
+from fedvault.audit.reports import EventReport
 from fedvault.formats import merkle
+from fedvault.formats.audits import AuditRecord
 from fedvault.formats.blocks import Anchor, Block, Header
 from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.governance import ApprovalRecord, EditRecord, ProposalRecord
+from fedvault.formats.key_records import KeyGenerationRecord
+from fedvault.formats.records import get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.round_records import ModelRecord
-from fedvault.formats.state import BlobEntry, RoundState
+from fedvault.formats.round_records import ModelRecord, RevocationRecord, TimedCloseRecord, UpdateRecord
+from fedvault.formats.state import BlobEntry, RevocationEntry, RoundState
 from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
 from fedvault.ledger.chain import put_opening_rows
@@ -28,12 +34,17 @@ class EndedRound:
     """A round as the rules derived it. `manifest` is None if governance ended the round.
 
     `mismatched_members` signed another payload shape than the spec's, or in version 1 another length.
+    `references` and `erasures` are by member.
     """
 
     state: RoundState
     config: Config
     manifest: Manifest | None
     mismatched_members: frozenset[str]
+    closed_at: float | None = None
+    references: Mapping[str, str] = field(default_factory=dict)
+    erasures: Mapping[str, RevocationEntry] = field(default_factory=dict)
+    events: Sequence[EventReport] = ()
 
 
 def create_genesis_opening(genesis: Genesis) -> Opening:
@@ -80,6 +91,8 @@ class ChainReplay:
         tables = Tables(self._read_value)
         put_opening_rows(tables, head)
         self._store_writes(tables)
+        self._closed_at: float | None = None
+        self._references: dict[str, str] = {}
 
     def close(self) -> None:
         self._database.close()
@@ -91,6 +104,21 @@ class ChainReplay:
     def _store_writes(self, tables: Tables) -> None:
         self._database.executemany("REPLACE INTO entries VALUES (?, ?)", tables.writes.items())
 
+    def iterate_events(self, block: Block) -> Iterator[EventReport]:
+        """Yield the events of `block`, which has been applied. A proposal counts once it is executed."""
+        for index, record in enumerate(block.records, block.header.first_index):
+            kind, member = get_record_kind(record), get_record_subject(record)[1]
+            if isinstance(record, ProposalRecord | ApprovalRecord):
+                key = build_key(Table.UNIQUE, 0, f"executed/{record.proposal.compute_digest().hex()}")
+                if Tables(self._read_value).get(key, int) == index:
+                    yield EventReport(index, kind, member, describe_proposal(record.proposal))
+            elif isinstance(record, EditRecord | RevocationRecord | KeyGenerationRecord) or (
+                isinstance(record, AuditRecord) and record.audit.result == "disputed"
+            ):
+                round_id = get_record_subject(record)[0]
+                subject = [] if round_id is None else [f"round {round_id}"]
+                yield EventReport(index, kind, member, [*subject, *describe_record(record)])
+
     def apply_block(self, block: Block) -> EndedRound | None:
         """Execute the next block, and return the task's round that it ends, if any."""
         parent, tables = self.head, self._tables_type(self._read_value)
@@ -98,6 +126,11 @@ class ChainReplay:
             self.head = execute_block(self._genesis, parent, block, tables)
         self.head.parent = None
         self._store_writes(tables)
+        for record in block.records:
+            if isinstance(record, TimedCloseRecord) and record.task == self._task:
+                self._closed_at = record.time_ms / 1000
+            elif isinstance(record, UpdateRecord) and get_record_round(record)[0] == self._task:
+                self._references[record.signed.statement.member] = get_reference(record)
         before, after = (
             parent.state.current_rounds.get(self._task),
             self.head.state.current_rounds.get(self._task),
@@ -121,7 +154,9 @@ class ChainReplay:
         mismatched = (
             member for member, entry in blobs.items() if entry and entry.blob.header.size not in sizes
         )
-        return EndedRound(ended, config, manifest, frozenset(mismatched))
+        result = EndedRound(ended, config, manifest, frozenset(mismatched), self._closed_at, self._references)
+        self._closed_at, self._references = None, {}
+        return result
 
 
 def verify_links(parent: Header, blocks: Iterable[Block]) -> Iterator[Block]:
@@ -167,6 +202,7 @@ def verify_chain(
     proof: BundleProof,
     read_blocks: Callable[[], Iterable[Block]],
     on_round_end: Callable[[EndedRound], None],
+    on_events: Callable[[Iterable[EventReport]], None],
 ) -> Snapshot:
     """Run the checks up to the rules on a bundle's blocks, and return the last block's snapshot.
 
@@ -179,6 +215,7 @@ def verify_chain(
         for block in read_blocks():
             ended = replay.apply_block(block)
             _verify_epoch_change(proof.anchor, block.header)
+            on_events(replay.iterate_events(block))
             if ended:
                 on_round_end(ended)
         head = replay.head

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from fedvault.audit.anchors import verify_trust_root
 from fedvault.audit.bundle import RECORD_MAGIC, RecordFile, read_versioned_file
 from fedvault.audit.checks import Check, run_check
+from fedvault.audit.record_descriptions import describe_record
 from fedvault.audit.reports import RecordReport, describe_anchor
 from fedvault.audit.retractions import verify_retractions
 from fedvault.formats.encoding import Tag
@@ -21,8 +22,9 @@ from fedvault.formats.round_records import (
     UpdateRecord,
 )
 from fedvault.formats.signatures import is_signature_valid
+from fedvault.ledger.audits import list_model_disputes
 from fedvault.ledger.proofs import Verifier
-from fedvault.ledger.retractions import find_revocation_index, find_rollback_index
+from fedvault.ledger.retractions import find_erasures, find_revocation_index, find_rollback_index
 
 
 def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, bytes]]:
@@ -77,12 +79,15 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
     (task, round_number), member = get_record_round(proof.record), get_record_subject(proof.record)[1]
     record, retractions, revoked_index, rolled_back_index = proof.record, file.retractions, None, None
     verify_retractions(genesis, proof.anchor, retractions, proof.ledger_index + 1)
+    erasure, disputes = None, []
     if retractions and isinstance(record, UpdateRecord):
         statement = record.signed.statement
+        erasure = find_erasures(retractions.revocations, statement.round_id).get(statement.member)
         revoked_index = find_revocation_index(
             retractions.revocations, statement.member, statement.fingerprint
         )
     if retractions and isinstance(record, ModelRecord) and (manifest := record.attested.manifest).model:
+        disputes = list_model_disputes(retractions.state, manifest.round_id)
         rolled_back_index = find_rollback_index(
             retractions.state.list_rollbacks(manifest.task), manifest.round_number
         )
@@ -96,5 +101,8 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
         signed_by_genesis_key=_is_signed_by_genesis_key(genesis, proof.record, member),
         revoked_index=revoked_index,
         rolled_back_index=rolled_back_index,
+        erased_index=erasure.ledger_index if erasure else None,
+        details=describe_record(record),
+        disputes=disputes,
         anchor=describe_anchor(genesis, proof.anchor, retractions is not None),
     )

@@ -4,6 +4,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
+from fedvault.formats.audits import Dispute
 from fedvault.formats.blocks import Anchor
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
@@ -25,19 +26,25 @@ class AnchorReport(msgspec.Struct, frozen=True):
 
 
 class InputReport(msgspec.Struct, frozen=True):
+    """`norm` is None for an erased update. `reference` is the sender's own text."""
+
     member: str
     fingerprint: str
     weight: int
-    norm: float
+    norm: float | None
     clip_factor: float
+    reference: str = ""
 
 
 class ExclusionReport(msgspec.Struct, frozen=True):
-    """An "attested" exclusion rests on the aggregators' signatures: a bundle cannot reproduce it."""
+    """An "attested" exclusion rests on the aggregators' signatures: a bundle cannot reproduce it.
+
+    Only a replay finds that an update which was excluded as unreadable is "readable" now.
+    """
 
     member: str
     reason: str
-    status: Literal["verified", "attested"]
+    status: Literal["verified", "attested", "readable", "erased"]
 
 
 class RevocationReport(msgspec.Struct, frozen=True):
@@ -46,13 +53,36 @@ class RevocationReport(msgspec.Struct, frozen=True):
     member: str
     ledger_index: int
     before_close: bool
+    reason: str = ""
+
+
+class ErasureReport(msgspec.Struct, frozen=True):
+    """An erased update. `unverified` describes each result of its round that can no longer be recomputed."""
+
+    member: str
+    fingerprint: str
+    ledger_index: int
+    reason: str
+    unverified: list[str]
+
+
+class EventReport(msgspec.Struct, frozen=True):
+    """A key change, an executed proposal, a revocation or a dispute. `details` contain its signer's text."""
+
+    ledger_index: int
+    kind: str
+    member: str | None
+    details: list[str]
 
 
 class RoundReport(msgspec.Struct, frozen=True):
-    """`fingerprint` is that of the recomputed model, or None if the round has no model."""
+    """`fingerprint` is that of the certified model, or None if the round has no model.
+
+    The model has been recomputed unless `outcome` is "erased_input". `events` committed during the round.
+    """
 
     round: int
-    outcome: Literal["initial_model", "model", "no_model", "cancelled"]
+    outcome: Literal["initial_model", "model", "no_model", "cancelled", "erased_input"]
     fingerprint: str | None
     parent: str | None
     parent_round: int | None
@@ -61,15 +91,21 @@ class RoundReport(msgspec.Struct, frozen=True):
     excluded: list[ExclusionReport]
     revoked: list[RevocationReport]
     rolled_back_index: int | None = None
+    closed_at: float | None = None
+    erased: list[ErasureReport] = msgspec.field(default_factory=list)
+    events: list[EventReport] = msgspec.field(default_factory=list)
 
 
 class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="rounds"):
-    """`round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead."""
+    """`round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead.
+
+    `matches` is None if an erasure kept a model from being recomputed.
+    """
 
     task: str
     round: int
     fingerprint: str | None
-    matches: bool = True
+    matches: bool | None = True
     rounds: list[RoundReport]
     anchor: AnchorReport
 
@@ -82,6 +118,7 @@ class LedgerReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
     record_counts: dict[str, int]
     ended_round_count: int
     epoch_count: int
+    events: list[EventReport]
     anchor: AnchorReport
 
 
@@ -98,6 +135,9 @@ class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
     signed_by_genesis_key: bool
     revoked_index: int | None
     rolled_back_index: int | None
+    erased_index: int | None
+    details: list[str]
+    disputes: list[Dispute]
     anchor: AnchorReport
 
 

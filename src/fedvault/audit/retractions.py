@@ -11,7 +11,7 @@ from fedvault.audit.reports import RevocationReport, RoundReport, RoundsReport, 
 from fedvault.formats.blocks import Anchor
 from fedvault.formats.genesis import Genesis
 from fedvault.ledger.proofs import verify_state
-from fedvault.ledger.retractions import find_revocation_index, find_rollback_index, verify_revocations
+from fedvault.ledger.retractions import find_revocation, find_rollback_index, verify_revocations
 
 
 def verify_retractions(
@@ -29,15 +29,24 @@ def verify_retractions(
 
 
 def _add_retractions(report: RoundReport, ended: EndedRound, retractions: Retractions) -> RoundReport:
-    later = [
-        RevocationReport(entry.member, index, before_close=False)
-        for entry in ended.state.updates
-        if entry.revoked_index is None
-        and (index := find_revocation_index(retractions.revocations, entry.member, entry.fingerprint))
-    ]
+    revoked = []
+    for entry in ended.state.updates:
+        own = [
+            item
+            for item in retractions.revocations
+            if (item.member, item.fingerprint) == (entry.member, entry.fingerprint)
+        ]
+        standing = find_revocation(own, entry.member, entry.fingerprint)
+        is_left_out = entry not in ended.state.get_input_set()
+        # An anchor of version 1 has no entries, and a revocation before the close cannot be annulled.
+        if entry.revoked_index is not None and (is_left_out or not own):
+            reason = next((item.reason for item in own if item.ledger_index == entry.revoked_index), "")
+            revoked.append(RevocationReport(entry.member, entry.revoked_index, is_left_out, reason))
+        elif standing:
+            revoked.append(RevocationReport(entry.member, standing.ledger_index, False, standing.reason))
     rollbacks = retractions.state.list_rollbacks(ended.state.task)
     index = find_rollback_index(rollbacks, report.round) if report.fingerprint else None
-    return replace(report, revoked=report.revoked + later, rolled_back_index=index)
+    return replace(report, revoked=revoked, rolled_back_index=index)
 
 
 def create_rounds_report(
@@ -53,6 +62,7 @@ def create_rounds_report(
         task=proof.task,
         round=reports[-1].round,
         fingerprint=reports[-1].fingerprint,
+        matches=None if any(item.outcome == "erased_input" for item in reports) else True,
         rounds=reports,
         anchor=anchor,
     )

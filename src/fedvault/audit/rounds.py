@@ -1,6 +1,6 @@
 """Recomputation of one ended round from its plaintext payloads."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeAlias
@@ -13,11 +13,12 @@ from fedvault.audit.bundle import get_payload_name
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Computation, FileResult, PayloadFile, Workers, hash_version_1_file
-from fedvault.audit.reports import ExclusionReport, InputReport, RevocationReport, RoundReport
+from fedvault.audit.reports import ErasureReport, ExclusionReport, InputReport, RevocationReport, RoundReport
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.definitions import Definition
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.statements import Manifest
+from fedvault.formats.state import RevocationEntry
+from fedvault.formats.statements import Manifest, ManifestInput
 
 # A bundle has no plaintext for these, and without a key nobody can check ciphertext.
 ATTESTED_REASONS = ("unreadable", "corrupt_payload")
@@ -39,7 +40,8 @@ def list_payloads(ended: EndedRound) -> dict[PayloadKey, bytes]:
     reasons = {item.member: item.reason for item in manifest.excluded}
     for entry in state.get_input_set():
         # A signed shape other than the spec's proves a mismatch without the payload.
-        if entry.member not in ended.mismatched_members and reasons.get(entry.member) not in ATTESTED_REASONS:
+        is_needed = entry.member not in ended.mismatched_members and entry.member not in ended.erasures
+        if is_needed and reasons.get(entry.member) not in ATTESTED_REASONS:
             payloads[state.number, entry.member] = entry.fingerprint
     return payloads
 
@@ -148,8 +150,10 @@ def verify_round(
     state, manifest = ended.state, ended.manifest
     inputs: list[InputReport] = []
     excluded: list[ExclusionReport] = []
-    fingerprint = None
+    fingerprint, has_erased_input = None, False
     if manifest:
+        has_erased_input = any(item.member in ended.erasures for item in manifest.inputs)
+        claimed = {item.member: item.reason for item in manifest.excluded}
         result = measure_updates(ended, manifest)
         # An update of the spec's shape lacks a payload only if the manifest attests its exclusion.
         assessments = {
@@ -158,10 +162,15 @@ def verify_round(
             )
             for entry in state.updates
         } | result.assessments
+        for member in ended.erasures.keys() - ended.mismatched_members:
+            assessments[member] = Assessment(reason=claimed.get(member))
         expected = decide_outcome(state, ended.config, assessments)
-        excluded = _verify_exclusions(manifest, expected)
-        inputs = _verify_clip_factors(manifest, expected, assessments)
-        if manifest.model and state.parent and result.recomputed != result.certified:
+        excluded = _verify_exclusions(manifest, expected, ended.erasures.keys() - ended.mismatched_members)
+        # Each clip factor depends on the median of all norms.
+        if not (has_erased_input and manifest.rule == "clipped_mean"):
+            _verify_clip_factors(manifest, expected)
+        inputs = [_describe_input(ended, item, assessments[item.member]) for item in manifest.inputs]
+        if manifest.model and state.parent and not has_erased_input and result.recomputed != result.certified:
             raise CheckError(
                 Check.MODEL,
                 f"the inputs of round {state.number} give the model {result.recomputed.hex()}, "
@@ -172,7 +181,7 @@ def verify_round(
     return RoundReport(
         round=state.number,
         outcome=(
-            ("model" if state.parent else "initial_model")
+            ("erased_input" if has_erased_input else "model" if state.parent else "initial_model")
             if fingerprint
             else ("no_model" if manifest else "cancelled")
         ),
@@ -187,7 +196,31 @@ def verify_round(
             for entry in state.updates
             if entry.revoked_index is not None
         ],
+        closed_at=ended.closed_at,
+        erased=[_describe_erasure(ended, entry) for _, entry in sorted(ended.erasures.items())],
+        events=list(ended.events),
     )
+
+
+def _describe_input(ended: EndedRound, item: ManifestInput, assessment: Assessment) -> InputReport:
+    norm, reference = (
+        None if item.member in ended.erasures else assessment.norm,
+        ended.references.get(item.member, ""),
+    )
+    return InputReport(item.member, item.fingerprint.hex(), item.weight, norm, item.clip_factor, reference)
+
+
+def _describe_erasure(ended: EndedRound, entry: RevocationEntry) -> ErasureReport:
+    manifest, unverified = ended.manifest, []
+    if manifest and entry.member not in ended.mismatched_members:
+        unverified = [
+            f"its exclusion as {item.reason}" for item in manifest.excluded if item.member == entry.member
+        ]
+        if any(item.member == entry.member for item in manifest.inputs):
+            unverified = ["its validity"]
+            unverified += ["the clip factors"] if manifest.rule == "clipped_mean" else []
+            unverified += ["the model"] if manifest.model else []
+    return ErasureReport(entry.member, entry.fingerprint.hex(), entry.ledger_index, entry.reason, unverified)
 
 
 def _describe_payload(key: PayloadKey) -> str:
@@ -236,7 +269,9 @@ def verify_model_layout(key: PayloadKey, matches_layout: bool) -> None:
         raise CheckError(Check.MODEL, f"{_describe_payload(key)} does not match the adapter spec")
 
 
-def _verify_exclusions(manifest: Manifest, expected: Outcome) -> list[ExclusionReport]:
+def _verify_exclusions(
+    manifest: Manifest, expected: Outcome, erased_members: Collection[str]
+) -> list[ExclusionReport]:
     claimed = {item.member: item.reason for item in manifest.excluded}
     recomputed = {item.member: item.reason for item in expected.excluded}
     for member in sorted(claimed.keys() | recomputed.keys()):
@@ -247,15 +282,20 @@ def _verify_exclusions(manifest: Manifest, expected: Outcome) -> list[ExclusionR
                 f"but the manifest has it as {claimed.get(member, 'an input')}",
             )
     return [
-        ExclusionReport(member, reason, "attested" if reason in ATTESTED_REASONS else "verified")
+        ExclusionReport(
+            member,
+            reason,
+            "erased"
+            if member in erased_members
+            else "attested"
+            if reason in ATTESTED_REASONS
+            else "verified",
+        )
         for member, reason in recomputed.items()
     ]
 
 
-def _verify_clip_factors(
-    manifest: Manifest, expected: Outcome, assessments: dict[str, Assessment]
-) -> list[InputReport]:
-    reports = []
+def _verify_clip_factors(manifest: Manifest, expected: Outcome) -> None:
     for item, expected_item in zip(manifest.inputs, expected.inputs, strict=True):
         if item != expected_item:
             raise CheckError(
@@ -263,6 +303,3 @@ def _verify_clip_factors(
                 f"{_describe_payload((manifest.round_number, item.member))} has the clip factor "
                 f"{expected_item.clip_factor!r}, but the manifest has {item.clip_factor!r}",
             )
-        norm = assessments[item.member].norm
-        reports.append(InputReport(item.member, item.fingerprint.hex(), item.weight, norm, item.clip_factor))
-    return reports

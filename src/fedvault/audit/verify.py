@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -10,13 +11,14 @@ from fedvault.audit.chain import EndedRound, verify_chain
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Workers, compute_round_bytes
 from fedvault.audit.records import verify_record_file
-from fedvault.audit.reports import LedgerReport, Report, RoundsReport, describe_anchor
+from fedvault.audit.reports import EventReport, LedgerReport, Report, RoundsReport, describe_anchor
 from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import BundleMeasurer, list_payloads, verify_round
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import Block
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import get_record_kind
+from fedvault.ledger.retractions import find_erasures
 
 
 def verify_parents(rounds: Sequence[EndedRound]) -> None:
@@ -39,7 +41,21 @@ def verify_parents(rounds: Sequence[EndedRound]) -> None:
 def derive_rounds(directory: Path, genesis: Genesis, proof: bundle.BundleProof) -> list[EndedRound]:
     """Run the checks that need no payload on a bundle of rounds, and return those rounds."""
     rounds: list[EndedRound] = []
-    verify_chain(genesis, proof, partial(bundle.read_blocks, directory), rounds.append)
+    events: list[EventReport] = []
+    # The retractions check verifies these before any report exists.
+    entries = (
+        [item for item in proof.retractions.revocations if item.kind == "erasure"]
+        if proof.retractions
+        else []
+    )
+
+    def add_round(ended: EndedRound) -> None:
+        rounds.append(
+            replace(ended, erasures=find_erasures(entries, ended.state.round_id), events=list(events))
+        )
+        events.clear()
+
+    verify_chain(genesis, proof, partial(bundle.read_blocks, directory), add_round, events.extend)
     verify_parents(rounds)
     return rounds
 
@@ -65,13 +81,15 @@ def _verify_ledger(directory: Path, genesis: Genesis, proof: bundle.BundleProof)
             record_counts.update(map(get_record_kind, block.records))
             yield block
 
-    head = verify_chain(genesis, proof, read_blocks, lambda _: None)
+    events: list[EventReport] = []
+    head = verify_chain(genesis, proof, read_blocks, lambda _: None, events.extend)
     bundle.verify_file_list(directory, ())
     return LedgerReport(
         block_count=head.header.height,
         record_counts=dict(sorted(record_counts.items())),
         ended_round_count=head.state.round.number,
         epoch_count=head.state.epoch + 1,
+        events=events,
         anchor=describe_anchor(genesis, proof.anchor),
     )
 

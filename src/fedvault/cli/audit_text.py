@@ -3,7 +3,9 @@
 from collections.abc import Iterator, Sequence
 from itertools import groupby
 
+from fedvault.audit.record_descriptions import quote_text
 from fedvault.audit.reports import (
+    EventReport,
     ImpactReport,
     LedgerReport,
     RecordReport,
@@ -13,6 +15,21 @@ from fedvault.audit.reports import (
 )
 from fedvault.cli.output import format_table
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
+from fedvault.runtime.dates import format_time
+
+_EXCLUSION_REMARKS = {
+    "verified": "verified",
+    "attested": "attested by the aggregators, not verified",
+    "readable": "attested by the aggregators, but it is readable now",
+    "erased": "not verified, as the update is erased",
+}
+
+
+def _format_events(events: Sequence[EventReport]) -> Iterator[str]:
+    for event in events:
+        signer = f" by {event.member}" if event.member else ""
+        yield f"  Record {event.ledger_index}: {event.kind}{signer}"
+        yield from (f"    {line}" for line in event.details)
 
 
 def _format_round(report: RoundReport) -> Iterator[str]:
@@ -20,30 +37,48 @@ def _format_round(report: RoundReport) -> Iterator[str]:
         "initial_model": "the model matches the genesis file",
         "model": f"the {report.rule} of {len(report.inputs)} inputs reproduces the certified model",
         "no_model": f"no model, as {len(report.inputs)} usable inputs are too few",
+        "erased_input": "the model cannot be recomputed, as an input is erased",
         "cancelled": "no model, as a proposal or the upgrade ended the round",
     }
     yield f"Round {report.round}: {summary[report.outcome]}"
+    if report.closed_at is not None:
+        yield f"  Closed  {format_time(report.closed_at)}"
     if report.fingerprint:
         yield f"  Model   {report.fingerprint}"
     if report.parent:
         yield f"  Parent  {report.parent} (round {report.parent_round})"
     if report.inputs:
         rows = [
-            (item.member, item.weight, f"{item.norm:.6g}", f"{item.clip_factor:.6g}", item.fingerprint)
+            (
+                item.member,
+                item.weight,
+                "erased" if item.norm is None else f"{item.norm:.6g}",
+                f"{item.clip_factor:.6g}",
+                item.fingerprint,
+            )
             for item in report.inputs
         ]
         for line in format_table(["member", "weight", "norm", "clip factor", "fingerprint"], rows):
             yield f"  {line}"
+    for item in report.inputs:
+        if item.reference:
+            yield f"  Reference of {item.member}: {quote_text(item.reference)}"
     for exclusion in report.excluded:
-        status = "verified" if exclusion.status == "verified" else "attested by the aggregators, not verified"
-        yield f"  Excluded {exclusion.member}: {exclusion.reason} ({status})"
+        yield f"  Excluded {exclusion.member}: {exclusion.reason} ({_EXCLUSION_REMARKS[exclusion.status]})"
     for revocation in report.revoked:
         effect = (
             "before the close, so left out" if revocation.before_close else "after the close, so not left out"
         )
         yield f"  Revoked {revocation.member}: at ledger index {revocation.ledger_index}, {effect}"
+        if revocation.reason:
+            yield f"    Reason: {quote_text(revocation.reason)}"
+    for erasure in report.erased:
+        yield f"  Erased {erasure.member}: at ledger index {erasure.ledger_index}"
+        yield f"    Reason: {quote_text(erasure.reason)}"
+        yield f"    No longer verifiable: {', '.join(erasure.unverified) or 'nothing'}"
     if report.rolled_back_index is not None:
         yield f"  Rolled back at ledger index {report.rolled_back_index}"
+    yield from _format_events(report.events)
     yield ""
 
 
@@ -53,6 +88,7 @@ def _format_ledger(report: LedgerReport) -> Iterator[str]:
         f"{report.ended_round_count} ended round(s), {report.epoch_count} epoch(s)"
     )
     yield from format_table(["record", "count"], report.record_counts.items())
+    yield from _format_events(report.events)
     yield ""
 
 
@@ -64,6 +100,10 @@ def _format_record(report: RecordReport) -> Iterator[str]:
         yield f"  Member       {report.member}"
     for fingerprint in report.fingerprints:
         yield f"  Fingerprint  {fingerprint}"
+    yield from (f"  {line}" for line in report.details)
+    yield from (f"  Disputed: {item.describe()}" for item in report.disputes)
+    if report.erased_index is not None:
+        yield f"  Erased at ledger index {report.erased_index}"
     if report.signed_by_genesis_key:
         yield "  Signed with the key that the member has in the genesis file"
     if report.revoked_index is not None:
@@ -85,6 +125,13 @@ def _format_conclusion(report: RoundsReport | RecordReport) -> Iterator[str]:
         else "This export has the format of release 0.1, and does not show later revocations or rollbacks."
     )
     remarks = ["an update was revoked"] * is_revoked + ["a model was rolled back"] * is_rolled_back
+    if isinstance(report, RecordReport):
+        remarks += ["an auditor disputes the model"] * bool(report.disputes)
+    elif numbers := [
+        item.round for item in report.rounds if any(erasure.unverified for erasure in item.erased)
+    ]:
+        yield f"Erasures leave round(s) {_format_ranges(numbers)} partly unverified. The other checks passed."
+        return
     yield f"All checks passed, but {' and '.join(remarks)}." if remarks else "All checks passed."
 
 

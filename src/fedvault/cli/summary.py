@@ -76,6 +76,9 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
         f"change{consent}",
         "Storage": f"{storage.code.data_shards}+{storage.code.parity_shards} shards; at most "
         f"{storage.member_cap} per member and {storage.region_cap} per region",
+        "Erasure": "a proposal can erase an update, and its model can then no longer be recomputed"
+        if genesis.allows_erasure
+        else "none, and no proposal can allow it",
         "Storage nodes": f"lost after {storage.lost_after_seconds:g} s; capacity "
         f"{format_bytes(capacity) if capacity else 'as the disk allows'}",
         "Rounds survive": f"{tolerances.validator_failures} validator(s) down or lying, and "
@@ -115,6 +118,7 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
         "member_cap": config.storage.member_cap,
         "region_cap": config.storage.region_cap,
         "tolerances": asdict(tolerances),
+        "allows_erasure": genesis.allows_erasure,
         "exposed_members": exposure.members,
     }
     return result, _format_genesis(genesis, tolerances, burst_seconds)

@@ -4,6 +4,7 @@ import asyncio
 import atexit
 import os
 import threading
+import time
 from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import Future
 from contextlib import closing, suppress
@@ -15,12 +16,14 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from fedvault.client import (
+    audit_results,
     blob_reads,
     evaluations,
     ledger_reads,
     progress,
     releases,
     results,
+    round_times,
     submission,
     tasks,
     training_rounds,
@@ -32,9 +35,12 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
 from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.state import RoundState
+from fedvault.formats.statements import MAX_REFERENCE_BYTES
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import check_name
 from fedvault.runtime.arguments import Adapter, RoundNumber, check_arguments
+from fedvault.runtime.dates import Date, convert_date
 from fedvault.runtime.loop import create_event_loop
 from fedvault.runtime.tasks import cancel_tasks
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -183,18 +189,21 @@ class Client:
         round_number: RoundNumber | None = None,
         *,
         parent: Adapter | results.Model | None = None,
+        reference: str = "",
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
         skip_checks: bool = False,
     ) -> results.Certificate:
         """Return the certificate once `adapter` is saved. A retry with the same adapter is safe.
 
         Give `round_number`, or `parent`: the global model that `adapter` was trained from. `skip_checks`
-        signs and sends what the client would refuse; a second update then becomes evidence.
+        signs and sends what the client would refuse; a second update then becomes evidence. `reference`,
+        such as the id of a data set, is signed with the update, and every organization can read it.
         """
         from fedvault.adapters.reader import build_payload
 
         if (round_number is None) == (parent is None):
             raise InvalidInputError("expected exactly one of round_number and parent")
+        check_text("reference", reference, MAX_REFERENCE_BYTES)
         session, genesis = self.session, self.session.genesis
         session.needs_buffers = False
         self.run(session.pause_repairs(round_number), timeout)
@@ -207,7 +216,7 @@ class Client:
             model = build_payload(parent, model_spec, output=buffer)
             parents = [compute_fingerprint(model), *submission.list_version_1_fingerprints(genesis, model)]
         payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
-        origin = Origin(parent is not None, read_modification_time(adapter))
+        origin = Origin(parent is not None, read_modification_time(adapter), reference)
 
         async def submit() -> results.Certificate:
             if (number := round_number) is None:
@@ -230,12 +239,19 @@ class Client:
         round_number: RoundNumber | None = None,
         *,
         tag: str | None = None,
+        at: Date | None = None,
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> results.Model:
-        """Return the model of that round or `tag`; by default the one that the current round starts from."""
+        """Return the model of that round, with `tag`, or in force `at` a date.
+
+        By default, return the one that the current round starts from.
+        """
+        if sum(value is not None for value in (round_number, tag, at)) > 1:
+            raise InvalidInputError("expected at most one of round_number, tag and at")
+        if at is not None:
+            parent = self._find_round(at, timeout).parent
+            round_number = parent.round_number if parent else 0
         if tag is not None:
-            if round_number is not None:
-                raise InvalidInputError("expected at most one of round_number and tag")
             return self.run(releases.fetch_tagged_model(self.session, tag), timeout)
         if round_number is not None:
             return self.run(blob_reads.fetch_model(self.session, round_number), timeout)
@@ -315,10 +331,40 @@ class Client:
 
     @check_arguments
     def get_round(
-        self, round_number: RoundNumber | None = None, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+        self,
+        round_number: RoundNumber | None = None,
+        *,
+        at: Date | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> results.Round:
-        """Return that round; by default the current one."""
+        """Return that round, or the one in progress `at` a date; by default the current one."""
+        if at is not None:
+            if round_number is not None:
+                raise InvalidInputError("expected at most one of round_number and at")
+            round_number = self._find_round(at, timeout).number
         return self.run(ledger_reads.get_round(self.session.ledger, round_number), timeout)
+
+    def _find_round(self, at: Date, timeout: float | None) -> RoundState:
+        unix_time = convert_date(at, time.time()).end
+        return self.run(round_times.find_round_at(self.session.ledger, unix_time), timeout)
+
+    @check_arguments
+    def select_rounds(
+        self,
+        since: Date | None = None,
+        until: Date | None = None,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+    ) -> range:
+        """Return the numbers of the ended rounds that closed from `since` to `until`, both included."""
+        start = None if since is None else convert_date(since, time.time()).start
+        end = None if until is None else convert_date(until, time.time()).end
+        return self.run(round_times.select_rounds(self.session.ledger, start, end), timeout)
+
+    @check_arguments
+    def list_disputes(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> list[results.Dispute]:
+        """Return the auditors' open disputes, in every task."""
+        return self.run(audit_results.list_disputes(self.session.ledger), timeout)
 
     @check_arguments
     def list_evidence(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> list[results.Evidence]:

@@ -5,10 +5,12 @@ from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 from functools import partial
 
+from fedvault.audit.record_descriptions import quote_text
 from fedvault.client import results
-from fedvault.client.ledger_reads import read_recent_head
+from fedvault.client.ledger_reads import fetch_erasures, read_recent_head
 from fedvault.client.progress import wait_with_progress
 from fedvault.client.session import Session
+from fedvault.client.stage_log import logger
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
@@ -16,8 +18,9 @@ from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.home.training_log import TrainingLog
+from fedvault.ledger.audits import list_model_disputes
 from fedvault.ledger.retractions import find_rollback_index
-from fedvault.remote.blob_lookup import find_certified, locate_blob
+from fedvault.remote.blob_lookup import check_stored, find_certified, locate_blob
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.new_models import download_model, fetch_model_table
@@ -77,9 +80,13 @@ async def _read_payload(
     blob: Blob,
     holders: Sequence[int],
     fingerprint: bytes,
+    retries: bool,
     content_key: bytes,
 ) -> memoryview:
-    """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again and retried."""
+    """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again.
+
+    Without `retries`, the failure of those holders is final.
+    """
     header = blob.header
     # All members read a model at once, so they spread evenly over its holders.
     names = [*session.ledger.head.config.active_members, session.home.name]
@@ -92,9 +99,13 @@ async def _read_payload(
             await session.reader.read_payload(source, fingerprint, payload, content_key)
             return payload
         except (IntegrityError, UnavailableError) as error:
-            if isinstance(error, InvalidBlobError) or (is_located and isinstance(error, IntegrityError)):
+            if isinstance(error, InvalidBlobError) or (
+                is_located and (isinstance(error, IntegrityError) or not retries)
+            ):
                 raise
-            holders = (await locate_blob(session.ledger, header.round_number, header.member))[1].holders
+            _, entry = await locate_blob(session.ledger, header.round_number, header.member)
+            check_stored(entry)
+            holders = entry.holders
             session.check_client_key()
             _check_participant(session, header.member)
             set_stage(f"retrying: {error}", "unavailable")
@@ -102,9 +113,11 @@ async def _read_payload(
             is_located = True
 
 
-async def read_model_payload(session: Session, model: StoredModel, holders: Sequence[int]) -> memoryview:
+async def read_model_payload(
+    session: Session, model: StoredModel, holders: Sequence[int], *, retries: bool = True
+) -> memoryview:
     content_keys = await session.keyring.wait_for_content_keys(session.ledger, model)
-    read = partial(_read_payload, session, model.blob, holders, model.fingerprint)
+    read = partial(_read_payload, session, model.blob, holders, model.fingerprint, retries)
     return await try_content_keys(content_keys, read)
 
 
@@ -190,6 +203,10 @@ async def _complete_model_read(
         TrainingLog(session.home, state.task).record_read(
             number, state.rollbacks[-1] if is_parent and state.rollbacks else None
         )
+    # One lying auditor must not stop the training, so a dispute does not refuse the model.
+    disputes = list_model_disputes(state, manifest.round_id)
+    for dispute in disputes:
+        logger.warning("model %s may be wrong: %s", manifest.round_id, dispute.describe())
     return results.Model(
         number,
         manifest.model.fingerprint.hex(),
@@ -205,12 +222,15 @@ async def _complete_model_read(
         ledger.task,
         session.genesis.name,
         session.genesis.consortium_id.hex(),
+        disputes,
     )
 
 
-async def _read_update_payload(session: Session, statement: Statement, holders: Sequence[int]) -> memoryview:
+async def _read_update_payload(
+    session: Session, statement: Statement, holders: Sequence[int], retries: bool
+) -> memoryview:
     """A sender derives its own content key from one of its secrets, unless it has lost that secret."""
-    read = partial(_read_payload, session, statement.blob, holders, statement.fingerprint)
+    read = partial(_read_payload, session, statement.blob, holders, statement.fingerprint, retries)
     is_own = statement.member == session.home.name
     if is_own:
         context = (
@@ -236,7 +256,20 @@ async def _read_update_payload(session: Session, statement: Statement, holders: 
     return await try_content_keys(content_keys, read)
 
 
-async def fetch_update(session: Session, round_number: int, member: str) -> results.Update:
+async def _check_not_erased(ledger: LedgerClient, statement: Statement, ledger_index: int) -> None:
+    """The holders may not have seen the erasure yet."""
+    state = (await read_recent_head(ledger)).state
+    if entry := (await fetch_erasures(ledger, state, statement.round_id, ledger_index)).get(statement.member):
+        raise RefusedError(
+            f"the proposal executed at ledger index {entry.ledger_index} has erased "
+            f"{describe_blob(statement.blob.header)}, with the reason {quote_text(entry.reason)}",
+            "erased",
+        )
+
+
+async def fetch_update(
+    session: Session, round_number: int, member: str, *, retries: bool = True
+) -> results.Update:
     if member == MODEL_MEMBER:
         raise RefusedError("no member has an empty name", "not_found")
     located = await find_certified(session.ledger, round_number, member)
@@ -246,6 +279,8 @@ async def fetch_update(session: Session, round_number: int, member: str) -> resu
     is_other_member = name != member and name in session.ledger.head.config.members_by_name
     if is_other_member and (await session.ledger.read_barrier()).config.update_readers != "members":
         raise RefusedError(f"{name!r} may not read updates other than its own")
-    payload = await _read_update_payload(session, statement, located.holders)
+    if session.genesis.allows_erasure:
+        await _check_not_erased(session.ledger, statement, located.proof.ledger_index)
+    payload = await _read_update_payload(session, statement, located.holders, retries)
     fingerprint, ledger_index = statement.fingerprint.hex(), located.proof.ledger_index
     return results.Update(round_number, member, fingerprint, ledger_index, payload, session.definition.spec)

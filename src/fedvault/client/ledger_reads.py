@@ -6,23 +6,27 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
+from fedvault.audit.record_descriptions import EXECUTION_REMARK, describe_record
 from fedvault.client import results
+from fedvault.client.audit_results import list_audits
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blocks import Block, BlockBatch, RecordProof
 from fedvault.formats.config import Endpoint
+from fedvault.formats.governance import ApprovalRecord, ProposalRecord
 from fedvault.formats.records import (
+    Record,
     compute_record_digest,
     get_record_kind,
     get_record_round,
     get_record_subject,
 )
-from fedvault.formats.round_ids import split_round_id
+from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
 from fedvault.formats.round_records import ModelRecord, TimedCloseRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.proofs import Verifier
-from fedvault.ledger.retractions import find_rollback_index, verify_revocations
+from fedvault.ledger.retractions import find_erasures, find_rollback_index, verify_revocations
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
 from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS
 from fedvault.runtime.tasks import wait_at_most
@@ -57,6 +61,14 @@ async def fetch_revocations(ledger: LedgerClient, state: State, first_index: int
     return entries
 
 
+async def fetch_erasures(
+    ledger: LedgerClient, state: State, round_id: RoundId, first_index: int
+) -> dict[str, RevocationEntry]:
+    """Return the erasures of a round's updates, which were certified from `first_index` on, by member."""
+    entries = await fetch_revocations(ledger, state, first_index) if ledger.genesis.allows_erasure else []
+    return find_erasures(entries, round_id)
+
+
 async def get_round_state(ledger: LedgerClient, head: Head, round_number: int) -> RoundState:
     """Return the round as of `head`; raise RefusedError if it has not opened."""
     current = head.state.round
@@ -67,7 +79,7 @@ async def get_round_state(ledger: LedgerClient, head: Head, round_number: int) -
     if round_number == current.number:
         return current
     round_state: RoundState = await ledger.run_query(
-        requests.RoundQuery(ledger.get_round_id(round_number)), RoundState, head
+        requests.RoundQuery(build_round_id(current.task, round_number)), RoundState, head
     )
     return round_state
 
@@ -111,6 +123,14 @@ async def get_round(
         results.Round.from_state(state, deadline_at, manifest),
         closed_at=await fetch_close_time(ledger, state),
     )
+    if state.end_index is not None:
+        erasures = await fetch_erasures(ledger, head.state, state.round_id, state.end_index)
+        indexes = {member: entry.ledger_index for member, entry in erasures.items()}
+        result = replace(
+            result,
+            updates=[replace(item, erased_index=indexes.get(item.member)) for item in result.updates],
+            audits=await list_audits(ledger, head, state.task, range(state.number, state.number + 1)),
+        )
     if result.model:
         return replace(result, rolled_back_index=find_rollback_index(head.state.rollbacks, state.number))
     return result
@@ -181,6 +201,12 @@ async def _find_validator(ledger: LedgerClient, name: str) -> Endpoint:
     return find_endpoint() or endpoint
 
 
+def _create_log_entry(index: int, record: Record) -> results.LogEntry:
+    (task, round_number), member = get_record_round(record), get_record_subject(record)[1]
+    kind, digest = get_record_kind(record), compute_record_digest(record).hex()
+    return results.LogEntry(index, kind, digest, round_number, member, task, describe_record(record))
+
+
 async def list_records(
     ledger: LedgerClient, validator: str | None, first_index: int = 0, limit: int | None = None
 ) -> list[results.LogEntry]:
@@ -192,21 +218,25 @@ async def list_records(
         first_height = (await ledger.get_record(first_index)).header.height
         blocks = ledger.iterate_blocks(first_height, head.header.height)
     else:
-        blocks = _iterate_own_blocks(ledger, await _find_validator(ledger, validator), first_index)
+        endpoint = await _find_validator(ledger, validator)
+        blocks = _iterate_own_blocks(ledger, endpoint, first_index)
     entries: list[results.LogEntry] = []
+    proposal_digests: set[bytes] = set()
     async for block in blocks:
-        entries += (
-            results.LogEntry(
-                index,
-                get_record_kind(record),
-                compute_record_digest(record).hex(),
-                get_record_round(record)[1],
-                get_record_subject(record)[1],
-                get_record_round(record)[0],
-            )
-            for index, record in enumerate(block.records, block.header.first_index)
-            if index >= first_index
-        )
+        for index, record in enumerate(block.records, block.header.first_index):
+            if index >= first_index:
+                entries.append(_create_log_entry(index, record))
+                if isinstance(record, ProposalRecord | ApprovalRecord):
+                    proposal_digests.add(record.proposal.compute_digest())
         if limit is not None and len(entries) >= limit:
             break
+    # A record does not show whether it was a proposal's last approval.
+    for query in map(requests.ProposalQuery, proposal_digests):
+        if validator is None:
+            index = await ledger.run_query(query, int | None, head)
+        else:
+            request = requests.RunQuery(query, first_index + len(entries))
+            index = await ledger.validators.call(endpoint, request, int | None)
+        if index is not None and 0 <= (offset := index - first_index) < len(entries):
+            entries[offset].details.append(EXECUTION_REMARK)
     return entries[:limit]

@@ -27,10 +27,11 @@ MAX_COMPARED_MODELS = 4
 
 @dataclass(frozen=True, slots=True)
 class Origin:
-    """What the caller knows of an update: whether it named the parent, and the adapter's file time."""
+    """What the caller knows of an update: whether it named the parent, its file time and its reference."""
 
     has_known_parent: bool
     modification_time: float
+    reference: str = ""
 
 
 def read_modification_time(adapter: Adapter) -> float:

@@ -12,6 +12,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import MAX_QUERY_ROUNDS, TAG_PAGE_SIZE, ModelsQuery, TagsQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import ModelEntry, TagEntry
+from fedvault.ledger.audits import list_model_disputes
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import Head, LedgerClient
@@ -70,6 +71,7 @@ async def list_models(
             convert_time(entry.close_time_ms),
             tags[entry.round_number],
             find_rollback_index(head.state.rollbacks, entry.round_number),
+            bool(list_model_disputes(head.state, entry.round_id)),
         )
         for entry in entries
     ]

@@ -6,8 +6,10 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import msgspec
+
 from fedvault.errors import InvalidInputError
-from fedvault.formats import statements
+from fedvault.formats import audits, statements
 from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
@@ -80,6 +82,34 @@ class LogEntry(_TaskResult):
     round_number: int | None
     member: str | None
     task: str | None = None
+    details: list[str] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Audit(_Result):
+    """An auditor's signed result for a round. `detail` is the auditor's own text."""
+
+    round_number: int
+    auditor: str
+    result: str
+    detail: str
+    ledger_index: int
+
+    @classmethod
+    def from_entry(cls, entry: audits.AuditEntry) -> "Audit":
+        audit = entry.audit
+        return cls(audit.round_number, audit.member, audit.result, audit.detail, entry.ledger_index)
+
+
+@dataclass(frozen=True)
+class Dispute(_Result):
+    """The range of rounds in which `auditor` found mismatches. `detail` is its text about the first."""
+
+    task: str
+    auditor: str
+    first_round: int
+    last_round: int
+    detail: str
 
 
 @dataclass(frozen=True)
@@ -99,6 +129,7 @@ class ModelSummary(_Result):
     closed_at: float | None
     tags: list[str]
     rolled_back_index: int | None
+    is_disputed: bool = False
 
 
 @dataclass(frozen=True)
@@ -187,6 +218,7 @@ class RoundUpdate:
     fingerprint: str
     ledger_index: int
     revoked_index: int | None
+    erased_index: int | None = None
 
 
 @dataclass(frozen=True)
@@ -207,6 +239,7 @@ class Round(_Result):
     rolled_back_index: int | None = None
     closed_at: float | None = None
     parent_round: int | None = None
+    audits: list[Audit] = field(default_factory=list)
 
     @classmethod
     def from_state(cls, state: RoundState, deadline_at: float | None, manifest: Manifest | None) -> "Round":
@@ -234,6 +267,7 @@ class Model:
 
     `rolled_back_index` is the ledger index of the rollback that abandoned it. `next_round` has then ended.
     `plan` is that of `next_round`. With `is_final`, the task has finished with this model.
+    `disputes` are the auditors' open disputes about its round or an earlier one.
     """
 
     round_number: int
@@ -250,6 +284,7 @@ class Model:
     task: str = DEFAULT_TASK
     consortium_name: str = field(default="", repr=False)
     consortium_id: str = field(default="", repr=False)
+    disputes: list[audits.Dispute] = field(default_factory=list)
 
     @check_arguments
     def save(self, directory: str | os.PathLike[str]) -> None:
@@ -267,6 +302,7 @@ class Model:
             "plan": self.plan.to_json(),
             "is_final": self.is_final,
             "closed_at": self.closed_at,
+            "disputes": list(map(msgspec.structs.asdict, self.disputes)),
         }
 
 

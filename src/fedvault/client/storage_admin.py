@@ -18,7 +18,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeState, NodeStateChange, NodeStateRecord
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.tables import Table, build_key
-from fedvault.remote.blob_lookup import locate_blob
+from fedvault.remote.blob_lookup import check_stored, locate_blob
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import list_servers, probe_servers
 from fedvault.runtime.tasks import gather_all, run_with_timeout, set_stage, start_tasks
@@ -227,6 +227,7 @@ async def get_storage_status(session: Session) -> StorageStatus:
 async def locate_shards(session: Session, round_number: int, member: str) -> list[ShardLocation]:
     """Return the current holders of the member's update or, for MODEL_MEMBER, of the round's model."""
     head, entry = await locate_blob(session.ledger, round_number, member)
+    check_stored(entry)
     while not set(entry.holders) <= head.config.nodes.keys():
         head = await session.ledger.read_barrier()
     locations = []

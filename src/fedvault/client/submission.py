@@ -110,7 +110,13 @@ class _Submission:
 
     def _sign_request(self, holders: tuple[int, ...]) -> SignedStatement:
         assert self.signed is not None
-        return sign_statement(self._key, self.session.genesis.consortium_id, self.signed.statement, holders)
+        return sign_statement(
+            self._key,
+            self.session.genesis.consortium_id,
+            self.signed.statement,
+            holders,
+            self.origin.reference,
+        )
 
     def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
         self._is_record_sent = True

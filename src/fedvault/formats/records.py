@@ -1,6 +1,6 @@
 """The union of all ledger records."""
 
-from typing import TypeAlias
+from typing import TypeAlias, get_args
 
 from fedvault.formats.audits import AuditRecord
 from fedvault.formats.encoding import Tag, compute_digest
@@ -50,6 +50,7 @@ Record: TypeAlias = (
     | SecretSharesRecord
     | Version1Record
 )
+RECORD_KINDS = sorted(item.__struct_config__.tag for item in get_args(Record))
 
 
 def compute_record_digest(record: Record) -> bytes:

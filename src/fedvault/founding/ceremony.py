@@ -130,7 +130,13 @@ def assemble_draft(
             "and aggregation.accept_exposed_updates = true accepts it"
         )
     return Genesis(
-        config.version, settings.name, config, spec, PayloadLayout(spec).length, compute_fingerprint(model)
+        config.version,
+        settings.name,
+        config,
+        spec,
+        PayloadLayout(spec).length,
+        compute_fingerprint(model),
+        settings.allow_erasure,
     )
 
 

@@ -85,6 +85,7 @@ class ConsortiumSettings(Document, frozen=True):
     members: tuple[MemberSettings, ...]
     name: Text = "fedvault"
     update_readers: _UpdateReaders = "auditors"
+    allow_erasure: bool = False
     rounds: RoundSettings = RoundSettings()
     plan: Plan = Plan()
     aggregation: AggregationSettings = AggregationSettings()

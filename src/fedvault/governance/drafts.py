@@ -14,6 +14,7 @@ from fedvault.formats.config import MEMBER_ROLES, Config, Group, Member
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
+from fedvault.governance.incident_drafts import draft_annulment, draft_dismissal, draft_erasures
 from fedvault.governance.own_keys import NewKey
 from fedvault.governance.plan_drafts import take_task_changes
 from fedvault.governance.task_drafts import NewTask, draft_task, list_participants
@@ -51,6 +52,9 @@ class Draft:
     replaced_keys: Sequence[tuple[str, str, NewKey]] = ()
     rotated_groups: Sequence[Group] = ()
     revoked: Sequence[tuple[int, str]] = ()
+    annulled: Sequence[tuple[int, str]] = ()
+    erased: Sequence[tuple[int, str]] = ()
+    dismissed_auditors: Sequence[str] = ()
     rollback_round: int | None = None
     new_task: NewTask | None = None
     added_participants: Sequence[str] = ()
@@ -192,6 +196,11 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         check_name(member, "the member of a revoked update")
         _, entry = await locate_blob(ledger, round_number, member)
         changes.append(formats.RevokeUpdate(round_number, member, entry.fingerprint, ledger.task))
+    changes += [await draft_annulment(ledger, *update) for update in draft.annulled]
+    changes += dict.fromkeys(
+        [item for update in draft.erased for item in await draft_erasures(ledger, *update)]
+    )
+    changes += [draft_dismissal(ledger.head.state, name) for name in draft.dismissed_auditors]
     if draft.rollback_round is not None:
         _, entry = await locate_blob(ledger, draft.rollback_round, MODEL_MEMBER)
         changes.append(formats.RollBack(draft.rollback_round, entry.fingerprint, ledger.task))

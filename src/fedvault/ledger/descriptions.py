@@ -1,4 +1,4 @@
-"""Records and proposed changes as people read them. An approver sees every value that it signs."""
+"""Proposed changes as people read them. An approver sees every value that it signs."""
 
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -45,7 +45,7 @@ def _describe_links(member: Member) -> Iterator[str]:
         yield f"link_mbit = {member.link_mbit}"
 
 
-def _describe_edit(edit: formats.Edit) -> str:
+def describe_edit(edit: formats.Edit) -> str:
     match edit:
         case formats.SetKey(name, key):
             return f"set the {name} key to {key.hex()}" if key else f"disable the {name} key"
@@ -145,7 +145,7 @@ def _describe_change(change: formats.Change) -> list[str]:
                 "set " + ", ".join(f"{name} = {value}" for name, value in values.items() if value is not None)
             ]
         case formats.EditOrganization(name, edits):
-            return [f"on behalf of {name}", *map(_describe_edit, edits)]
+            return [f"on behalf of {name}", *map(describe_edit, edits)]
         case formats.RotateGroupKey(group):
             return [f"rotate the {group} key"]
         case formats.RevokeUpdate(round_number, name, fingerprint):

@@ -9,6 +9,7 @@ from fedvault.formats.state import BlobEntry
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage, start_tasks
+from fedvault.shards.errors import describe_blob
 
 ABSENCE_CHECK_SECONDS = 0.2
 
@@ -35,6 +36,11 @@ async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> t
             message += " yet: wait for its end with `model get --wait` or wait_for_model"
         raise RefusedError(message, "not_found")
     return head, entry
+
+
+def check_stored(entry: BlobEntry) -> None:
+    if entry.is_erased:
+        raise RefusedError(f"a proposal has erased {describe_blob(entry.blob.header)}", "erased")
 
 
 async def _raise_if_absent(ledger: LedgerClient, round_number: int, member: str, wait: bool) -> None:

@@ -4,13 +4,14 @@ import re
 import reprlib
 from contextlib import suppress
 from datetime import UTC, date, datetime, time, timedelta, timezone, tzinfo
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 from zoneinfo import ZoneInfo
 
 from fedvault.errors import InvalidInputError
 
 MAX_DATE_LENGTH = 100
 MIN_YEAR, MAX_YEAR = 1971, 9998
+MAX_UNIX_TIME = 10**11
 
 _DAY_FORMATS = ("%Y %m %d", "%Y%m%d", "%d %B %Y", "%d %b %Y", "%B %d %Y", "%b %d %Y")
 _UNIX_TIME_PATTERN = re.compile(r"@?[0-9]{9,11}(\.[0-9]+)?")
@@ -27,6 +28,9 @@ _CLOCK_PATTERN = re.compile(
 _EXPECTED_FORMS = (
     'expected a form like 2027-03-03, "3 March 2027 14:00" or "2027-03-03 2:30 pm Europe/Berlin"'
 )
+
+# Text for `parse_date`, a Unix time, or a datetime with a time zone.
+Date: TypeAlias = str | float | datetime
 
 
 class Period(NamedTuple):
@@ -116,3 +120,18 @@ def parse_date(text: str, now: float) -> Period:
         return _convert_period(" ".join(text.split()), now)
     except ValueError as error:
         raise InvalidInputError(f"{reprlib.repr(text)} is not a valid date: {error}") from None
+
+
+def convert_date(value: Date, now: float) -> Period:
+    """Raise InvalidInputError unless `value` is a valid Date."""
+    if isinstance(value, str):
+        return parse_date(value, now)
+    if isinstance(value, datetime):
+        if value.utcoffset() is None:
+            raise InvalidInputError(
+                f"the datetime {value} has no time zone, expected one such as datetime.UTC"
+            )
+        value = value.timestamp()
+    if not 0 <= value < MAX_UNIX_TIME:
+        raise InvalidInputError(f"{value} is not a Unix time in seconds, expected 0 to {MAX_UNIX_TIME}")
+    return Period(value, value)

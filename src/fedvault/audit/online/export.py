@@ -20,6 +20,7 @@ from fedvault.client import ledger_reads
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import CommitProof, Header, RecordProof
+from fedvault.formats.state import RevocationEntry
 from fedvault.remote import blob_lookup
 
 
@@ -68,9 +69,10 @@ def _write_payload(
 
 def export_rounds(
     cluster: LiveCluster, readers: Readers, first_round: int, last_round: int, output_directory: Path
-) -> None:
-    """Write the bundle of a range of ended rounds. The home must be able to read their updates."""
+) -> list[RevocationEntry]:
+    """Write the bundle of a range of ended rounds, whose updates the home may read. Return their erasures."""
     payloads: dict[PayloadKey, bytes] = {}
+    erased: list[RevocationEntry] = []
     written: set[bytes] = set()
     with writer.stage_bundle(output_directory) as directory:
         for ended in write_round_ledger(cluster, directory, first_round, last_round)[1]:
@@ -79,7 +81,9 @@ def export_rounds(
             readers.read_payloads(cluster, keys.values(), partial(_write_payload, directory, fingerprints))
             payloads |= fingerprints
             written.update(keys)
+            erased += ended.erasures.values()
         writer.write_readme(directory, payloads)
+    return erased
 
 
 def export_ledger(cluster: LiveCluster, output_directory: Path) -> int:

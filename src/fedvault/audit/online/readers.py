@@ -35,16 +35,16 @@ MAX_CONCURRENT_READS = 6
 MAX_CONCURRENT_READ_BYTES = 2**28
 
 
-async def _read_payload(session: Session, key: PayloadKey) -> tuple[PayloadKey, memoryview]:
+async def _read_payload(session: Session, key: PayloadKey, retries: bool) -> tuple[PayloadKey, memoryview]:
     """Return the certified bytes without parsing them, as a wrong model need not match the spec."""
     round_number, member = key
     if member != MODEL_MEMBER:
-        return key, (await blob_reads.fetch_update(session, round_number, member)).payload
+        return key, (await blob_reads.fetch_update(session, round_number, member, retries=retries)).payload
     located = await blob_lookup.find_certified(session.ledger, round_number, MODEL_MEMBER)
     record = located.proof.record
     if not isinstance(record, ModelRecord) or (model := record.attested.manifest.model) is None:
         raise IntegrityError(f"round {round_number} is named as a parent, but has no model")
-    return key, await blob_reads.read_model_payload(session, model, located.holders)
+    return key, await blob_reads.read_model_payload(session, model, located.holders, retries=retries)
 
 
 def _initialize_reader(stop_receiver: Connection) -> None:
@@ -68,17 +68,24 @@ def _consume_in_worker(
     home_directory: Path,
     task: str,
     get_timeout: Callable[[], float],
+    retries: bool,
     consume: Callable[[PayloadKey, memoryview], T],
     key: PayloadKey,
 ) -> T:
     client = _get_worker_client(home_directory, task)
-    return consume(*client.run(_read_payload(client.session, key), get_timeout()))
+    return consume(*client.run(_read_payload(client.session, key, retries), get_timeout()))
 
 
 class Readers:
-    """Create it before any client, so that its processes can fork. Small rounds use no processes."""
+    """Create it before any client, so that its processes can fork. Small rounds use no processes.
 
-    def __init__(self, home: Home, worker_count: int | None = None, task: str = DEFAULT_TASK) -> None:
+    Without `retries`, a read fails as soon as the blob's current holders have failed.
+    """
+
+    def __init__(
+        self, home: Home, worker_count: int | None = None, task: str = DEFAULT_TASK, *, retries: bool = True
+    ) -> None:
+        self._retries = retries
         self.worker_count, self._home_directory = worker_count, home.directory
         self._stop_receiver, self._stop_sender = Pipe(duplex=False)
         initializer = partial(_initialize_reader, self._stop_receiver)
@@ -115,14 +122,19 @@ class Readers:
             window_size = min(
                 MAX_CONCURRENT_READ_BYTES // cluster.session.definition.update_length, MAX_CONCURRENT_READS
             )
-            reads = (partial(_read_payload, cluster.session, key) for key in keys)
+            reads = (partial(_read_payload, cluster.session, key, self._retries) for key in keys)
             with closing(cluster.run_ahead(reads, max(window_size, 1))) as payloads:
                 for key, payload in payloads:
                     results[key] = consume(key, payload)
                     cluster.report_progress(len(results), len(keys))
             return results
         task = partial(
-            _consume_in_worker, self._home_directory, cluster.ledger.task, cluster.get_timeout, consume
+            _consume_in_worker,
+            self._home_directory,
+            cluster.ledger.task,
+            cluster.get_timeout,
+            self._retries,
+            consume,
         )
         try:
             try:

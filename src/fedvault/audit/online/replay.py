@@ -16,12 +16,14 @@ from functools import lru_cache, partial
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.aggregation import kernels
 from fedvault.aggregation.outcome import Assessment, get_multiplier
 from fedvault.aggregation.rules import compute_divisor
 from fedvault.audit.chain import EndedRound
+from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.online.export import write_round_ledger
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.online.readers import Readers
@@ -32,7 +34,7 @@ from fedvault.audit.payloads import (
     Workers,
     compute_streamed_fingerprint,
 )
-from fedvault.audit.reports import RoundsReport
+from fedvault.audit.reports import ExclusionReport, RoundReport, RoundsReport
 from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import (
     PayloadKey,
@@ -43,12 +45,14 @@ from fedvault.audit.rounds import (
     verify_model_layout,
     verify_round,
 )
-from fedvault.errors import InvalidInputError
+from fedvault.client import blob_reads
+from fedvault.errors import IntegrityError, InvalidInputError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.definitions import Definition
 from fedvault.formats.statements import Manifest
 from fedvault.runtime.buffers import create_memory_file
 from fedvault.runtime.host_resources import read_memory_limit
+from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.fingerprints import compute_fingerprint
 
 MAX_MEMORY_FRACTION = 0.5
@@ -211,10 +215,42 @@ class LiveMeasurer:
         return Recomputation(assessments, recomputed, models.get((state.number, MODEL_MEMBER), b""))
 
 
+def _test_exclusion(cluster: LiveCluster, round_number: int, exclusion: ExclusionReport) -> ExclusionReport:
+    """Read an update whose exclusion a bundle can only attest."""
+    if exclusion.status != "attested":
+        return exclusion
+    try:
+        cluster.run(blob_reads.fetch_update(cluster.session, round_number, exclusion.member, retries=False))
+    except InvalidBlobError:
+        return replace(exclusion, status="verified") if exclusion.reason == "corrupt_payload" else exclusion
+    except (IntegrityError, UnavailableError):
+        return exclusion
+    if exclusion.reason == "unreadable":
+        # Its holders may have been down during the round.
+        return replace(exclusion, status="readable")
+    raise CheckError(
+        Check.EXCLUSIONS,
+        f"the update of {exclusion.member!r} in round {round_number} decodes to its fingerprint, "
+        f"but the manifest has it as {exclusion.reason}",
+    )
+
+
+def _replay_round(cluster: LiveCluster, measurer: LiveMeasurer, ended: EndedRound) -> RoundReport:
+    try:
+        report = verify_round(cluster.genesis, ended, measurer.measure_updates)
+    except InvalidBlobError as error:
+        raise CheckError(
+            Check.MODEL, f"the aggregators used or certified an invalid blob: {error}"
+        ) from error
+    return replace(
+        report, excluded=[_test_exclusion(cluster, report.round, item) for item in report.excluded]
+    )
+
+
 def replay_rounds(cluster: LiveCluster, readers: Readers, first_round: int, last_round: int) -> RoundsReport:
     """Run every check of a bundle. Only the ledger's blocks pass through a temporary directory."""
     with tempfile.TemporaryDirectory(prefix="fedvault-replay-") as name:
         proof, rounds = write_round_ledger(cluster, Path(name), first_round, last_round)
     measurer = LiveMeasurer(cluster, readers)
-    reports = [verify_round(cluster.genesis, ended, measurer.measure_updates) for ended in rounds]
+    reports = [_replay_round(cluster, measurer, ended) for ended in rounds]
     return create_rounds_report(cluster.genesis, proof, rounds, reports)

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.client import open_client
+from fedvault.cli.date_options import period_options, since_option
 from fedvault.cli.options import (
     INPUT_FILE,
     PATH,
@@ -19,7 +20,8 @@ from fedvault.cli.options import (
     offline_options,
     round_options,
 )
-from fedvault.cli.output import format_records, print_result, show_progress
+from fedvault.cli.output import format_records, print_progress, print_result, show_progress
+from fedvault.errors import RefusedError, UnavailableError
 
 if TYPE_CHECKING:
     from fedvault.audit.online.live import LiveCluster
@@ -30,6 +32,9 @@ READ_TIMEOUT_SECONDS = 300.0
 
 _live_options = round_options(READ_TIMEOUT_SECONDS)
 _round_option = click.option("--round", "round_number", type=ROUND_NUMBER, metavar="N", required=True)
+_first_round_option = click.option(
+    "--round", "round_number", type=ROUND_NUMBER, metavar="N", help="Or select by date."
+)
 _last_round_option = click.option(
     "--last-round", type=ROUND_NUMBER, metavar="N", help="Cover every round from --round to this one."
 )
@@ -59,6 +64,27 @@ def _start_readers(home: Path, worker_count: int | None) -> "Readers":
     return Readers(Home(home.expanduser()), worker_count, get_selected_task())
 
 
+def _check_selection(first: int | None, last: int | None, since: float | None, until: float | None) -> None:
+    if (first is None) == (since is None) or (last is not None and until is not None):
+        raise click.UsageError(
+            "expected exactly one of --round and --since, and at most one of --last-round and --until"
+        )
+
+
+def _select_rounds(
+    cluster: "LiveCluster", first: int | None, last: int | None, since: float | None, until: float | None
+) -> tuple[int, int]:
+    """Return the first and the last round. Alone, --round is one round, and --since all later ones."""
+    from fedvault.client.round_times import select_rounds
+
+    if first is not None and until is None:
+        return first, first if last is None else last
+    rounds = cluster.run(select_rounds(cluster.ledger, since, until))
+    if not rounds:
+        raise RefusedError("no ended round closed between those dates", "not_found")
+    return rounds[0] if first is None else first, rounds[-1] if last is None else last
+
+
 def _print_report(report: "Report") -> None:
     import msgspec
 
@@ -78,46 +104,123 @@ def audit() -> None:
     """Recompute models, export proofs, and verify them offline."""
 
 
-@audit.command(epilog=format_examples("audit replay --round 7 --home ~/auditor"))
-@_round_option
+@audit.command(
+    epilog=format_examples(
+        "audit replay --round 7 --home ~/auditor", "audit replay --since '3 March' --until '4 March'"
+    )
+)
+@_first_round_option
 @_last_round_option
+@period_options
 @_workers_option
 @_live_options
 def replay(
-    round_number: int, last_round: int | None, workers: int | None, home: Path, timeout: float
+    round_number: int | None,
+    last_round: int | None,
+    since: float | None,
+    until: float | None,
+    workers: int | None,
+    home: Path,
+    timeout: float,
 ) -> None:
     """Recompute a round's model from the running cluster."""
     from fedvault.audit.online.replay import replay_rounds
 
+    _check_selection(round_number, last_round, since, until)
     with _start_readers(home, workers) as readers, _connect(home, timeout, "Replaying") as cluster:
         report = replay_rounds(
-            cluster, readers, round_number, round_number if last_round is None else last_round
+            cluster, readers, *_select_rounds(cluster, round_number, last_round, since, until)
         )
     _print_report(report)
+
+
+@audit.command(epilog=format_examples("audit watch --home ~/auditor", "audit watch --once --first-round 400"))
+@click.option("--task", metavar="NAME", help="Default: every task.")
+@click.option("--first-round", type=ROUND_NUMBER, metavar="N", default=0, help="Skip the earlier rounds.")
+@click.option("--once", is_flag=True, help="Stop after the rounds that have ended.")
+@_workers_option
+@client_options(READ_TIMEOUT_SECONDS)
+def watch(
+    task: str | None, first_round: int, once: bool, workers: int | None, home: Path, timeout: float
+) -> int:
+    """Replay each round as it ends, and sign the result on the ledger. A mismatch alerts every member.
+
+    After --once or a given --timeout, it exits with 1 if it disputed a round, or with 4 if one is incomplete.
+    """
+    from fedvault.audit.online.watch import Watcher
+    from fedvault.formats.round_ids import build_round_id
+
+    latest: dict[object, dict[str, object]] = {}
+    with open_client(home, shows_stages=False) as client:
+        watcher = Watcher(client, task, first_round, workers, get_explicit_timeout())
+        for name, item in watcher.iterate_results(waits=not once):
+            round_id = build_round_id(name, item.round_number)
+            detail = f": {item.detail}" if item.detail else ""
+            print_progress(f"Round {round_id} is {item.result} at ledger index {item.ledger_index}{detail}")
+            latest[round_id] = {"task": name, **item.to_json()}
+    outcomes = {item["result"] for item in latest.values()}
+    print_result(list(latest.values()), f"Audited {len(latest)} round(s)")
+    return 1 if "disputed" in outcomes else UnavailableError.exit_status if "incomplete" in outcomes else 0
+
+
+@audit.command(epilog=format_examples("audit disputes --home ~/north"))
+@client_options()
+def disputes(home: Path, timeout: float) -> None:
+    """List the auditors' open disputes, in every task."""
+    with open_client(home) as client:
+        entries = [entry.to_json() for entry in client.list_disputes(timeout=timeout)]
+    columns = ["task", "auditor", "first_round", "last_round", "detail"]
+    print_result(entries, format_records(entries, columns) if entries else "No dispute is open")
 
 
 @audit.command(
     epilog=format_examples("audit export --round 5 --last-round 7 --output rounds --home ~/auditor")
 )
-@_round_option
+@_first_round_option
 @_last_round_option
+@period_options
 @_output_directory_option
 @_workers_option
 @_live_options
 def export(
-    round_number: int, last_round: int | None, output: Path, workers: int | None, home: Path, timeout: float
+    round_number: int | None,
+    last_round: int | None,
+    since: float | None,
+    until: float | None,
+    output: Path,
+    workers: int | None,
+    home: Path,
+    timeout: float,
 ) -> None:
     """Write a bundle of rounds. It has the members' updates in plaintext."""
     from fedvault.audit.online.export import export_rounds
+    from fedvault.formats.round_ids import split_round_id
 
-    last_round = round_number if last_round is None else last_round
+    _check_selection(round_number, last_round, since, until)
     with _start_readers(home, workers) as readers, _connect(home, timeout, "Exporting") as cluster:
-        export_rounds(cluster, readers, round_number, last_round, output)
+        round_number, last_round = _select_rounds(cluster, round_number, last_round, since, until)
+        erasures = export_rounds(cluster, readers, round_number, last_round, output)
     subject = (
         f"round {last_round}" if last_round == round_number else f"rounds {round_number} to {last_round}"
     )
     result = {"round": round_number, "last_round": last_round, "output": str(output)}
-    print_result(result, f"Exported {subject} to {output}")
+    erased = [
+        {
+            "round": split_round_id(item.round_id)[1],
+            "member": item.member,
+            "ledger_index": item.ledger_index,
+            "reason": item.reason,
+        }
+        for item in erasures
+    ]
+    remarks = (
+        f"It lacks the update of {item.member} in round {item.round_id}, "
+        f"erased at ledger index {item.ledger_index}: {item.reason!r}"
+        for item in erasures
+    )
+    print_result(
+        result | ({"erased": erased} if erased else {}), [f"Exported {subject} to {output}", *remarks]
+    )
 
 
 @audit.command("export-ledger", epilog=format_examples("audit export-ledger --output ledger --home ~/north"))
@@ -229,15 +332,20 @@ def impact(round_number: int, member: str, home: Path, timeout: float) -> None:
 @click.option(
     "--first-round", type=ROUND_NUMBER, metavar="N", default=0, help="Start where this round opened."
 )
+@since_option
 @_live_options
-def signatures(member: str, first_round: int, home: Path, timeout: float) -> None:
+def signatures(member: str, first_round: int, since: float | None, home: Path, timeout: float) -> None:
     """List what a member's submit keys signed, for example after a theft."""
     import msgspec
 
     from fedvault.audit.online.queries import list_signatures
+    from fedvault.client.round_times import select_rounds
     from fedvault.home.signing_log import read_reserved_fingerprint
 
     with _connect(home, timeout, "Reading blocks") as cluster:
+        if since is not None:
+            first_since = cluster.run(select_rounds(cluster.ledger, since, None))
+            first_round = max(first_round, min(first_since.start, first_since.stop))
         entries = msgspec.to_builtins(list_signatures(cluster, member, first_round))
     own_home = cluster.session.home
     for entry in entries:

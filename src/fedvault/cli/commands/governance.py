@@ -1,6 +1,7 @@
 """`fedvault governance`."""
 
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
+_update_option = partial(click.option, type=(ROUND_NUMBER, str), metavar="ROUND MEMBER", multiple=True)
 _ROLE_CHANGE = (str, click.Choice(ROLE_CHOICES))
 
 
@@ -144,7 +146,10 @@ def governance() -> None:
     help="For an organization that cannot sign, such as one without its admin key.",
 )
 @click.option("--rotate-group-key", "rotated_groups", type=click.Choice(["updates", "models"]), multiple=True)
-@click.option("--revoke", "revoked", type=(ROUND_NUMBER, str), metavar="ROUND MEMBER", multiple=True)
+@_update_option("--revoke", "revoked")
+@_update_option("--annul-revocation", "annulled", help="Undo a revocation that followed the round's close.")
+@_update_option("--erase", "erased", help="Delete the update's bytes permanently, if the genesis allows it.")
+@click.option("--dismiss-dispute", "dismissed_auditors", metavar="AUDITOR", multiple=True)
 @click.option("--rollback", "rollback_round", type=ROUND_NUMBER, help="Continue from this round's model.")
 @click.option("--create-task", metavar="NAME", help="Start a task from --model. It replaces --task.")
 @model_options

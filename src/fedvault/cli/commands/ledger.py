@@ -1,15 +1,15 @@
 """`fedvault round show`, `evidence list` and `ledger log`."""
 
-import itertools
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
 from fedvault.cli.client import open_client
+from fedvault.cli.date_options import at_option, period_options
 from fedvault.cli.options import (
     ROUND_NUMBER,
     client_options,
@@ -17,7 +17,7 @@ from fedvault.cli.options import (
     get_explicit_timeout,
     round_options,
 )
-from fedvault.cli.output import format_records, format_table, print_record_pages, print_result
+from fedvault.cli.output import format_records, format_table, is_json_mode, print_record_pages, print_result
 from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
@@ -49,6 +49,9 @@ def _format_round(value: "Round", progress: "RoundProgress") -> Iterator[str]:
         yield "Model: none"
     if value.rolled_back_index is not None:
         yield f"The model was rolled back at ledger index {value.rolled_back_index}"
+    for audit in value.audits:
+        detail = f": {audit.detail!r}" if audit.detail else ""
+        yield f"Audit by {audit.auditor} at ledger index {audit.ledger_index}: {audit.result}{detail}"
     inputs = {item.member: item for item in value.model.inputs} if value.model else {}
     exclusions = {item.member: item.reason for item in value.excluded}
     rows = []
@@ -62,6 +65,8 @@ def _format_round(value: "Round", progress: "RoundProgress") -> Iterator[str]:
             outcomes.append(f"excluded: {exclusions[entry.member]}")
         if entry.revoked_index is not None:
             outcomes.append(f"revoked at index {entry.revoked_index}")
+        if entry.erased_index is not None:
+            outcomes.append(f"erased at index {entry.erased_index}")
         fingerprint = entry.fingerprint[:SHORT_DIGEST_LENGTH]
         rows.append((entry.member, fingerprint, entry.ledger_index, ", ".join(outcomes) or "saved"))
     if rows:
@@ -78,13 +83,14 @@ def rounds() -> None:
     "show", epilog=format_examples("round show --home ~/north", "round show 7 --home ~/north --json")
 )
 @click.argument("round_number", metavar="[N]", type=ROUND_NUMBER, required=False)
+@at_option
 @round_options()
-def show_round(round_number: int | None, home: Path, timeout: float) -> None:
+def show_round(round_number: int | None, at: float | None, home: Path, timeout: float) -> None:
     """Show round N, by default the current one."""
     with open_client(home) as client:
         from fedvault.client.progress import describe_progress
 
-        result = client.get_round(round_number, timeout=timeout)
+        result = client.get_round(round_number, at=at, timeout=timeout)
         progress = describe_progress(client.session.ledger.head, client.home.name)
     print_result(result.to_json(), _format_round(result, progress))
 
@@ -110,30 +116,62 @@ def ledger() -> None:
 
 
 def _iterate_log_pages(
-    client: "Client", validator: str | None, first_index: int, timeout: float
+    client: "Client", validator: str | None, indexes: range, kinds: Collection[str], timeout: float
 ) -> Iterator[list[dict[str, object]]]:
     """An explicit --timeout bounds all pages together, and the default bounds each."""
-    deadline = time.monotonic() + (get_explicit_timeout() or math.inf)
-    for index in itertools.count(first_index, LOG_PAGE_SIZE):
+    deadline, is_empty = time.monotonic() + (get_explicit_timeout() or math.inf), True
+    for index in indexes[::LOG_PAGE_SIZE]:
         remaining = round(max(min(timeout, deadline - time.monotonic()), 0.0), 3)
-        records = client.list_records(validator, first_index=index, limit=LOG_PAGE_SIZE, timeout=remaining)
-        if records or index == first_index:
-            yield [record.to_json() for record in records]
-        if len(records) < LOG_PAGE_SIZE:
-            return
+        limit = min(LOG_PAGE_SIZE, indexes.stop - index)
+        records = client.list_records(validator, first_index=index, limit=limit, timeout=remaining)
+        if page := [record.to_json() for record in records if record.kind in kinds or not kinds]:
+            is_empty = False
+            yield (
+                page if is_json_mode() else [item | {"details": "; ".join(item["details"])} for item in page]
+            )
+        if len(records) < limit:
+            break
+    if is_empty:
+        yield []
 
 
 @ledger.command(
     "log",
     epilog=format_examples(
-        "ledger log --from-index 5000 --home ~/audit", "ledger log --validator north --json"
+        "ledger log --from-index 5000 --home ~/audit",
+        "ledger log --kind edit --kind revocation --since '3 March' --home ~/audit",
+        "ledger log --validator north --json",
     ),
 )
 @click.option("--validator", metavar="MEMBER", help="List the prefix that this member's validator has.")
 @click.option("--from-index", type=click.IntRange(0, 2**53), default=0, help="Skip the earlier records.")
+@click.option("--kind", "kinds", metavar="KIND", multiple=True, help="Only this kind, such as edit or audit.")
+@period_options
 @client_options(300)
-def show_log(validator: str | None, from_index: int, home: Path, timeout: float) -> None:
-    """List the records in commit order."""
+def show_log(
+    validator: str | None,
+    from_index: int,
+    kinds: tuple[str, ...],
+    since: float | None,
+    until: float | None,
+    home: Path,
+    timeout: float,
+) -> None:
+    """List the records of every task in commit order.
+
+    Only a close has a time, so dates select the records between the closes that enclose them.
+    """
+    from fedvault.client.round_times import select_records
+    from fedvault.formats.records import RECORD_KINDS
+
+    kinds = tuple(kind.lower() for kind in kinds)
+    if unknown := set(kinds).difference(RECORD_KINDS):
+        raise click.UsageError(f"--kind is {min(unknown)!r}, expected one of {', '.join(RECORD_KINDS)}")
     with open_client(home) as client:
-        pages = _iterate_log_pages(client, validator, from_index, timeout)
-        print_record_pages(pages, ["index", "kind", "round", "member", "digest"])
+        indexes = range(2**53)
+        if (since, until) != (None, None):
+            indexes = client.run(select_records(client.session.ledger, since, until), timeout)
+        pages = _iterate_log_pages(
+            client, validator, range(max(from_index, indexes.start), indexes.stop), kinds, timeout
+        )
+        print_record_pages(pages, ["index", "kind", "task", "round", "member", "digest", "details"])

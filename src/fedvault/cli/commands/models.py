@@ -10,6 +10,7 @@ from fedvault.cli.client import open_client
 from fedvault.cli.commands.governance import print_status, run_operation
 from fedvault.cli.commands.ledger import SHORT_DIGEST_LENGTH
 from fedvault.cli.commands.updates import TRANSFER_TIMEOUT_SECONDS
+from fedvault.cli.date_options import at_option, period_options
 from fedvault.cli.options import (
     DIRECTORY,
     ROUND_NUMBER,
@@ -38,6 +39,8 @@ def _format_advice(result: "Model", progress: "RoundProgress") -> Iterator[str]:
     from fedvault.formats.plans import format_plan
 
     first_round, next_round = progress.first_eligible_round, result.next_round
+    for dispute in result.disputes:
+        yield f"It may be wrong: {dispute.describe()}. See: audit disputes"
     if result.rolled_back_index is not None:
         yield f"Do not train from it: it was rolled back at ledger index {result.rolled_back_index}"
     elif result.is_final:
@@ -64,6 +67,7 @@ def _format_advice(result: "Model", progress: "RoundProgress") -> Iterator[str]:
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the latest model.")
 @click.option("--wait", is_flag=True, help="Wait until --round has ended. Without --round, it has no effect.")
 @click.option("--tag", metavar="NAME", help="The model with this tag.")
+@at_option
 @click.option(
     "--next", "is_next", is_flag=True, help="Wait for a round that expects your update, and get its parent."
 )
@@ -73,6 +77,7 @@ def get_model(
     round_number: int | None,
     wait: bool,
     tag: str | None,
+    at: float | None,
     is_next: bool,
     output: Path,
     home: Path,
@@ -82,8 +87,8 @@ def get_model(
 
     Without --wait or --next, the default timeout is 300 seconds.
     """
-    if (round_number is not None) + (tag is not None) + is_next > 1:
-        raise click.UsageError("expected at most one of --round, --tag and --next")
+    if (round_number is not None) + (tag is not None) + (at is not None) + is_next > 1:
+        raise click.UsageError("expected at most one of --round, --tag, --at and --next")
     if not (wait or is_next) and get_explicit_timeout() is None:
         timeout = TRANSFER_TIMEOUT_SECONDS
     with open_client(home) as client:
@@ -94,7 +99,7 @@ def get_model(
         elif wait and round_number is not None:
             result = client.wait_for_model(round_number, timeout)
         else:
-            result = client.get_model(round_number, tag=tag, timeout=timeout)
+            result = client.get_model(round_number, tag=tag, at=at, timeout=timeout)
         result.save(output)
         progress = describe_progress(client.session.ledger.head, client.home.name)
     summary = f"Wrote model {result.fingerprint} of round {result.round_number} to {output}"
@@ -108,7 +113,9 @@ def _format_models(models: "list[ModelSummary]") -> Iterator[str]:
             item.fingerprint[:SHORT_DIGEST_LENGTH],
             None if item.closed_at is None else format_time(item.closed_at),
             ",".join(item.tags) or None,
-            "" if item.rolled_back_index is None else f"rolled back at ledger index {item.rolled_back_index}",
+            "disputed" * item.is_disputed
+            if item.rolled_back_index is None
+            else f"rolled back at ledger index {item.rolled_back_index}",
         )
         for item in models
     )
@@ -117,12 +124,25 @@ def _format_models(models: "list[ModelSummary]") -> Iterator[str]:
 
 @model.command("list", epilog=format_examples("model list --home ~/north", "model list --tagged --json"))
 @round_range_options
+@period_options
 @click.option("--tagged", is_flag=True, help="Only the models with a tag.")
 @round_options(TRANSFER_TIMEOUT_SECONDS)
-def list_models(first_round: int, last_round: int | None, tagged: bool, home: Path, timeout: float) -> None:
+def list_models(
+    first_round: int,
+    last_round: int | None,
+    since: float | None,
+    until: float | None,
+    tagged: bool,
+    home: Path,
+    timeout: float,
+) -> None:
     """List the certified models with their times and tags."""
     with open_client(home) as client:
-        models = client.list_models(first_round, last_round, timeout=timeout)
+        rounds = client.select_rounds(since, until, timeout=timeout)
+        last_round = (
+            max(rounds.stop - 1, 0) if last_round is None else min(last_round, max(rounds.stop - 1, 0))
+        )
+        models = client.list_models(max(first_round, rounds.start), last_round, timeout=timeout)
     models = [item for item in models if item.tags or not tagged]
     print_result([item.to_json() for item in models], _format_models(models) if models else "No model")
 
@@ -131,8 +151,11 @@ def list_models(first_round: int, last_round: int | None, tagged: bool, home: Pa
 @click.argument("name")
 @click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="The round of the model.")
 @click.option("--reason", default="Release", help="Shown to the approvers, and kept on the ledger.")
+@click.option("--require-audit", is_flag=True, help="Only if an auditor confirms it, and none disputes it.")
 @round_options()
-def tag_model(name: str, round_number: int, reason: str, home: Path, timeout: float) -> None:
+def tag_model(
+    name: str, round_number: int, reason: str, require_audit: bool, home: Path, timeout: float
+) -> None:
     """Propose a permanent name for a model. Other members confirm it with `governance approve`."""
     from fedvault.formats.blobs import MODEL_MEMBER
     from fedvault.formats.governance import TagModel
@@ -142,7 +165,7 @@ def tag_model(name: str, round_number: int, reason: str, home: Path, timeout: fl
 
     async def submit(session: "Session") -> "ProposalStatus":
         _, entry = await locate_blob(session.ledger, round_number, MODEL_MEMBER)
-        change = TagModel(session.ledger.task, name, round_number, entry.fingerprint)
+        change = TagModel(session.ledger.task, name, round_number, entry.fingerprint, require_audit)
         return await submit_proposal(session, [change], reason)
 
     check_name(name, "the tag")

@@ -33,6 +33,12 @@ TRANSFER_TIMEOUT_SECONDS = 300
     help="The model that ADAPTER was trained from, instead of --round.",
 )
 @click.option(
+    "--reference",
+    default="",
+    metavar="TEXT",
+    help="The id of its data set, consent or code. It is signed, and every member can read it.",
+)
+@click.option(
     "--skip-checks",
     is_flag=True,
     help="Sign and send what the client would refuse. A conflict becomes evidence against you.",
@@ -42,6 +48,7 @@ def submit(
     adapter: Path,
     round_number: int | None,
     parent: Path | None,
+    reference: str,
     skip_checks: bool,
     home: Path,
     timeout: float,
@@ -56,7 +63,12 @@ def submit(
         # This thread meanwhile imports numpy and reads the adapter: 0.1 s less at 60 MB (journal/97).
         threading.Thread(target=client.session.prefault_buffers).start()
         certificate = client.submit_update(
-            adapter, round_number, parent=parent, timeout=timeout, skip_checks=skip_checks
+            adapter,
+            round_number,
+            parent=parent,
+            reference=reference,
+            timeout=timeout,
+            skip_checks=skip_checks,
         )
     print_result(
         certificate.to_json(),

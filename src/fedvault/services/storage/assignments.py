@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.round_ids import RoundId, TaskRound, format_round_id, parse_round_id
 from fedvault.formats.state import BlobEntry
@@ -275,6 +275,11 @@ class AssignmentDatabase:
             " WHERE round = ? AND root = ?",
             (encode(entry), any(entry.generations), entry.blob.header.round_id, entry.blob.shard_root),
         )
+
+    def expedite_unassigned(self, blob: Blob) -> None:
+        """Make the blob's files due for a check."""
+        query = "UPDATE unassigned SET check_at = 0 WHERE round = ? AND root = ?"
+        self._execute(query, (blob.header.round_id, blob.shard_root))
 
     def postpone_unassigned(self, key: ShardKey, check_at: float) -> None:
         self._execute(f"UPDATE unassigned SET check_at = ? WHERE {_KEY}", (check_at, *key))

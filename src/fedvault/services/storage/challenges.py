@@ -105,7 +105,11 @@ class Challenger:
             for node_id, other in config.nodes.items()
             if other.state != "lost" and config.node_owners[node_id].name != node.organization
         ]
-        self.suspects = {node_id: entry for node_id, entry in self.suspects.items() if node_id in candidates}
+        self.suspects = {
+            node_id: entry
+            for node_id, entry in self.suspects.items()
+            if node_id in candidates and not (entry and entry.blob.shard_root in node.replica.erased_roots)
+        }
         probes = dict([secrets.choice(list(self.suspects.items()))]) if self.suspects else {}
         # A suspect gets other blobs too, because validators ignore one that nobody can repair.
         if candidates:

@@ -65,6 +65,7 @@ class Collector:
     def __init__(self, node: NodeContext) -> None:
         self._node, self._database = node, node.database
         self._logged_holders: set[int] = set()
+        self._purged_erasure_count = 0
 
     async def _is_redundant(self, key: ShardKey, entry: BlobEntry) -> bool:
         """Return whether the certified shard in the file `key` is safe without that file.
@@ -110,6 +111,24 @@ class Collector:
         node.counters["collected_shards"] += 1
         self._database.delete_unassigned(key)
 
+    async def _erase_shard(self, key: ShardKey) -> None:
+        # A file that cannot be deleted must not stay first in the queue.
+        self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS)
+        await asyncio.to_thread(self._node.files.erase_file, key)
+        logger.info("erased %s", key.file_name)
+        self._node.counters["erased_shards"] += 1
+        self._database.delete_unassigned(key)
+
+    async def _purge_erased_copies(self) -> None:
+        """It runs between two passes, so that no move to the trash is in progress."""
+        node = self._node
+        if len(node.replica.erased_roots) > self._purged_erasure_count:
+            shard_roots = frozenset(node.replica.erased_roots)
+            await asyncio.to_thread(node.files.erase_trash, shard_roots)
+            await node.quota.purge_trash(TRASH_SECONDS)
+            node.cache.repeated_reads.trim(0)
+            self._purged_erasure_count = len(shard_roots)
+
     async def _apply_verdict(self, key: ShardKey, entry: BlobEntry | None, verdict: Verdict) -> None:
         if verdict is Verdict.KEEP:
             self._database.postpone_unassigned(key, time.time() + PENDING_RETRY_SECONDS)
@@ -144,6 +163,7 @@ class Collector:
     async def collect_garbage(self) -> None:
         """Check the unassigned files that are due, or pause if there are none."""
         node = self._node
+        await self._purge_erased_copies()
         # The loop awaits, and a later config would be newer than the entries in `queue`.
         config, current_rounds = node.replica.config, node.replica.state.current_rounds.values()
         queue = self._database.list_collection_queue(time.time(), [item.round_id for item in current_rounds])
@@ -155,6 +175,9 @@ class Collector:
             if node.files.get_size(key) is None:
                 if key not in node.incoming:
                     self._database.delete_unassigned(key)
+                continue
+            if key.shard_root in node.replica.erased_roots:
+                await self._erase_shard(key)
                 continue
             verdict = decide_collection(key, node.node_id, entry, config, round_numbers[key.task])
             if verdict is Verdict.DELETE_IF_COPIED:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError
+from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Header
 from fedvault.formats.config import Config
 from fedvault.formats.definitions import Definition
@@ -61,6 +62,8 @@ class LedgerReplica(ChainHead):
         self._node_name, self._get_file_size = node_name, get_file_size
         self._set_head(proofs.create_genesis_head(genesis))
         self._finished_tasks: dict[str, FinishedTask] = {}
+        # Only a committed block adds one, so no peer's claim deletes a shard.
+        self.erased_roots: set[bytes] = set()
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)
         self.node_id = self._find_node_id(self.config)
@@ -80,6 +83,7 @@ class LedgerReplica(ChainHead):
             self._add_finished_tasks(
                 decode(row, FinishedTask) for row in self.database.list_properties("task/")
             )
+            self.erased_roots = {decode(row, bytes) for row in self.database.list_properties("erased/")}
             if is_own := owner == (self.genesis.consortium_id, self._node_name):
                 self._set_head(
                     create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
@@ -116,7 +120,7 @@ class LedgerReplica(ChainHead):
         if blocks[0].header.parent != self.header.compute_digest():
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
         head, node_id = self.for_task(DEFAULT_TASK), self.node_id
-        finished_tasks = []
+        finished_tasks, erased_roots = [], []
         with self.database.open_transaction():
             for block in blocks:
                 transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
@@ -126,6 +130,9 @@ class LedgerReplica(ChainHead):
                 for key, value in transition.tables.writes.items():
                     if key.startswith(Table.BLOB.value):
                         self._record_entry(head.config, node_id, decode(value, BlobEntry))
+                    elif key.startswith(Table.ERASURE.value):
+                        self._record_erasure(blob := decode(value, Blob))
+                        erased_roots.append(blob.shard_root)
                     elif key.startswith(Table.TASK.value):
                         finished_tasks.append(finished := decode(value, FinishedTask))
                         self.database.put_property(f"task/{finished.config.task.name}", finished)
@@ -141,6 +148,7 @@ class LedgerReplica(ChainHead):
                 self.database.put_property("configs", head.list_configs())
         self._set_head(head)
         self._add_finished_tasks(finished_tasks)
+        self.erased_roots.update(erased_roots)
         self.node_id = node_id
 
     def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:
@@ -159,6 +167,15 @@ class LedgerReplica(ChainHead):
             redundancy = compute_redundancy(config, entry, is_damaged)
             database.put_assignment(replace(current, is_damaged=is_damaged, redundancy=redundancy))
         database.put_unassigned_entry(entry)
+
+    def _record_erasure(self, blob: Blob) -> None:
+        """Give the blob's files to the collector. The root is kept, because a backup may bring them back."""
+        database = self.database
+        database.put_property(f"erased/{blob.shard_root.hex()}", blob.shard_root)
+        if assignment := database.find_assignment(get_position(blob.header)):
+            database.delete_assignment(assignment.position)
+            database.add_unassigned(assignment.key, compute_file_size(blob.header), None, 0)
+        database.expedite_unassigned(blob)
 
     def is_file_present(self, assignment: Assignment) -> bool:
         return self._get_file_size(assignment.key) == compute_file_size(assignment.entry.blob.header)

@@ -369,6 +369,20 @@ class ShardFiles:
             return 0
         return size
 
+    def erase_file(self, key: ShardKey) -> None:
+        """Delete the file durably, without the trash."""
+        with contextlib.suppress(FileNotFoundError):
+            (path := self.get_path(key)).unlink()
+            sync_directory(path.parent)
+
+    def erase_trash(self, shard_roots: frozenset[bytes]) -> None:
+        """Delete the trash's files with one of `shard_roots` durably."""
+        self._create_directory(self.trash_directory)
+        for name in os.listdir(self.trash_directory):
+            if (key := ShardKey.from_file_name(name)) and key.shard_root in shard_roots:
+                (self.trash_directory / name).unlink(missing_ok=True)
+        sync_directory(self.trash_directory)
+
     def purge_trash(self, min_age_seconds: float) -> int:
         """Delete the files that have been in the trash for `min_age_seconds`; return the remaining bytes."""
         cutoff, remaining_bytes = time.time() - min_age_seconds, 0

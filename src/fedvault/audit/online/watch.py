@@ -1,0 +1,205 @@
+"""The continuous audit: replay each round as it ends, and sign the result on the ledger.
+
+The ledger has the auditor's earlier results, so the watch keeps no state of its own.
+"""
+
+import math
+import time
+from collections.abc import Coroutine, Iterator
+from contextlib import suppress
+from typing import Any, NamedTuple, TypeVar
+
+from fedvault.audit.checks import Check, CheckError
+from fedvault.audit.online.backlog import Backlog
+from fedvault.audit.online.live import LiveCluster
+from fedvault.audit.online.readers import Readers
+from fedvault.audit.online.replay import replay_rounds
+from fedvault.audit.payloads import MIN_PARALLEL_BYTES, compute_round_bytes
+from fedvault.audit.reports import RoundReport
+from fedvault.client import results
+from fedvault.client.api import Client
+from fedvault.client.audit_results import list_audits
+from fedvault.client.session import Session
+from fedvault.client.tasks import list_task_heads
+from fedvault.errors import FedvaultError, RefusedError, UnavailableError
+from fedvault.formats.audits import (
+    AUDIT_RESULTS,
+    MAX_DETAIL_BYTES,
+    Audit,
+    AuditEntry,
+    AuditRecord,
+    AuditResult,
+)
+from fedvault.formats.encoding import Tag, shorten_text
+from fedvault.formats.records import Record
+from fedvault.formats.round_ids import build_round_id
+from fedvault.ledger.audits import get_auditor_keys
+from fedvault.remote.ledger_client import Head
+from fedvault.runtime.tasks import wait_at_most
+
+T = TypeVar("T")
+
+# Only these checks test what the aggregators signed. The others fail for a damaged read.
+DISPUTED_CHECKS = (Check.EXCLUSIONS, Check.CLIP_FACTORS, Check.MODEL)
+
+
+class Finding(NamedTuple):
+    """The result of one attempt. With `needs_retry`, a later attempt may give a final one."""
+
+    result: AuditResult
+    detail: str = ""
+    needs_retry: bool = False
+
+
+def assess_report(report: RoundReport, *, is_latest: bool) -> Finding:
+    """Return the finding for a replay that passed. `is_latest` holds if no later round had ended before it.
+
+    Holders can return at any time, so an exclusion as unreadable is disputed only right after its round.
+    """
+    readable = ", ".join(repr(item.member) for item in report.excluded if item.status == "readable")
+    remark = readable and f"excluded as unreadable, but the auditor has read the update of {readable}"
+    if readable and is_latest:
+        return Finding("disputed", remark)
+    for item in report.excluded:
+        if (item.reason, item.status) == ("corrupt_payload", "attested"):
+            return Finding(
+                "incomplete", f"cannot read the excluded update of {item.member!r}", needs_retry=True
+            )
+    for erasure in report.erased:
+        if erasure.unverified:
+            return Finding("incomplete", f"the update of {erasure.member!r} is erased")
+    return Finding("confirmed", remark)
+
+
+def _is_superseded(submitted: Record, committed: Record) -> bool:
+    """Return whether `committed` is the same auditor's result for the round, and at least as final."""
+    assert isinstance(submitted, AuditRecord)
+    return (
+        isinstance(committed, AuditRecord)
+        and (committed.round_id, committed.member) == (submitted.round_id, submitted.member)
+        and AUDIT_RESULTS.index(committed.audit.result) >= AUDIT_RESULTS.index(submitted.audit.result)
+    )
+
+
+def _get_own_key(session: Session, head: Head) -> bytes:
+    if (public_key := get_auditor_keys(head.config).get(session.home.name)) is None:
+        raise RefusedError(f"{session.home.name!r} is not an active auditor, and only those sign results")
+    return public_key
+
+
+async def sign_result(session: Session, task: str, round_number: int, finding: Finding) -> results.Audit:
+    """Return the auditor's result that is in force once `finding` has been submitted."""
+    key = session.home.load_signing_key("client", _get_own_key(session, await session.ledger.read_barrier()))
+    detail = shorten_text(finding.detail, MAX_DETAIL_BYTES)
+    audit = Audit(build_round_id(task, round_number), session.home.name, finding.result, detail)
+    record = AuditRecord(audit, key.sign(Tag.AUDIT, session.genesis.consortium_id, audit))
+    proof = await session.ledger.submit_record(record, _is_superseded)
+    assert isinstance(proof.record, AuditRecord)
+    return results.Audit.from_entry(AuditEntry(proof.record.audit, proof.ledger_index))
+
+
+class Watcher:
+    """Audits `task`, or else every task, from `first_round` on. `client` selects the task `default`."""
+
+    def __init__(
+        self,
+        client: Client,
+        task: str | None,
+        first_round: int,
+        worker_count: int | None,
+        timeout: float | None,
+    ) -> None:
+        self._client, self._ledger = client, client.session.ledger
+        self._task, self._first_round, self._worker_count = task, first_round, worker_count
+        self._deadline = math.inf if timeout is None else time.monotonic() + timeout
+        # The task that has waited longest is first.
+        self._backlogs: dict[str, Backlog] = {}
+        self._heads: dict[str, Head] = {}
+        self._listed_digest = b""
+
+    def _get_timeout(self) -> float | None:
+        return None if self._deadline == math.inf else max(self._deadline - time.monotonic(), 0.0)
+
+    def _run(self, operation: Coroutine[Any, Any, T]) -> T:
+        return self._client.run(operation, self._get_timeout())
+
+    async def _update_tasks(self, head: Head) -> None:
+        """A task may have started and finished during one replay, but not without a new config."""
+        _get_own_key(self._client.session, head)
+        is_listed = head.state.config_digest == self._listed_digest
+        for task_head in head.list_tasks() if is_listed else await list_task_heads(self._ledger, head):
+            if self._task not in (None, task := task_head.state.task):
+                continue
+            if task not in self._backlogs:
+                rounds = range(self._first_round, task_head.state.round.number)
+                audits = await list_audits(self._ledger, head, task, rounds)
+                own = {
+                    item.round_number: item.result
+                    for item in audits
+                    if item.auditor == self._client.home.name
+                }
+                self._backlogs[task] = Backlog(rounds.start, rounds.stop, own)
+            self._heads[task] = task_head
+        self._listed_digest = head.state.config_digest
+
+    def _select_round(self) -> tuple[str, int] | None:
+        selections = [
+            (task, selection)
+            for task, backlog in self._backlogs.items()
+            if (selection := backlog.select_round(self._heads[task].state.round.number, time.monotonic()))
+        ]
+        if not selections:
+            return None
+        task, (_, round_number) = min(selections, key=lambda item: item[1][0])
+        self._backlogs[task] = self._backlogs.pop(task)
+        return task, round_number
+
+    def _replay_round(self, head: Head, round_number: int) -> Finding:
+        """Each replay has its own client and workers, so a waiting watch holds no payload's memory."""
+        home, task = self._client.home, head.state.task
+        is_small = compute_round_bytes(home.genesis, head.config) < MIN_PARALLEL_BYTES
+        try:
+            with (
+                Readers(home, 1 if is_small else self._worker_count, task, retries=False) as readers,
+                Client(home.directory, task=task) as client,
+            ):
+                cluster = LiveCluster(client, total_timeout=self._get_timeout())
+                (report,) = replay_rounds(cluster, readers, round_number, round_number).rounds
+        except (FedvaultError, OSError) as error:
+            if isinstance(error, CheckError) and error.check in DISPUTED_CHECKS:
+                return Finding("disputed", str(error))
+            return Finding("incomplete", str(error), needs_retry=True)
+        return assess_report(report, is_latest=round_number == head.state.round.number - 1)
+
+    async def _wait_for_work(self) -> None:
+        retry_time = min((backlog.next_retry_time for backlog in self._backlogs.values()), default=math.inf)
+        timeout = None if retry_time == math.inf else max(retry_time - time.monotonic(), 0.0)
+        await wait_at_most(self._ledger.wait_for_head(self._ledger.head.header.height + 1), timeout)
+
+    def _audit_round(self, task: str, round_number: int, *, retries: bool) -> results.Audit:
+        finding = self._replay_round(self._heads[task], round_number)
+        if self._get_timeout() == 0:
+            raise UnavailableError(f"timeout during the replay of round {round_number}", "timeout")
+        audit = self._run(sign_result(self._client.session, task, round_number, finding))
+        needs_retry = retries and finding.needs_retry and audit.result == "incomplete"
+        self._backlogs[task].record_attempt(round_number, time.monotonic(), needs_retry=needs_retry)
+        return audit
+
+    def iterate_results(self, *, waits: bool) -> Iterator[tuple[str, results.Audit]]:
+        """Yield the task and the result of each attempt, with `waits` until the timeout.
+
+        Otherwise try each ended round once, and raise UnavailableError at the timeout.
+        """
+        if self._task:
+            self._run(self._ledger.for_task(self._task).open_task())
+        self._run(self._update_tasks(self._run(self._ledger.read_barrier())))
+        while not waits and (selection := self._select_round()):
+            yield selection[0], self._audit_round(*selection, retries=False)
+        # A failed replay is a finding, and every other call retries, so only the timeout raises this.
+        with suppress(UnavailableError):
+            while waits:
+                if selection := self._select_round():
+                    yield selection[0], self._audit_round(*selection, retries=True)
+                else:
+                    self._run(self._wait_for_work())
+                self._run(self._update_tasks(self._ledger.head))
