@@ -6,11 +6,12 @@ from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
 from fedvault.formats import governance
-from fedvault.formats.config import DEFAULT_LINK_MBIT, MAX_AGGREGATOR_MACHINES, MEMBER_ROLES
+from fedvault.formats.config import DEFAULT_LINK_MBIT, MAX_AGGREGATOR_MACHINES, MEMBER_ROLES, TaskParticipant
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.proposals import add_threshold_changes
 from fedvault.ledger.config_rules import list_endpoints
 from tests.adversary.mutation import UNSIGNED
+from tests.support.governance import build_task_creation
 
 # Below 0.5, so a sweep does not spend time on it.
 COMPLETED_PROPOSAL_FRACTION = 0.45
@@ -31,7 +32,7 @@ class ChangeTemplates:
         """Some proposals get the thresholds and the accepted risks that the command would add."""
         head, nonce = self._view.ledger.head, self._generator.randbytes(32)
         proposal = self._mutator.build_struct(
-            governance.Proposal, nonce=nonce, expiry_round=head.state.round.number + 2
+            governance.Proposal, nonce=nonce, expiry_round=head.state.period + 2
         )
         if self._generator.random() < COMPLETED_PROPOSAL_FRACTION:
             with suppress(FedvaultError):
@@ -43,6 +44,25 @@ class ChangeTemplates:
     def create_role_change(self) -> governance.SetRoles:
         member, role = self._select_member(), self._choice(MEMBER_ROLES)
         return governance.SetRoles(member.name, **{"removed" if role in member.roles else "added": (role,)})
+
+    def _select_task(self):
+        return self._generator.sample(self._view.config.list_tasks(), 1)[0]
+
+    def create_task_creation(self) -> governance.CreateTask:
+        head, name = self._view.ledger.head, f"task-{self._generator.randrange(4)}"
+        return build_task_creation(head, name, self._choice((None, [self._view.name])))
+
+    def create_task_state_change(self) -> governance.SetTaskState:
+        task = self._select_task().task
+        return governance.SetTaskState(
+            task.name, self._choice(("paused" if task.state == "running" else "running", "finished"))
+        )
+
+    def create_participant_change(self) -> governance.SetParticipants:
+        config, name = self._select_task(), self._select_member().name
+        if name in config.trainers:
+            return governance.SetParticipants(config.task.name, removed=(name,))
+        return governance.SetParticipants(config.task.name, (TaskParticipant(name, 1),))
 
     def create_link_rate_change(self) -> governance.SetLinkRate:
         return governance.SetLinkRate(self._select_member().name, self._choice((DEFAULT_LINK_MBIT, 1, 2**40)))

@@ -119,6 +119,15 @@ class RoundTemplates:
             self._select_model_round(), shard_index, slices.start, slices.stop, self._own_signature
         )
 
+    def create_initial_model_part(self) -> model_requests.StoreInitialModel:
+        digests = self._generator.randbytes(32), self._view.genesis.model_fingerprint
+        return model_requests.StoreInitialModel(
+            *digests, self._choice((0, 1)), self._generator.randbytes(1024)
+        )
+
+    def create_tick(self) -> round_records.TickRecord:
+        return round_records.TickRecord(self._view.state.period, statements.ValidatorSignatures((), ()))
+
     def create_shard_pull(self) -> model_requests.PullModelShard:
         if table := self._find_model_table():
             return model_requests.PullModelShard(table, self._select_shard_index(), self._own_signature)

@@ -37,6 +37,7 @@ SIGNED_VALUES = {
     v1.Version1RelocationRecord: lambda item: ("storage-0", Tag.RELOCATION, item.relocations),
     messages.Vote: lambda item: ("validator", messages.VOTE_TAGS[item.kind], astuple(item)[1:-1]),
     messages.CloseVote: lambda item: ("validator", Tag.CLOSE, astuple(item)[:-1]),
+    messages.TickVote: lambda item: ("validator", Tag.TICK, astuple(item)[:-1]),
     SignedManifest: lambda item: ("aggregator", Tag.ATTESTATION, item.manifest),
 }
 
@@ -132,9 +133,7 @@ class Signer:
                 return self._sign_permit(value, round_number, self.get_key("storage-0").public_key)
             case PullModelShard(table):
                 node = view.config.nodes[view.select_pulling_node(value)]
-                return self._sign_permit(
-                    value, table.attested.manifest.round_number, node.endpoint.public_key
-                )
+                return self._sign_permit(value, table.attested.manifest.round_id, node.endpoint.public_key)
             case key_records.KeyGenerationRecord(key, items):
                 claim = build_confirmation(view.config, key)
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.KEY_GENERATION, claim))
@@ -142,6 +141,8 @@ class Signer:
                 return self._sign_timed_close(value)
             case round_records.CloseRecord(round_number, epoch, is_complete):
                 return self._sign_votes(value, Tag.CLOSE, (epoch, round_number, is_complete))
+            case round_records.TickRecord(period):
+                return self._sign_votes(value, Tag.TICK, (view.state.epoch, period))
             case repair.NodeLossRecord(claim):
                 return self._sign_votes(value, Tag.NODE_LOSS, claim)
             case messages.VoteCertificate(kind, quorum):
@@ -181,9 +182,7 @@ class Signer:
 
     def _sign_round_report(self, report):
         """The report does not contain its decision, so this signs that of `signed_manifest`."""
-        partitions = tuple(
-            self._sign_partition_report(report.round_number, item) for item in report.partitions
-        )
+        partitions = tuple(self._sign_partition_report(report.round_id, item) for item in report.partitions)
         if (signature := report.decision_signature) and report.signed_manifest:
             decision = replace(report.signed_manifest.manifest, model=None)
             signature = self._sign_value("aggregator", Tag.DECISION, decision)

@@ -17,7 +17,7 @@ RECORDS_THAT_NEED_OTHERS = {
     # Other parties' signatures or receipts, which only a real cluster supplies.
     *("UpdateRecord", "TimedCloseRecord", "ExclusionRecord", "ModelRecord"),
     *("NodeLossRecord", "RelocationRecord", "KeyGenerationRecord"),
-    *("AbsenceRecord", "DecisionRecord", "PartitionEvidenceRecord"),
+    *("AbsenceRecord", "TickRecord", "DecisionRecord", "PartitionEvidenceRecord"),
     # A version 1 ledger.
     "CloseRecord",
     *("GroupKeyRecord", "ShareRecord", "ShareRejectionRecord", "Version1RelocationRecord", "UpgradeRecord"),

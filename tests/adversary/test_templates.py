@@ -121,6 +121,9 @@ def test_valid_proposals_have_each_change_of_roles_and_aggregators(generator):
     assert set(map(type, changes)) >= {
         governance.SetRoles,
         governance.SetLinkRate,
+        governance.CreateTask,
+        governance.SetTaskState,
+        governance.SetParticipants,
         governance.SetAggregatorMachines,
     }
     assert governance.ReplaceAggregators(None) in changes

@@ -3,6 +3,7 @@
 import gc
 import sys
 from types import FunctionType, ModuleType
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -47,6 +48,16 @@ def test_commits_resume_after_24_hours_without_a_quorum():
     assert simulation.checker.head.header.height == height > 0
     assert simulation.run().recovery_time_ms <= 10_000
     assert simulation.nodes[0].start_count == 1
+
+
+def test_tick_ends_a_period_only_after_its_timeout_without_a_round():
+    simulation = Simulation(Scenario(4, clock_rates={0: 200}, offline_indexes=(1,)), 0)
+    simulation.workload.is_stopped = True
+    with mock.patch("fedvault.consensus.ticks.PERIOD_TIMEOUT_MS", 30_000):
+        simulation.advance_time(29_000)
+        assert simulation.checker.head.state.period == 0
+        simulation.advance_time(80_000)
+    assert (simulation.checker.head.state.round.number, simulation.checker.head.state.period) == (0, 2)
 
 
 def run_crash_after_nullify_votes(validator_count, offline_count):

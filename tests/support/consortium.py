@@ -152,23 +152,24 @@ class Consortium:
         config = snapshot.config
         if members is None:
             committee = plan_partitions(self.genesis, config)[0].organizations
-            signers = [name for name in config.aggregators if name in committee]
+            signers = [name for name in config.active_aggregators if name in committee]
             members = sorted(signers[: config.aggregator_threshold])
         keys = {name: config.members_by_name[name].aggregator.endpoint.public_key for name in members}
         return tuple(MemberSignature(name, self.sign(keys[name], tag, value)) for name in members)
 
     def create_blob(self, snapshot, member, fingerprint):
         code = snapshot.round_config.storage.code
-        shape = self.genesis.model_shape if member == MODEL_MEMBER else self.genesis.update_shape
+        definition = self.genesis.get_definition(snapshot.round_config)
+        shape = definition.model_shape if member == MODEL_MEMBER else definition.update_shape
         size = 192 if snapshot.round_config.version == 1 else shape
         return Blob(
-            BlobHeader(snapshot.state.round.number, member, size, code), create_digest("root", fingerprint)
+            BlobHeader(snapshot.state.round.round_id, member, size, code), create_digest("root", fingerprint)
         )
 
     def create_receipts(self, snapshot, blob, holders=None):
         config, header = snapshot.config, blob.header
         if holders is None:
-            ranking = rank_nodes(config, self.consortium_id, header.round_number, header.member)
+            ranking = rank_nodes(config, self.consortium_id, header.round_id, header.member)
             holders = select_nodes(
                 config, snapshot.round_config.storage, (), ranking, header.code.shard_count
             )
@@ -198,16 +199,17 @@ class Consortium:
 
     def create_update(self, snapshot, member, variant=0, fingerprint=None):
         round_state = snapshot.state.round
-        fingerprint = fingerprint or create_digest(round_state.number, member, variant)
+        fingerprint = fingerprint or create_digest(round_state.round_id, member, variant)
         blob = self.create_blob(snapshot, member, fingerprint)
         generation = snapshot.round_config.get_group_key("updates").generation
         parent = round_state.parent.fingerprint
-        statement = Statement(blob, fingerprint, parent, self.genesis.spec_digest, generation, bytes(80))
+        spec_digest = self.genesis.get_definition(snapshot.round_config).spec_digest
+        statement = Statement(blob, fingerprint, parent, spec_digest, generation, bytes(80))
         return self.create_update_record(snapshot, statement)
 
     def create_revocation(self, snapshot, update):
         statement = update.signed.statement
-        revocation = Revocation(statement.round_number, statement.member, statement.fingerprint, "test")
+        revocation = Revocation(statement.round_id, statement.member, statement.fingerprint, "test")
         key = snapshot.config.members_by_name[statement.member].submit_key
         return RevocationRecord(revocation, self.sign(key, Tag.REVOCATION, revocation))
 
@@ -241,26 +243,26 @@ class Consortium:
     def create_manifest(self, snapshot):
         round_state, config = snapshot.state.round, snapshot.round_config
         inputs = tuple(
-            ManifestInput(entry.member, entry.fingerprint, config.members_by_name[entry.member].weight, 1.0)
+            ManifestInput(entry.member, entry.fingerprint, config.weights[entry.member], 1.0)
             for entry in round_state.get_input_set()
             if entry.member not in round_state.unreadable_members
         )
         excluded = tuple(Exclusion(member, "unreadable") for member in round_state.unreadable_members)
         model, parent = None, round_state.parent and round_state.parent.fingerprint
         if parent is None or config.has_required_updates([item.member for item in inputs]):
-            fingerprint = create_digest("model", round_state.number)
+            fingerprint = create_digest("model", round_state.round_id)
             blob = self.create_blob(snapshot, MODEL_MEMBER, fingerprint)
             model = StoredModel(fingerprint, blob, config.get_group_key("models").generation)
-        return Manifest(round_state.number, parent, config.rule, inputs, excluded, model)
+        return Manifest(round_state.round_id, parent, config.rule, inputs, excluded, model)
 
     def create_decision(self, snapshot, manifest=None, signers=None):
         decision = replace(manifest or self.create_manifest(snapshot), model=None)
         return DecisionRecord(decision, self.sign_as_aggregators(snapshot, Tag.DECISION, decision, signers))
 
     def create_absence(self, snapshot, member, signers=None):
-        epoch, round_number = snapshot.state.epoch, snapshot.state.round.number
-        keys, value = snapshot.config.validator_keys, (epoch, round_number, member)
-        return AbsenceRecord(round_number, member, self.sign_quorum(keys, Tag.ABSENCE, value, signers))
+        epoch, round_id = snapshot.state.epoch, snapshot.state.round.round_id
+        keys, value = snapshot.config.validator_keys, (epoch, round_id, member)
+        return AbsenceRecord(round_id, member, self.sign_quorum(keys, Tag.ABSENCE, value, signers))
 
     def create_model(self, snapshot, manifest=None):
         manifest = manifest or self.create_manifest(snapshot)
@@ -299,23 +301,30 @@ class Consortium:
             formats.WrappedSecret(item, bytes(80)) for item in list_reader_keys(config, group)
         )
         key = key or formats.GroupKey(
-            group, generation, create_digest(group, generation), wrapped_secrets, version=2
+            group,
+            generation,
+            create_digest(group, generation),
+            wrapped_secrets,
+            version=2,
+            task=config.task.name,
         )
         value = build_confirmation(config, key)
         return KeyGenerationRecord(
             key, self.sign_as_aggregators(snapshot, Tag.KEY_GENERATION, value, signers)
         )
 
-    def rotate_due_keys(self, ledger):
+    def rotate_due_keys(self, ledger, task="default"):
         """Commit the generations that are due, as running aggregators do."""
-        for key in ledger.head.config.group_keys:
+        for key in ledger.head.config.for_task(task).group_keys:
             if key.needs_rotation:
-                self.commit(ledger, self.create_key_generation(ledger.head, key.group))
+                self.commit(ledger, self.create_key_generation(ledger.head.for_task(task), key.group))
 
-    def run_round(self, ledger):
-        self.rotate_due_keys(ledger)
-        for member in ledger.head.round_config.trainers:
-            if member in ledger.head.config.trainers:
-                self.commit(ledger, self.create_update(ledger.head, member))
-        self.commit(ledger, self.create_close(ledger.head))
-        self.commit(ledger, self.create_model(ledger.head))
+    def run_round(self, ledger, task="default"):
+        self.rotate_due_keys(ledger, task)
+        head = ledger.head.for_task(task)
+        if head.state.round.phase == "open":
+            for member in head.round_config.trainers:
+                if member in head.config.trainers:
+                    self.commit(ledger, self.create_update(head, member))
+            self.commit(ledger, self.create_close(head))
+        self.commit(ledger, self.create_model(ledger.head.for_task(task)))

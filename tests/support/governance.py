@@ -1,12 +1,27 @@
 """Builders of valid governance records for a `Consortium`. `snapshot` is the state that they follow."""
 
+from msgspec.structs import replace
+
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Auditor, Endpoint
+from fedvault.formats.config import (
+    Auditor,
+    Endpoint,
+    Task,
+    TaskConfig,
+    TaskParticipant,
+    compute_default_min_updates,
+)
+from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import SecretSharesRecord
+from fedvault.formats.round_ids import TaskRound
+from fedvault.formats.round_records import TickRecord
+from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.ledger.governance_changes import get_organization
 from fedvault.ledger.governance_checks import prove_possession
 from tests.support.consortium import create_digest, create_encryption_key, get_key
+
+TASK_SPEC = AdapterSpec("float16", (TensorSpec("other.lora_A.weight", (2, 16)),), "{}")
 
 
 def create_auditor(name):
@@ -21,7 +36,7 @@ def _sign_as_admin(consortium, snapshot, name, tag, value):
 def create_proposal(consortium, snapshot, *changes, proposer=None, round_count=100, variant=0):
     proposer = proposer or next(iter(snapshot.config.voters))
     nonce = create_digest(snapshot.state.record_count, variant)
-    proposal = formats.Proposal(proposer, nonce, snapshot.state.round.number + round_count, "test", changes)
+    proposal = formats.Proposal(proposer, nonce, snapshot.state.period + round_count, "test", changes)
     return formats.ProposalRecord(
         proposal, _sign_as_admin(consortium, snapshot, proposer, Tag.PROPOSAL, proposal)
     )
@@ -52,6 +67,25 @@ def create_approved_proposal(consortium, snapshot, *changes):
 
 def commit_changes(consortium, ledger, *changes):
     return consortium.commit(ledger, *create_approved_proposal(consortium, ledger.head, *changes))
+
+
+def build_task_creation(snapshot, name, participants=None, spec=TASK_SPEC, model_fingerprint=None):
+    """The participants are by default every trainer. Model 0 is by default that of `create_manifest`."""
+    config = snapshot.config
+    members = tuple(TaskParticipant(member, 1) for member in participants or config.all_trainers)
+    definition = TaskDefinition.from_spec(
+        spec, model_fingerprint or create_digest("model", TaskRound(name, 0))
+    )
+    rounds = replace(config.rounds, min_updates=compute_default_min_updates(len(members)))
+    task = Task(name, definition=definition, participants=members)
+    return formats.CreateTask(TaskConfig(task, config.rule, config.update_readers, rounds))
+
+
+def create_tick(consortium, snapshot, signers=None):
+    state, keys = snapshot.state, snapshot.config.validator_keys
+    return TickRecord(
+        state.period, consortium.sign_quorum(keys, Tag.TICK, (state.epoch, state.period), signers)
+    )
 
 
 def create_edit(consortium, snapshot, name, *edits):
