@@ -8,9 +8,10 @@ from fedvault.formats.encoding import Digest, Struct, Unsigned
 from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 
-INITIAL_MODEL_PART_BYTES = 2**22
+# A server charges DECODED_SIZE_FACTOR times a request's length to max_buffered_bytes_per_organization.
+INITIAL_MODEL_PART_BYTES = 2**19
 
-PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=1024)]
+PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=8192)]
 
 
 class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
