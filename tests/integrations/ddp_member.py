@@ -1,15 +1,21 @@
-"""One rank of a DDP training run: ddp_member.py HOME OUTPUT_DIRECTORY SCENARIO."""
+"""One rank of a DDP or FSDP training run: ddp_member.py HOME OUTPUT_DIRECTORY SCENARIO."""
 
 import os
 import sys
 from contextlib import suppress
 
+import pytest
 import torch.distributed
 from peft import get_peft_model_state_dict
 from safetensors.torch import save_file
 from transformers import Trainer, TrainingArguments
+from transformers.distributed import DistributedConfig
 
+from fedvault import InvalidInputError
+from fedvault.cli.model_options import load_pinned_model
+from fedvault.integrations.base_weights import check_base_model
 from fedvault.integrations.transformers import FedvaultCallback
+from tests.cluster.harness import SMALL_MODEL
 from tests.integrations.training import CrashCallback, CrashError, create_tiny_dataset, load_tiny_model
 
 home, output_directory, scenario = sys.argv[1:]
@@ -30,9 +36,12 @@ arguments = TrainingArguments(
 
 
 def create_trainer(*callbacks):
-    callback = FedvaultCallback(home if arguments.process_index == 0 else "absent", timeout=180)
+    rank_home, dataset = home if arguments.process_index == 0 else "absent", create_tiny_dataset()
+    callback = FedvaultCallback(rank_home, reported_metrics=["loss"], timeout=180)
+    sharding = {"distributed_config": DistributedConfig(fsdp_size=2)} if scenario == "fsdp" else {}
+    model = load_tiny_model(base_options=sharding)
     return Trainer(
-        load_tiny_model(), arguments, train_dataset=create_tiny_dataset(), callbacks=[callback, *callbacks]
+        model, arguments, train_dataset=dataset, eval_dataset=dataset, callbacks=[callback, *callbacks]
     )
 
 
@@ -47,5 +56,15 @@ if scenario == "untrained_epoch":
         trainer.create_optimizer(), lambda step: step >= 2
     )
 trainer.train(resume_from_checkpoint=scenario == "resume")
-assert type(trainer.model_wrapped).__name__ == "DistributedDataParallel"
+if scenario == "fsdp":
+    weight = model.get_base_model().model.layers[0].mlp.up_proj.base_layer.weight
+    assert len(weight.to_local()) == len(weight) // 2
+    if arguments.process_index == 0:
+        spec = load_pinned_model(SMALL_MODEL, None, model.name_or_path)[0]
+        check_base_model(model, spec)
+        weight.detach().to_local().neg_()
+        with pytest.raises(InvalidInputError, match=r"up_proj\.weight differs"):
+            check_base_model(model, spec)
+else:
+    assert type(trainer.model_wrapped).__name__ == "DistributedDataParallel"
 save_file(get_peft_model_state_dict(model), f"{output_directory}/rank-{arguments.process_index}.safetensors")

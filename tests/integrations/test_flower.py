@@ -7,6 +7,7 @@ import numpy as np
 import torch
 from flwr.app import ArrayRecord, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
+from flwr.client.mod import secaggplus_mod
 from flwr.clientapp import ClientApp
 from peft import get_peft_model_state_dict, set_peft_model_state_dict
 
@@ -119,7 +120,13 @@ def test_each_client_kind_keeps_the_order_of_tensor_names(cluster, flower_client
     [
         (OffsetClient(0.01), 27, "tensor_names differs"),
         (OffsetClient(0.01, array_count=27), 28, "returned 27 arrays, expected 28"),
+        (OffsetClient(0.01, array_count=0), 28, "returned 0 arrays, expected 28"),
         (NumPyClient(), 28, "does not implement"),
+        (
+            ClientApp(lambda context: OffsetClient(0.01).to_client(), [secaggplus_mod]),
+            28,
+            "secure aggregation",
+        ),
     ],
 )
 def test_mistake_is_refused_before_anything_is_signed(cluster, flower_client, name_count, message):

@@ -1,5 +1,7 @@
 """Crashes and missed rounds. These tests need none of the optional extras."""
 
+import logging
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from unittest import mock
@@ -10,7 +12,7 @@ from fedvault import InvalidInputError, UnavailableError
 from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
 from fedvault.remote.certification import UPLOAD_STAGE
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support.deferred_timeouts import defer_timeouts
 
 MEMBER = "member-00"
@@ -146,3 +148,59 @@ def test_pending_updates_stay_in_the_home_and_are_deleted(cluster, tmp_path, mon
         )
     assert not list(tmp_path.iterdir())
     assert not list(interrupted_copy.parent.iterdir())
+
+
+def test_momentum_follows_the_lineage_through_restarts_empty_rounds_and_rollbacks(create_cluster):
+    cluster = create_cluster(plan={"momentum": 0.75})
+    initial, first, second = cluster.get_client().get_model(), cluster.run_round(), cluster.run_round()
+
+    def assert_start(participant, parent, previous):
+        for name, values in parent.tensors.items():
+            assert (
+                participant.start_tensors[name] == values + 0.75 * (values - previous.tensors[name])
+            ).all()
+
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        participant.join()
+        assert_start(participant, second, first)
+        with pytest.raises(InvalidInputError, match="equals the global model"):
+            participant.complete_round(3, participant.start_tensors)
+
+        for member in cluster.members[1:]:
+            out_of_range = {name: values + 1000 for name, values in second.tensors.items()}
+            cluster.get_client(member).submit_update(out_of_range, 3)
+        assert participant.complete_round(3, cluster.create_update(MEMBER, 3, second)).round_number == 2
+        assert_start(participant, second, first)
+
+        submit_other_updates(cluster, participant.join())
+        fourth = participant.complete_round(4, cluster.create_update(MEMBER, 4, second))
+        assert_start(participant, fourth, second)
+
+        execute_proposal(cluster, "--rollback", 1)
+        restored = participant.join()
+        assert_start(participant, first, initial)
+        # Momentum makes an update resemble the abandoned model 2, which is no reason to refuse it.
+        submit_other_updates(cluster, cluster.get_client("member-01").get_model())
+        update = {name: values + 1e-6 for name, values in second.tensors.items()}
+        assert len(participant.complete_round(restored.next_round, update).manifest.inputs) == 4
+
+
+def test_joining_member_waits_for_its_first_round(create_cluster, caplog):
+    cluster = create_cluster(plan={"momentum": 0.5})
+    cluster.run_round()
+    home = cluster.get_member_home("clinic")
+    run_cli(
+        "found", "member", "--name", "clinic", "--region", "region-a", "--role", "trainer", "--home", home
+    )
+    shutil.copy(cluster.genesis_path, home)
+    execute_proposal(cluster, "--add", home / "public.json")
+    caplog.set_level(logging.INFO, "fedvault")
+    with ThreadPoolExecutor() as executor, closing(Participant(home, timeout=TIMEOUT)) as participant:
+        future = executor.submit(participant.join)
+        wait_until(lambda: "round 2 has 0 of" in caplog.text or future.done())
+        parent = cluster.run_round()
+        assert future.result().fingerprint == parent.fingerprint
+        update = cluster.create_update(MEMBER, 0, parent)
+        future = executor.submit(participant.complete_round, 3, update)
+        assert "clinic" in [item.member for item in cluster.run_round().manifest.inputs]
+        assert future.result().round_number == 3

@@ -95,7 +95,7 @@ def test_resumed_run_starts_from_the_current_model_and_stops_at_last_round(clust
     assert_holds_model(cluster, finished.model, 3)
 
 
-@pytest.mark.parametrize("scenario", ["uninterrupted", "resume", "untrained_epoch"])
+@pytest.mark.parametrize("scenario", ["uninterrupted", "resume", "untrained_epoch", "fsdp"])
 def test_ddp_submits_from_one_rank_and_loads_on_both(cluster, tmp_path, scenario):
     command = [sys.executable, "-m", "tests.integrations.ddp_member", cluster.get_home(MEMBER), tmp_path]
     command.append(scenario)
@@ -114,6 +114,7 @@ def test_ddp_submits_from_one_rank_and_loads_on_both(cluster, tmp_path, scenario
             ranks.append(subprocess.Popen(command, env=rank_environment, cwd=Path(__file__).parents[2]))
             stack.callback(ranks[-1].kill)
         assert [process.wait(2 * TIMEOUT) for process in ranks] == [0, 0]
+    assert [item.round_number for item in cluster.get_client().list_metrics()] == [0, 1, 2]
     expected = cluster.get_client().get_model(2)
     for rank in "01":
         assert (

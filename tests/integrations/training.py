@@ -34,8 +34,10 @@ def create_pretrained_model():
     return get_peft_model(AutoModelForCausalLM.from_pretrained(PRETRAINED_MODEL), config)
 
 
-def load_tiny_model(adapter="llama_f32/reference", dtype=torch.float32, **options):
-    base_model = AutoModelForCausalLM.from_pretrained((ADAPTERS / adapter).parent / "base_model", dtype=dtype)
+def load_tiny_model(adapter="llama_f32/reference", dtype=torch.float32, base_options=None, **options):
+    base_model = AutoModelForCausalLM.from_pretrained(
+        (ADAPTERS / adapter).parent / "base_model", dtype=dtype, **(base_options or {})
+    )
     model = PeftModel.from_pretrained(base_model, ADAPTERS / adapter, is_trainable=True, **options)
     # PEFT would look up the corpus's placeholder name on the hub at every save.
     model.active_peft_config.base_model_name_or_path = base_model.name_or_path

@@ -10,7 +10,7 @@ from fedvault.runtime.tasks import run_with_timeout, start_tasks
 T = TypeVar("T")
 
 LOG_INTERVAL_SECONDS = 3.0
-WARNING_INTERVAL_COUNT = 100
+WARNING_INTERVAL_COUNT = 20
 
 logger = logging.getLogger("fedvault.client")
 

@@ -8,12 +8,12 @@ from typing import Any
 
 import torch
 from safetensors import safe_open
+from torch.distributed.tensor import DTensor
 
 from fedvault.adapters import base_model as checkpoints
 from fedvault.adapters.names import normalize_name
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
-from fedvault.integrations.peft import get_adapter_tensors
 
 _COMPARED_ROW_COUNT = 16
 # Rounding to bfloat16 after float16, and float16's subnormal values.
@@ -23,15 +23,15 @@ _FLOAT_CODES = ("F16", "BF16", "F32", "F64")
 
 def _list_base_parameters(model: Any, spec: AdapterSpec) -> Iterator[tuple[str, Any]]:
     """Yield the name in the base model of each parameter that loading at most rounds, and the parameter."""
-    adapter_addresses = {tensor.data_ptr() for tensor in get_adapter_tensors(model, spec).values()}
+    adapter_names = {tensor.name.removeprefix("base_model.model.") for tensor in spec.tensors}
     initializer = str(json.loads(spec.adapter_config).get("init_lora_weights")).lower()
     for name, parameter in model.get_base_model().named_parameters():
         segments = normalize_name(name).split(".")
         is_rewritten = "base_layer" in segments and initializer in ("pissa", "olora")
         # Quantized weights are subclasses of Parameter, integers or 8-bit floats.
-        is_plain = type(parameter) is torch.nn.Parameter and parameter.is_floating_point()
+        is_plain = type(parameter) in (torch.nn.Parameter, DTensor) and parameter.is_floating_point()
         is_exact = is_plain and parameter.element_size() > 1 and not parameter.is_meta
-        if is_exact and not is_rewritten and parameter.data_ptr() not in adapter_addresses:
+        if is_exact and not is_rewritten and normalize_name(name) not in adapter_names:
             yield (
                 ".".join(item for item in segments if item not in ("base_layer", "token_adapter")),
                 parameter,
@@ -46,9 +46,11 @@ def _check_loaded_weights(model: Any, spec: AdapterSpec, directory: Path) -> Non
         if key is None or stored[key].dtype not in _FLOAT_CODES:
             continue
         if parameter.ndim and stored[key].shape == parameter.shape:
+            # Under FSDP, rank 0 has the first rows.
+            local = parameter.detach().to_local() if isinstance(parameter, DTensor) else parameter.detach()
+            actual = local[:_COMPARED_ROW_COUNT].float().cpu()
             with safe_open(stored[key].path, "pt") as file:
-                expected = file.get_slice(key)[:_COMPARED_ROW_COUNT].float()
-            actual = parameter.detach()[:_COMPARED_ROW_COUNT].float().cpu()
+                expected = file.get_slice(key)[tuple(map(slice, actual.shape))].float()
             if not torch.allclose(actual, expected, _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE):
                 raise InvalidInputError(
                     f"the base model's parameter {name} differs from the pinned checkpoint in {directory}. "

@@ -2,16 +2,14 @@
 
 import logging
 import os
+import re
 import time
+import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 from functools import partial
+from pathlib import Path
 from typing import Any
-
-from flwr.app import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
-from flwr.clientapp import ClientApp
-from flwr.common import Code, FitIns, ndarrays_to_parameters, parameters_to_ndarrays
-from flwr.compat.common.recorddict_compat import fitins_to_recorddict, recorddict_to_fitres
 
 from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import PayloadLayout
@@ -19,66 +17,39 @@ from fedvault.adapters.reader import build_payload
 from fedvault.client.results import Model
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.spec import AdapterSpec
+from fedvault.integrations.flower_messages import FlowerNode
+from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.updates import Tensors, check_dependence, is_nearest_to_parent
 from fedvault.runtime.arguments import check_arguments
 
-_RUN_ID = 1
-_SERVER_NODE_ID = 1
-_CLIENT_NODE_ID = 2
-
 _logger = logging.getLogger(__name__)
 
 
-def _send_train_message(app: Any, context: Any, content: Any, round_number: int) -> Any:
-    # Without explicit metadata, Message reads the identity of a running Flower task.
-    metadata = Metadata(
-        run_id=_RUN_ID,
-        message_id=f"round-{round_number}",
-        src_node_id=_SERVER_NODE_ID,
-        dst_node_id=_CLIENT_NODE_ID,
-        reply_to_message_id="",
-        group_id=str(round_number),
-        created_at=time.time(),
-        ttl=DEFAULT_TTL,
-        message_type="train",
-    )
-    reply = app(Message(content=content, metadata=metadata), context)
-    if reply.has_error():
-        raise InvalidInputError(f"the Flower client replied with an error: {reply.error.reason}")
-    return reply.content
+def _flatten_table(table: Mapping[str, Any], prefix: str = "") -> dict[str, Any]:
+    flattened: dict[str, Any] = {}
+    for key, value in table.items():
+        flattened |= (
+            _flatten_table(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key: value}
+        )
+    return flattened
 
 
-def _call_fit(
-    send: Callable[[Any], Any], tensors: Mapping[str, Any], config: dict[str, Any]
-) -> dict[str, Any]:
-    """Train through NumPyClient.fit or Client.fit, which identify tensors by position."""
-    instruction = FitIns(ndarrays_to_parameters(list(tensors.values())), config)
-    result = recorddict_to_fitres(send(fitins_to_recorddict(instruction, keep_input=False)), keep_input=False)
-    if result.status.code != Code.OK:
-        raise InvalidInputError(f"the Flower client's fit failed: {result.status.message}")
-    arrays = parameters_to_ndarrays(result.parameters)
-    if len(arrays) != len(tensors):
-        raise InvalidInputError(f"fit returned {len(arrays)} arrays, expected {len(tensors)}")
-    _logger.info("fit metrics: %s", result.metrics)
-    return dict(zip(tensors, arrays, strict=True))
+def _read_app_config(app_directory: str | os.PathLike[str] | None) -> dict[str, Any]:
+    """Return the run config that `flwr run` reads. By default the working directory may have one."""
+    path = Path(app_directory or ".").expanduser() / "pyproject.toml"
+    if app_directory is None and not path.is_file():
+        return {}
+    try:
+        entries, prefix = _flatten_table(tomllib.loads(path.read_text())), "tool.flwr.app.config."
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"cannot read the Flower app's {path}: {error}") from error
+    return {key.removeprefix(prefix): value for key, value in entries.items() if key.startswith(prefix)}
 
 
-def _call_train(
-    send: Callable[[Any], Any], tensors: Mapping[str, Any], config: dict[str, Any]
-) -> dict[str, Any]:
-    """Train through an @app.train() function, with the record keys of Flower's built-in strategies."""
-    arrays = ArrayRecord({name: Array(values) for name, values in tensors.items()})
-    content = send(RecordDict({"arrays": arrays, "config": ConfigRecord(config)}))
-    records = list(content.array_records.values())
-    if len(records) != 1:
-        raise InvalidInputError(f"the train function returned {len(records)} ArrayRecords, expected 1")
-    _logger.info("train metrics: %s", dict(content.metric_records))
-    names: Sequence[str] = list(records[0])
-    # ArrayRecord(list_of_arrays) uses the indexes as keys.
-    if names == [str(index) for index in range(len(tensors))]:
-        names = list(tensors)
-    return dict(zip(names, records[0].to_numpy_ndarrays(), strict=True))
+def _override_values(config: Mapping[str, Any], values: Mapping[str, Any]) -> dict[str, Any]:
+    """A plan's names have underscores where Flower's keys usually have hyphens or dots."""
+    return {key: values.get(re.sub(r"[-.]", "_", key), value) for key, value in config.items()} | dict(values)
 
 
 def _check_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> None:
@@ -90,16 +61,64 @@ def _check_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> None:
         )
 
 
-def _needs_dependence_check(
-    participant: Participant, parent: Model, update: Tensors, previous_update: Tensors | None
-) -> bool:
-    """Return whether `update` may have started from other weights than `parent`."""
-    try:
-        earlier_weights = [previous_update] if previous_update else participant.read_earlier_weights(parent)
-    except FedvaultError as error:
-        _logger.warning("cannot read the weights of earlier rounds: %s", error)
-        return True
-    return not is_nearest_to_parent(update, parent.tensors, earlier_weights)
+class _FlowerMember:
+    """The rounds of one call of run_flower_client."""
+
+    def __init__(self, node: FlowerNode, participant: Participant, tensor_names: Sequence[str]) -> None:
+        _check_tensor_names(tensor_names, participant.spec)
+        self._node, self._participant, self._tensor_names = node, participant, tensor_names
+        self._previous_update: Tensors | None = None
+        self._is_client_checked = False
+        self._evaluated_round: int | None = None
+        self._step_seconds = 0.0
+
+    def report_metrics(self, model: Model, names: Sequence[str]) -> None:
+        if names and self._evaluated_round != model.round_number:
+            config = {**model.plan.hyperparameters, "server-round": model.round_number}
+            results, example_count = self._node.evaluate(self._order_tensors(model.tensors), config)
+            self._participant.report_metrics(
+                model.round_number, select_metrics(results, names), example_count
+            )
+            self._evaluated_round = model.round_number
+
+    def train_update(self, model: Model, config: Mapping[str, Any]) -> Tensors:
+        """A client cannot be interrupted, so its config has the time and the steps that fit the deadline."""
+        start, seconds = self._participant.start_tensors, self._participant.read_training_seconds()
+        values = dict(model.plan.hyperparameters)
+        if steps := model.plan.steps:
+            if steps * self._step_seconds > seconds:
+                steps = max(1, int(seconds / self._step_seconds))
+                _logger.warning("round %d: only %d steps fit before it closes", model.next_round, steps)
+            values["steps"] = steps
+        config = {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
+        start_time = time.monotonic()
+        update = self._call_train(config, start)
+        self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
+        if not self._is_client_checked and self._needs_dependence_check(model, start, update):
+            _logger.info(
+                "round %d: training again to check that the client loads the model", model.next_round
+            )
+            check_dependence(partial(self._call_train, config), start, update)
+            self._is_client_checked = True
+        self._previous_update = update
+        return update
+
+    def _order_tensors(self, tensors: Tensors) -> Tensors:
+        return {name: tensors[normalize_name(name)] for name in self._tensor_names}
+
+    def _call_train(self, config: Mapping[str, Any], start: Tensors) -> Tensors:
+        tensors, spec = self._node.train(self._order_tensors(start), config), self._participant.spec
+        return PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
+
+    def _needs_dependence_check(self, model: Model, start: Tensors, update: Tensors) -> bool:
+        """Return whether `update` may have started from other weights than `start`."""
+        previous = self._previous_update
+        try:
+            earlier_weights = [previous] if previous else self._participant.read_earlier_weights(model)
+        except FedvaultError as error:
+            _logger.warning("cannot read the weights of earlier rounds: %s", error)
+            return True
+        return not is_nearest_to_parent(update, start, earlier_weights)
 
 
 @check_arguments
@@ -108,44 +127,33 @@ def run_flower_client(
     home: str | os.PathLike[str],
     *,
     tensor_names: Sequence[str],
+    task: str | None = None,
     last_round: int | None = None,
+    reported_metrics: MetricNames = (),
     fit_config: Callable[[int], Mapping[str, Any]] = lambda round_number: {},
+    app_directory: str | os.PathLike[str] | None = None,
     run_config: Mapping[str, Any] | None = None,
     node_config: Mapping[str, Any] | None = None,
     timeout: float | None = None,
 ) -> Model:
-    """Train `flower_client` in each round up to `last_round`, or forever, and return the last global model.
+    """Train `flower_client` until the task or `last_round` ends, and return the last global model.
 
     `flower_client` is a NumPyClient, a Client or a ClientApp. `tensor_names` names the arrays that it
     exchanges, in its order: many LoRA tensors have equal shapes, so the order cannot be inferred.
-    `fit_config` is a strategy's on_fit_config_fn; `run_config` and `node_config` fill the Context.
-    `timeout` bounds each wait for the consortium, in seconds.
+    It evaluates each global model, and the results `reported_metrics` are published, if any are named.
+    `fit_config` is a strategy's on_fit_config_fn. `run_config` overrides that of the pyproject.toml in
+    `app_directory`, and the plan overrides all three. `timeout` bounds each wait, in seconds.
     """
-    app = flower_client
-    if not isinstance(app, ClientApp):
-        app = ClientApp(client_fn=lambda context: flower_client.to_client())
-    # ClientApp has no public way to tell whether it wraps a client_fn.
-    call_client = _call_train if app._call is None else _call_fit
-    context = Context(_RUN_ID, _CLIENT_NODE_ID, dict(node_config or {}), RecordDict(), dict(run_config or {}))
-    with closing(Participant(home, timeout=timeout)) as participant:
-        _check_tensor_names(tensor_names, participant.spec)
-
-        def train(round_number: int, parameters: Tensors) -> Tensors:
-            tensors = call_client(
-                partial(_send_train_message, app, context, round_number=round_number),
-                {name: parameters[normalize_name(name)] for name in tensor_names},
-                {"server-round": round_number, **fit_config(round_number)},
-            )
-            return PayloadLayout(participant.spec).get_tensors(build_payload(tensors, participant.spec))
-
-        model, previous_update, is_client_checked = participant.join(), None, False
-        while last_round is None or model.next_round <= last_round:
-            update = train(model.next_round, model.tensors)
-            if not is_client_checked and _needs_dependence_check(participant, model, update, previous_update):
-                _logger.info(
-                    "round %d: training again to check that the client loads the model", model.next_round
-                )
-                check_dependence(partial(train, model.next_round), model.tensors, update)
-                is_client_checked = True
-            model, previous_update = participant.complete_round(model.next_round, update), update
-        return model
+    check_metric_names(reported_metrics)
+    node = FlowerNode(flower_client, node_config or {})
+    run_config = _read_app_config(app_directory) | dict(run_config or {})
+    with closing(Participant(home, task=task, timeout=timeout)) as participant:
+        member = _FlowerMember(node, participant, tensor_names)
+        model = participant.join()
+        while True:
+            node.run_config = _override_values(run_config, model.plan.hyperparameters)
+            member.report_metrics(model, reported_metrics)
+            if model.is_final or (last_round is not None and model.next_round > last_round):
+                return model
+            update = member.train_update(model, fit_config(model.next_round))
+            model = participant.complete_round(model.next_round, update)

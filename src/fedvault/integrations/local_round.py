@@ -68,10 +68,13 @@ class LocalRound:
     def __init__(self, model: Any, optimizer: Any, progress: Progress) -> None:
         self.model, self.progress, self._optimizer = model, progress, optimizer
         self._adapter_name = model.active_adapter
-        if any(hasattr(parameter, "device_mesh") for parameter in model.parameters()):
-            raise InvalidInputError("the model's parameters are sharded DTensors, as under FSDP; use DDP")
         check_adapter_active(model, self._adapter_name)
         self._parameters = get_adapter_parameters(model)
+        if any(hasattr(parameter, "device_mesh") for parameter in self._parameters):
+            raise InvalidInputError(
+                "the adapter's parameters are sharded DTensors, expected a whole copy on each rank. Shard "
+                "only the base model, and use no modules_to_save with it"
+            )
         optimizers.check_optimizer(optimizer, self._parameters)
         other_tensors = optimizers.get_optimized_tensors(optimizer) - set(self._parameters)
         self._other_parameters = {
@@ -87,11 +90,7 @@ class LocalRound:
         self._find_weight_copies()
         previous, keys = self.progress, self.progress.weight_copy_keys
         self._replaced_sample = sample_elements(self._parameters)
-        with optimizers.move_weight_copies(
-            self._optimizer, self._parameters, keys, keep_offsets=not is_new_run
-        ):
-            load_adapter_tensors(self.model, tensors)
-        self._sample = self._parent_sample = sample_elements(self._parameters)
+        self._load_tensors(tensors, keep_offsets=not is_new_run)
         length = previous.reference_step_length
         if not previous.has_overwrite():
             length = max(length, previous.longest_step.length)
@@ -99,11 +98,18 @@ class LocalRound:
             round_number, fingerprint, reference_step_length=length, weight_copy_keys=keys
         )
 
-    def begin_step(self) -> None:
+    def holds_parent(self) -> bool:
+        """Return whether the adapter still has the weights of load_parent."""
+        return bool(torch.equal(sample_elements(self._parameters), self._parent_sample))
+
+    def begin_step(self, start_tensors: Mapping[str, Array] | None) -> None:
+        """`start_tensors` replace the parent only now, so evaluations and checkpoints have the parent."""
         if self.progress.step_count == 0:
             optimizers.restore_training_weights(self._optimizer)
             self._sample = sample_elements(self._parameters)
             self.progress.initial_displacement = float((self._sample - self._parent_sample).norm())
+            if start_tensors is not None:
+                self._load_tensors(start_tensors, keep_offsets=True)
 
     def check_gradients(self) -> None:
         for name, parameter in self._other_parameters.items():
@@ -170,6 +176,14 @@ class LocalRound:
         else:
             cause = "all gradients were zero; check the labels and the loss"
         return f"the {progress.step_count} steps of round {progress.round_number} trained nothing: {cause}"
+
+    def _load_tensors(self, tensors: Mapping[str, Array], *, keep_offsets: bool) -> None:
+        keys = self.progress.weight_copy_keys
+        with optimizers.move_weight_copies(
+            self._optimizer, self._parameters, keys, keep_offsets=keep_offsets
+        ):
+            load_adapter_tensors(self.model, tensors)
+        self._sample = self._parent_sample = sample_elements(self._parameters)
 
     def _find_weight_copies(self) -> None:
         self.progress.weight_copy_keys |= optimizers.find_weight_copy_keys(self._optimizer, self._parameters)

@@ -1,10 +1,12 @@
 """One member's participation in consecutive rounds, across crashes, outages and missed rounds."""
 
 import logging
+import math
 import os
 import shutil
 import time
 from collections.abc import Callable, Mapping
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -14,7 +16,12 @@ from fedvault.adapters.writer import save_adapter
 from fedvault.client.api import Client
 from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
-from fedvault.integrations.updates import Tensors, check_changed
+from fedvault.formats.plans import Plan, parse_plan
+from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.spec import AdapterSpec
+from fedvault.integrations.deadlines import Deadline, RoundTime
+from fedvault.integrations.updates import Tensors, add_momentum, check_changed
+from fedvault.ledger.heads import Head
 from fedvault.runtime.arguments import RoundNumber, check_arguments
 from fedvault.runtime.files import create_directory
 
@@ -24,6 +31,9 @@ PENDING_DIRECTORY_NAME = "pending-updates"
 # Below the timeouts of torch.distributed, so that `before_attempt` can keep the other ranks from timing out.
 _ATTEMPT_TIMEOUT_SECONDS = 300.0
 _RETRY_DELAY_SECONDS = 1.0
+# Training continues without the results of these requests.
+_POLL_TIMEOUT_SECONDS = 10.0
+_REPORT_TIMEOUT_SECONDS = 120.0
 
 _logger = logging.getLogger(__name__)
 
@@ -31,6 +41,7 @@ _logger = logging.getLogger(__name__)
 class Participant:
     """Alternates between `join` or `complete_round`, which return a global model, and the caller's training.
 
+    The caller trains from `start_tensors`: that model, with the plan's momentum.
     A home signs one fingerprint per round, and training does not reproduce its bytes. So each update is
     durable in the home before it is signed, and a restarted process submits that copy again.
     `timeout` bounds each request with its retries, in seconds; None retries without a limit.
@@ -41,29 +52,48 @@ class Participant:
         self,
         home: str | os.PathLike[str],
         *,
+        task: str | None = None,
         timeout: float | None = None,
         before_attempt: Callable[[], object] = lambda: None,
     ) -> None:
         self._timeout = timeout
         self._before_attempt = before_attempt
-        self._client = Client(home)
-        self._pending_directory = self._client.home.directory / PENDING_DIRECTORY_NAME
-        self.spec = self._client.home.genesis.spec
+        self._client = Client(home, task=task)
+        suffix = "" if self._client.task == DEFAULT_TASK else f"-{self._client.task}"
+        self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
+        self.start_tensors: Tensors = {}
+        self.deadline = Deadline(self._read_round_time)
 
     def close(self) -> None:
         self._client.close()
 
-    def join(self) -> Model:
-        """Return the model to train from, after completing the round that an earlier process trained for."""
+    @cached_property
+    def spec(self) -> AdapterSpec:
+        if self._parent:
+            return self._parent.spec
+        return self._client.home.genesis.get_definition(self._retry(self._read_head).config).spec
+
+    def read_plan(self) -> Plan:
+        """Return the task's latest plan, without waiting for a round."""
+        return parse_plan(self._retry(self._read_head).config.task.plan)
+
+    def join(self, min_round: int = 1) -> Model:
+        """Return the model to train from, after completing the round that an earlier process trained for.
+
+        This waits until the task runs a round for which the member is eligible, or has finished.
+        """
         while True:
-            model = self._retry(lambda timeout: self._client.get_model(timeout=timeout))
-            if not self._get_pending_path(model.next_round).is_dir():
-                self._remove_pending_updates(model.next_round)
-                self._parent = model
-                return model
+            model = self._retry(partial(self._client.wait_for_parent, min_round))
+            if model.is_final or not self._get_pending_path(model.next_round).is_dir():
+                break
             _logger.info("round %d: submitting the update of an earlier process", model.next_round)
-            self._finish_round(model.next_round)
+            self._submit_pending_update(model.next_round)
+            min_round = model.next_round + 1
+        self._remove_pending_updates(math.inf if model.is_final else model.next_round)
+        self.start_tensors, self._parent = self._compute_start_tensors(model), model
+        self.deadline.begin_round(model.next_round)
+        return model
 
     def read_earlier_weights(self, parent: Model) -> list[Tensors]:
         """Return what a new process may have loaded instead of `parent`: model 0 and the member's input."""
@@ -75,54 +105,100 @@ class Participant:
             weights.append(self._client.get_update(parent.round_number, member).tensors)
         return weights
 
+    def read_training_seconds(self) -> float:
+        """Return how long the member can train for the current round without interruption."""
+        return self._retry(lambda timeout: self.deadline.read_training_seconds())
+
+    def report_metrics(self, round_number: int, metrics: Mapping[str, float], example_count: int) -> None:
+        """Publish an evaluation of that round's model. A refusal or an outage does not stop the training."""
+        if not all(map(math.isfinite, metrics.values())):
+            _logger.warning("not reporting the non-finite metrics %s of model %d", metrics, round_number)
+            return
+        try:
+            self._client.report_metrics(round_number, metrics, example_count, timeout=_REPORT_TIMEOUT_SECONDS)
+        except (RefusedError, UnavailableError) as error:
+            # After a restart, the report of the earlier process stands.
+            if error.code != "conflict":
+                _logger.warning("cannot report the metrics of model %d: %s", round_number, error)
+
     @check_arguments
     def complete_round(self, round_number: RoundNumber, tensors: Mapping[str, Any]) -> Model:
         """Submit `tensors`, wait for the round to end and return the model to train from next.
 
         A late update is discarded: it derives from an outdated model, so no later round may use it.
         Raises InvalidInputError, and signs nothing, unless the last returned model is the parent of
-        `round_number` and differs from `tensors`.
+        `round_number`, and `tensors` differs from it and from `start_tensors`.
         """
         if self._parent is None or self._parent.next_round != round_number:
             raise InvalidInputError(
                 f"round_number is {round_number}, expected next_round of the model that join or "
                 "complete_round returned last"
             )
+        start_time = time.monotonic()
         payload = build_payload(tensors, self.spec)
-        check_changed(PayloadLayout(self.spec).get_tensors(payload), self._parent.tensors)
+        for untrained in (self._parent.tensors, self.start_tensors):
+            check_changed(PayloadLayout(self.spec).get_tensors(payload), untrained)
         pending_path = self._get_pending_path(round_number)
         if not pending_path.is_dir():
             create_directory(self._pending_directory, 0o700)
             save_adapter(pending_path, payload, self.spec)
-        self._finish_round(round_number)
-        return self.join()
+        self._submit_pending_update(round_number)
+        self.deadline.submission_seconds = time.monotonic() - start_time
+        return self.join(round_number + 1)
+
+    def _read_head(self, timeout: float) -> Head:
+        return self._client.run(self._client.session.ledger.read_barrier(), timeout)
+
+    def _read_round_time(self, round_number: int) -> RoundTime:
+        client = self._client
+        progress = client.get_progress(timeout=_POLL_TIMEOUT_SECONDS)
+        seconds_left = client.get_time_left(round_number, timeout=_POLL_TIMEOUT_SECONDS)
+        is_open = progress.round_number == round_number and progress.state == "open"
+        is_idle = is_open and progress.is_idle and progress.update_count < progress.min_updates
+        return RoundTime(
+            seconds_left, client.session.ledger.head.round_config.rounds.deadline_seconds, is_idle
+        )
+
+    def _compute_start_tensors(self, model: Model) -> Tensors:
+        """The result depends only on `model` and its own parent, which no rollback to `model` abandons.
+
+        So a restart, a missed round or a round without a model needs no state and no special case.
+        """
+        if model.is_final or not model.plan.momentum or model.manifest.parent is None:
+            return model.tensors
+        previous = self._parent
+        if previous is None or previous.fingerprint != model.manifest.parent:
+            try:
+                previous = self._retry(partial(self._read_parent_of_model, model))
+            except RefusedError as error:
+                # A member cannot read the models from before it joined.
+                _logger.warning("round %d starts without momentum: %s", model.next_round, error)
+                return model.tensors
+        return add_momentum(model.tensors, previous.tensors, model.plan.momentum)
+
+    def _read_parent_of_model(self, model: Model, timeout: float) -> Model:
+        round_number = self._client.get_round(model.round_number, timeout=timeout).parent_round
+        return self._client.get_model(round_number, timeout=timeout)
 
     def _get_pending_path(self, round_number: int) -> Path:
         return self._pending_directory / f"round-{round_number}"
 
-    def _remove_pending_updates(self, next_round: int) -> None:
+    def _remove_pending_updates(self, next_round: float) -> None:
         """Also remove the temporary directories, `.round-N.*.tmp`, of processes that were killed."""
         for path in self._pending_directory.glob("*round-*"):
             number = path.name.partition("round-")[2].partition(".")[0]
             if number.isdecimal() and int(number) < next_round:
                 shutil.rmtree(path, ignore_errors=True)
 
-    def _finish_round(self, round_number: int) -> None:
-        """Submit the pending update, and wait until the round has ended.
-
-        The round's model is not read: the round may have none, and after a rollback or a long outage the
-        next round starts from another.
-        """
-        client, path = self._client, self._get_pending_path(round_number)
+    def _submit_pending_update(self, round_number: int) -> None:
+        path = self._get_pending_path(round_number)
         try:
-            self._retry(lambda timeout: client.submit_update(path, round_number, timeout=timeout))
+            self._retry(lambda timeout: self._client.submit_update(path, round_number, timeout=timeout))
             _logger.info("round %d: the update is saved", round_number)
         except RefusedError as error:
-            if error.code not in ("round_closed", "conflict", "replay"):
+            if error.code not in ("round_closed", "conflict", "replay", "task_finished"):
                 raise
             _logger.warning("round %d continues without this update: %s", round_number, error)
-        ledger = client.session.ledger
-        self._retry(lambda timeout: client.run(ledger.wait_for_head(min_round=round_number + 1), timeout))
 
     def _retry(self, request: Callable[[float], T]) -> T:
         deadline = time.monotonic() + (float("inf") if self._timeout is None else self._timeout)

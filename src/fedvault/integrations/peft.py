@@ -29,19 +29,36 @@ def unwrap_model(model: Any) -> Any:
     return model
 
 
+def _export_tensors(model: Any, *, with_embeddings: bool = False) -> dict[str, Any]:
+    # PEFT's default, "auto", contacts the model hub on every call.
+    options = {"adapter_name": model.active_adapter, "save_embedding_layers": with_embeddings}
+    return dict(get_peft_model_state_dict(model, **options))
+
+
 def get_adapter_tensors(model: Any, spec: AdapterSpec) -> dict[str, Any]:
     """Return the tensors of a PeftModel's active adapter, with the frozen embeddings if `spec` has them."""
-    # PEFT's default, "auto", contacts the model hub on every call.
-    tensors = get_peft_model_state_dict(model, adapter_name=model.active_adapter, save_embedding_layers=False)
+    tensors = _export_tensors(model)
     missing_names = {tensor.name for tensor in spec.tensors} - normalize_names(tensors).keys()
     if missing_names:
-        extended = get_peft_model_state_dict(
-            model, adapter_name=model.active_adapter, save_embedding_layers=True
-        )
+        extended = _export_tensors(model, with_embeddings=True)
         tensors |= {
             key: extended[key] for name, key in normalize_names(extended).items() if name in missing_names
         }
-    return dict(tensors)
+    return tensors
+
+
+def get_update_tensors(model: Any, spec: AdapterSpec, start_tensors: Mapping[str, Array]) -> dict[str, Any]:
+    """Return the adapter that was trained from `start_tensors`, without the rounding of loading them.
+
+    TRL trains a QLoRA adapter in bfloat16. In a float32 update, that rounding would undo small changes of
+    the global model in every round.
+    """
+    tensors = get_adapter_tensors(model, spec)
+    for name, key in normalize_names(tensors).items():
+        if spec.dtype == "float32" and tensors[key].element_size() == 2:
+            start, trained = torch.tensor(start_tensors[name]), tensors[key].cpu()
+            tensors[key] = start + (trained.float() - start.to(trained.dtype).float())
+    return tensors
 
 
 def check_model(model: Any, spec: AdapterSpec) -> None:
@@ -61,13 +78,12 @@ def check_model(model: Any, spec: AdapterSpec) -> None:
 
 def get_adapter_parameters(model: Any) -> list[Any]:
     """Return the parameters, frozen or not, that belong to a PeftModel's active adapter."""
-    tensors = get_peft_model_state_dict(model, adapter_name=model.active_adapter, save_embedding_layers=False)
     # With LoraConfig.bias, the adapter includes base parameters, whose names lack the adapter's name.
-    addresses = {tensor.data_ptr() for tensor in tensors.values()}
+    names = normalize_names(_export_tensors(model))
     return [
         parameter
         for name, parameter in model.named_parameters()
-        if model.active_adapter in name.split(".") or parameter.data_ptr() in addresses
+        if model.active_adapter in name.split(".") or normalize_name(name) in names
     ]
 
 
@@ -90,7 +106,7 @@ def load_adapter_tensors(model: Any, tensors: Mapping[str, Array]) -> None:
     if not result.unexpected_keys:
         return
     # After resize_token_embeddings, PEFT saves some tensors under two names, and loads only one of them.
-    exported = get_peft_model_state_dict(model, adapter_name=model.active_adapter, save_embedding_layers=True)
+    exported = _export_tensors(model, with_embeddings=True)
     addresses = {name: exported[key].data_ptr() for name, key in normalize_names(exported).items()}
     skipped_names = {normalize_name(key) for key in result.unexpected_keys}
     loaded_addresses = {addresses[name] for name in (tensors.keys() & addresses.keys()) - skipped_names}

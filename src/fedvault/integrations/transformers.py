@@ -2,23 +2,26 @@
 
 import logging
 import os
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, Literal
 
 import msgspec
-import torch.distributed
 from transformers import TrainerCallback
 
-from fedvault.adapters.payload import Array
 from fedvault.client.results import Model
-from fedvault.errors import FedvaultError, InvalidInputError, create_error
+from fedvault.errors import InvalidInputError
+from fedvault.formats.plans import Plan
+from fedvault.formats.spec import AdapterSpec
+from fedvault.integrations import trainer_plan
 from fedvault.integrations.base_weights import check_base_model
 from fedvault.integrations.local_round import LocalRound, Progress
+from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.peft import check_model, get_adapter_tensors, unwrap_model
-from fedvault.integrations.updates import UnchangedUpdateError
+from fedvault.integrations.peft import check_model, get_update_tensors, unwrap_model
+from fedvault.integrations.ranks import SharedParticipant
+from fedvault.integrations.updates import Tensors, UnchangedUpdateError
 from fedvault.runtime.arguments import check_arguments
 
 # The entry of TrainerState.stateful_callbacks. Under the callback's class name, the Trainer would use it to
@@ -35,26 +38,27 @@ _logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class _Parent:
-    """The global model that `round_number` starts from."""
+    """The global model of round `model_round`, and the weights that `round_number` starts from."""
 
     round_number: int
+    model_round: int
     fingerprint: str
-    tensors: dict[str, Array]
+    tensors: Tensors
+    start_tensors: Tensors
+    plan: Plan
+    is_final: bool
 
     @classmethod
-    def from_model(cls, model: Model) -> "_Parent":
-        return cls(model.next_round, model.fingerprint, dict(model.tensors))
-
-
-@dataclass(frozen=True)
-class _Result:
-    parent: _Parent | None
-
-
-@dataclass(frozen=True)
-class _Failure:
-    code: str
-    message: str
+    def from_model(cls, model: Model, participant: Participant) -> "_Parent":
+        return cls(
+            model.next_round,
+            model.round_number,
+            model.fingerprint,
+            model.tensors,
+            participant.start_tensors,
+            model.plan,
+            model.is_final,
+        )
 
 
 class _SavedState(msgspec.Struct):
@@ -62,22 +66,18 @@ class _SavedState(msgspec.Struct):
 
     progress: Progress = msgspec.field(default_factory=Progress)
     interval_state: _IntervalState = "empty"
-
-
-def _broadcast(value: _Result | _Failure | None) -> _Result | _Failure | None:
-    """Return rank 0's `value` on every rank. None means that rank 0 is still waiting."""
-    values = [value]
-    if torch.distributed.is_available() and torch.distributed.is_initialized():
-        torch.distributed.broadcast_object_list(values, src=0)
-    return values[0]
+    # The step at which this process last completed a round. Intervals of steps count from it.
+    origin_step: int = 0
 
 
 class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     """A callback that loads the global model, and after each round submits the adapter and loads the next.
 
-    A round is one interval: an epoch, or `steps_per_round` optimizer steps. It continues past an interval
-    that trained nothing or that a resume entered midway. Training stops after `last_round`, if given.
-    `timeout` bounds each wait for the consortium, in seconds. Only rank 0 reads `home`.
+    A round is one interval: the plan's steps, else `steps_per_round` optimizer steps, else an epoch. It ends
+    earlier at the deadline, and continues past an interval that trained nothing or that a resume entered
+    midway. Training stops with the task, or after `last_round`. Each global model is evaluated, and the
+    results `reported_metrics` are published, if any are named. `timeout` bounds each wait for the
+    consortium, in seconds. Only rank 0 reads `home`.
     """
 
     @check_arguments
@@ -85,34 +85,55 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self,
         home: str | os.PathLike[str],
         *,
+        task: str | None = None,
         steps_per_round: int | None = None,
         last_round: int | None = None,
+        reported_metrics: MetricNames = (),
         base_model_directory: str | os.PathLike[str] | None = None,
         timeout: float | None = None,
     ) -> None:
         if steps_per_round is not None and steps_per_round < 1:
             raise InvalidInputError(f"steps_per_round is {steps_per_round}, expected at least 1")
-        self._home = home
-        self._steps_per_round = steps_per_round
+        check_metric_names(reported_metrics)
+        self._consortium = SharedParticipant(home, task, timeout)
+        self._default_steps_per_round = steps_per_round
         self._last_round = last_round
+        self._reported_metrics = reported_metrics
         self._base_model_directory = base_model_directory
-        self._timeout = timeout
-        self._participant: Participant | None = None
-        self._parent = _Parent(0, "", {})
+        # The plan of the current round. It is empty until the Trainer first calls the callback.
+        self.plan = Plan()
+        self._spec: AdapterSpec
+        self._parent: _Parent
         self._round: LocalRound
+        self._args: Any = None
+        self._optimizer: Any = None
+        self._scheduler: Any = None
         self._interval_state: _IntervalState = "empty"
+        self._origin_step = 0
         self._weight_copy_keys: set[str] = set()
+        self._evaluated_round: int | None = None
+        # The parent's evaluation results and example count, from its request until the next step.
+        self._evaluation: dict[str, Any] | None = None
+        self._example_count = 0
+
+    def on_init_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        """The Trainer sends this event only to the callbacks that its constructor receives."""
+        with closing(self._consortium):
+            self.plan = self._consortium.run_request(Participant.read_plan)
+        trainer_plan.configure_arguments(args, self.plan, self._steps_per_round)
 
     def on_train_begin(
         self, args: Any, state: Any, control: Any, *, model: Any, optimizer: Any, **kwargs: Any
     ) -> None:
         if args.deepspeed or args.fsdp:
-            raise InvalidInputError("FedvaultCallback does not support DeepSpeed or FSDP; use DDP")
+            raise InvalidInputError(
+                "FedvaultCallback does not support TrainingArguments.deepspeed or fsdp. Use DDP, or shard "
+                "the base model with from_pretrained(..., distributed_config=DistributedConfig(fsdp_size=N))"
+            )
 
-        def join(participant: Participant) -> Model:
-            check_model(self._round.model, participant.spec)
-            check_base_model(self._round.model, participant.spec, self._base_model_directory)
-            return participant.join()
+        def join(participant: Participant) -> _Parent:
+            check_base_model(self._round.model, self._spec, self._base_model_directory)
+            return _Parent.from_model(participant.join(), participant)
 
         with self._handle_event(state):
             saved = msgspec.convert(state.stateful_callbacks.get(_STATE_KEY, {}), _SavedState)
@@ -120,14 +141,37 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             # A second call of Trainer.train has a new `state` and the same optimizer.
             progress.weight_copy_keys |= self._weight_copy_keys
             self._round = LocalRound(unwrap_model(model), optimizer, progress)
-            parent = self._request_parent(state, join)
-            assert parent is not None
-            self._parent = parent
-            self._interval_state = saved.interval_state
+            self._args, self._optimizer, self._scheduler = args, optimizer, kwargs["lr_scheduler"]
+            self._interval_state, self._origin_step = saved.interval_state, saved.origin_step
+            self._spec = self._consortium.run_request(lambda participant: participant.spec)
+            check_model(self._round.model, self._spec)
+            self._set_parent(self._consortium.run_request(join))
+            trainer_plan.warn_of_unused_names(args, self.plan)
+            if state.global_step == 0 and (round_count := self._count_planned_rounds()):
+                trainer_plan.check_length(state, round_count, self._steps_per_round)
             self._begin_run(state, control)
+            if self._evaluation is not None:
+                args.eval_on_start = True
+
+    def on_evaluate(
+        self, args: Any, state: Any, control: Any, *, metrics: Any, eval_dataloader: Any, **kwargs: Any
+    ) -> None:
+        """The Trainer sends this event for each evaluation data set."""
+        if self._evaluation is None:
+            return
+        results = {name.removeprefix("eval_"): value for name, value in metrics.items()}
+        if not self._round.holds_parent():
+            _logger.warning("not reporting metrics: the optimizer or a callback replaced the global model")
+            self._evaluation = None
+            return
+        if (results.keys() - self._evaluation.keys()) & set(self._reported_metrics):
+            self._example_count += _count_examples(eval_dataloader, results)
+        self._evaluation |= results
 
     def on_step_begin(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
-        self._round.begin_step()
+        with self._handle_event(state):
+            self._report_metrics()
+            self._round.begin_step(self._parent.start_tensors if self.plan.momentum else None)
 
     def on_pre_optimizer_step(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
@@ -137,13 +181,15 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         with self._handle_event(state):
             if self._is_finished():
                 # The Trainer runs one step before it reads should_training_stop.
-                self._load_parent(control)
+                self._load_parent(state, control)
                 return
             self._round.end_step()
             if self._interval_state == "empty":
                 self._interval_state = "whole"
             if control.should_training_stop or (self._steps_per_round and self._is_at_boundary(state)):
                 self._end_interval(state, control)
+            elif self._consortium.run_request(lambda participant: participant.deadline.is_update_due()):
+                self._end_round_early(state, control)
 
     def on_epoch_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
@@ -153,10 +199,15 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     def on_train_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         is_adapter_replaced = args.load_best_model_at_end and state.best_model_checkpoint
         with self._handle_event(state):
+            self._report_metrics()
             # A stop after on_epoch_end, as by early stopping, leaves the interval open.
             if not is_adapter_replaced:
                 self._end_interval(state, control)
-        self._close()
+        self._consortium.close()
+        if round_count := self._count_planned_rounds():
+            _logger.warning(
+                "training ended, but the plan has %d more rounds; restart the script", round_count
+            )
         if step_count := self._round.progress.step_count:
             if step_count == state.global_step and self._interval_state == "empty":
                 raise InvalidInputError(self._round.describe_untrained_round())
@@ -167,7 +218,12 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             )
         # An evaluation mixes a schedule-free optimizer's copy into the adapter.
         if (step_count or self._weight_copy_keys) and not is_adapter_replaced:
-            self._load_parent(control)
+            self._load_parent(state, control)
+        self._evaluation = None
+
+    @property
+    def _steps_per_round(self) -> int | None:
+        return self.plan.steps or self._default_steps_per_round
 
     @contextmanager
     def _handle_event(self, state: Any) -> Iterator[None]:
@@ -175,22 +231,27 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         try:
             yield
         except BaseException:
-            self._close()
+            self._consortium.close()
+            self._evaluation = None
             raise
         self._weight_copy_keys = self._round.progress.weight_copy_keys
-        saved = _SavedState(self._round.progress, self._interval_state)
+        saved = _SavedState(self._round.progress, self._interval_state, self._origin_step)
         state.stateful_callbacks[_STATE_KEY] = msgspec.to_builtins(saved)
 
-    def _close(self) -> None:
-        if self._participant is not None:
-            self._participant.close()
-            self._participant = None
-
     def _is_finished(self) -> bool:
-        return self._last_round is not None and self._parent.round_number > self._last_round
+        parent = self._parent
+        return parent.is_final or (self._last_round is not None and parent.round_number > self._last_round)
+
+    def _count_planned_rounds(self) -> int:
+        """Return how many more rounds this script must train for; 0 if the plan has no last round."""
+        if self.plan.last_round is None or self._is_finished():
+            return 0
+        last_round = min(self.plan.last_round, self._last_round or self.plan.last_round)
+        return max(0, last_round - self._parent.round_number + 1)
 
     def _is_at_boundary(self, state: Any) -> bool:
-        return not (state.global_step % self._steps_per_round if self._steps_per_round else state.epoch % 1)
+        steps = self._steps_per_round
+        return not ((state.global_step - self._origin_step) % steps if steps else state.epoch % 1)
 
     def _begin_run(self, state: Any, control: Any) -> None:
         """Continue the round of a resumed checkpoint if it is still the current one; else load the parent."""
@@ -205,7 +266,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             if is_at_boundary:
                 self._end_interval(state, control)
         else:
-            self._load_parent(control, is_new_run=state.global_step == 0)
+            self._load_parent(state, control, is_new_run=state.global_step == 0)
             self._interval_state = "empty" if is_at_boundary else "partial"
             if not is_at_boundary:
                 _logger.warning(
@@ -218,56 +279,67 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             # The Trainer still runs one step if max_steps lies within an epoch.
             self._interval_state = "partial"
 
+    def _end_round_early(self, state: Any, control: Any) -> None:
+        round_number, step_count = self._parent.round_number, self._round.progress.step_count
+        _logger.warning("round %d: submitting after %d steps, because it closes", round_number, step_count)
+        self._interval_state = "whole"
+        self._end_interval(state, control)
+        if self._parent.round_number != round_number and self._steps_per_round is None:
+            control.should_epoch_stop = True
+
     def _end_interval(self, state: Any, control: Any) -> None:
         """Submit the adapter and load the next parent, unless the round needs another interval."""
         interval_state, self._interval_state = self._interval_state, "empty"
         if interval_state != "whole":
             return
         self._round.prepare_update()
+        # Every rank takes part in gathering the embeddings of a sharded base model.
+        tensors = get_update_tensors(self._round.model, self._spec, self._parent.start_tensors)
 
-        def complete_round(participant: Participant) -> Model | None:
+        def complete_round(participant: Participant) -> _Parent | None:
             if self._round.has_used_gradient():
-                tensors = get_adapter_tensors(self._round.model, participant.spec)
                 with suppress(UnchangedUpdateError):
-                    return participant.complete_round(self._parent.round_number, tensors)
+                    model = participant.complete_round(self._parent.round_number, tensors)
+                    return _Parent.from_model(model, participant)
             if self._round.progress.step_count >= _MAX_UNTRAINED_STEP_COUNT:
                 raise InvalidInputError(self._round.describe_untrained_round())
             _logger.warning("not submitting yet: %s", self._round.describe_untrained_round())
             return None
 
-        if parent := self._request_parent(state, complete_round):
-            self._parent = parent
-            self._load_parent(control)
+        if parent := self._consortium.run_request(complete_round):
+            self._origin_step = state.global_step
+            self._set_parent(parent)
+            self._load_parent(state, control)
 
-    def _load_parent(self, control: Any, *, is_new_run: bool = False) -> None:
+    def _set_parent(self, parent: _Parent) -> None:
+        self._parent, self.plan = parent, parent.plan
+        if not self._is_finished():
+            trainer_plan.apply_hyperparameters(self.plan, self._args, self._optimizer, self._scheduler)
+
+    def _load_parent(self, state: Any, control: Any, *, is_new_run: bool = False) -> None:
         parent = self._parent
         self._round.load_parent(
             parent.round_number, parent.fingerprint, parent.tensors, is_new_run=is_new_run
         )
+        trainer_plan.align_schedule(self.plan, parent.round_number, state.max_steps, self._scheduler)
+        if self._reported_metrics and self._evaluated_round != parent.model_round:
+            self._evaluation, self._example_count, self._evaluated_round = {}, 0, parent.model_round
+            control.should_evaluate = True
         if self._is_finished():
             control.should_training_stop = True
 
-    def _request_parent(self, state: Any, get_model: Callable[[Participant], Model | None]) -> _Parent | None:
-        """Run `get_model` on rank 0, and return its result or raise its failure on every rank."""
-        return self._send_parent(get_model) if state.is_world_process_zero else self._receive_parent()
+    def _report_metrics(self) -> None:
+        results, self._evaluation = self._evaluation, None
+        if results:
+            metrics, round_number = select_metrics(results, self._reported_metrics), self._parent.model_round
+            self._consortium.run_request(
+                lambda participant: participant.report_metrics(round_number, metrics, self._example_count)
+            )
 
-    def _send_parent(self, get_model: Callable[[Participant], Model | None]) -> _Parent | None:
-        try:
-            if self._participant is None:
-                self._participant = Participant(
-                    self._home, timeout=self._timeout, before_attempt=lambda: _broadcast(None)
-                )
-            model = get_model(self._participant)
-        except FedvaultError as error:
-            _broadcast(_Failure(error.code, str(error)))
-            raise
-        parent = _Parent.from_model(model) if model else None
-        _broadcast(_Result(parent))
-        return parent
 
-    def _receive_parent(self) -> _Parent | None:
-        while (message := _broadcast(None)) is None:
-            pass
-        if isinstance(message, _Failure):
-            raise create_error(message.code, message.message)
-        return message.parent
+def _count_examples(dataloader: Any, results: dict[str, Any]) -> int:
+    """For a data set without a length, the Trainer gives only a duration and a rate."""
+    with suppress(TypeError):
+        return len(dataloader.dataset)
+    prefix = next(name for name in results if name.endswith("runtime")).removesuffix("runtime")
+    return max(1, round(float(results[f"{prefix}runtime"] * results[f"{prefix}samples_per_second"])))

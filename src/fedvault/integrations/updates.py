@@ -34,6 +34,13 @@ def check_changed(update: Tensors, parent: Tensors) -> None:
             )
 
 
+def add_momentum(parent: Tensors, previous: Tensors, momentum: float) -> Tensors:
+    """Return the weights that training starts from. `previous` is the parent of `parent`."""
+    return {
+        name: values + np.float32(momentum) * (values - previous[name]) for name, values in parent.items()
+    }
+
+
 def _create_zeros(names: Iterable[str]) -> Tensors:
     return dict.fromkeys(names, np.zeros(()))
 

@@ -1,0 +1,82 @@
+import pytest
+
+from fedvault import UnavailableError
+from fedvault.integrations.deadlines import Deadline, RoundTime
+
+DEADLINE_SECONDS = 600
+
+
+class Round:
+    """A round that closes at `close_time`, and a member that trains for it."""
+
+    def __init__(self, close_time=DEADLINE_SECONDS):
+        self.now, self.close_time, self.is_idle, self.is_reachable = 0.0, close_time, False, True
+        self.read_count = 0
+        self.deadline = Deadline(self.read_time, lambda: self.now)
+        self.deadline.begin_round(1)
+
+    def read_time(self, round_number):
+        assert round_number == 1
+        self.read_count += 1
+        if not self.is_reachable:
+            raise UnavailableError("no quorum")
+        return RoundTime(max(0.0, self.close_time - self.now), DEADLINE_SECONDS, self.is_idle)
+
+    def train_until(self, end_time, step_seconds=1.0):
+        """Return whether the update became due."""
+        while self.now < end_time:
+            self.now += step_seconds
+            if self.deadline.is_update_due():
+                return True
+        return False
+
+
+@pytest.mark.parametrize("step_seconds", [0.05, 1, 7, 45, 100, 250])
+@pytest.mark.parametrize(("submission_seconds", "reserve"), [(0, 60), (50, 100), (5000, 300)])
+def test_update_is_due_in_time_and_not_much_earlier(step_seconds, submission_seconds, reserve):
+    current = Round()
+    current.deadline.submission_seconds = submission_seconds
+    assert current.train_until(DEADLINE_SECONDS, step_seconds)
+    assert -1 <= DEADLINE_SECONDS - reserve - current.now <= 1.5 * step_seconds
+    assert current.read_count <= 12
+
+
+def test_idle_round_does_not_interrupt_training():
+    current = Round()
+    current.is_idle = True
+    assert not current.train_until(1000)
+    current.is_idle = False
+    assert current.train_until(1001)
+
+
+def test_later_close_extends_the_training():
+    current = Round()
+    assert not current.train_until(500)
+    current.close_time = 1200
+    assert not current.train_until(1100)
+    assert current.train_until(1140)
+
+
+def test_round_that_a_proposal_ends_is_noticed_within_a_minute():
+    current = Round()
+    assert not current.train_until(100)
+    current.close_time = 100
+    assert current.train_until(160)
+
+
+def test_training_continues_through_an_outage():
+    current = Round()
+    current.is_reachable = False
+    assert not current.train_until(300)
+    assert current.read_count <= 6
+    current.is_reachable = True
+    assert current.train_until(540)
+
+
+@pytest.mark.parametrize(
+    ("close_time", "is_idle", "expected"), [(600, True, 540), (5, True, 240), (5, False, 0)]
+)
+def test_time_for_uninterrupted_training(close_time, is_idle, expected):
+    current = Round(close_time)
+    current.is_idle = is_idle
+    assert current.deadline.read_training_seconds() == expected
