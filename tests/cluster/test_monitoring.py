@@ -2,11 +2,13 @@
 
 import json
 import shutil
+from contextlib import ExitStack
 
 import pytest
 
+from fedvault import Client
 from tests.cluster.governance_support import approve_proposal, execute_proposal
-from tests.cluster.harness import run_cli, wait_until
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import (
     fetch,
     fetch_metrics,
@@ -15,11 +17,11 @@ from tests.cluster.monitoring_support import (
     run_monitor,
     wait_for_conditions,
 )
-from tests.support.faulty_monitoring import hide_failures, refuse_other_members
+from tests.support.faulty_monitoring import hide_failures, refuse_other_members, sign_audit
 from tests.support.faulty_servers import run_faulty
 from tests.support.storage import set_node_states, wait_for_full_redundancy
 
-MEMBER, NODE = "member-00", "member-00-storage-1"
+MEMBER, NODE, TASK = "member-00", "member-00-storage-1", "summaries"
 
 
 @pytest.fixture
@@ -39,10 +41,11 @@ def acknowledge_changes(cluster, member=MEMBER):
 
 
 def test_metrics_health_and_doctor_follow_failures(cluster, url, expect):
-    cluster.run_round()
+    for _ in range(2):
+        cluster.run_round()
     assert expect() == {}
     wait_until(lambda: run_doctor(cluster, "auditor-0") == (0, {}))
-    wait_until(lambda: fetch_metrics(url).items() >= {("fedvault_round_number", 2), ("fedvault_blobs", 6)})
+    wait_until(lambda: fetch_metrics(url).items() >= {("fedvault_round_number", 3), ("fedvault_blobs", 11)})
     wait_until(lambda: fetch_metrics(url).get(("fedvault_validator_disk_free_bytes", f"{MEMBER}-validator")))
     for path in ("/readyz/storage-9", "/rounds/9", "/keys/admin.key"):
         wait_until(lambda path=path: fetch(url, path)[0] == 404)
@@ -105,7 +108,7 @@ def test_disk_faults_and_unreachable_servers_are_found(cluster, url, expect, tmp
         )
     )
     (directory / "shards" / "0").unlink()
-    bucket.rename(directory / "shards" / "0")
+    shutil.copytree(bucket, directory / "shards" / "0", dirs_exist_ok=True)
     expect()
 
     validator_directory = cluster.get_data_directory(f"{MEMBER}-validator")
@@ -164,3 +167,40 @@ def test_key_changes_readers_and_suspension_are_reported(cluster, url, expect, t
         and problems["access_refused"]["message"] == f"{MEMBER} is suspended"
     )
     wait_until(lambda: fetch(url, "/healthz")[0] == 200)
+
+
+def test_each_task_is_watched_with_only_the_monitor_key(cluster, tmp_path):
+    cluster.run_cli("keys", "rotate", "monitor", home=MEMBER)
+    acknowledge_changes(cluster)
+    home = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "monitor")
+    for path in (home / "keys").glob("*.key"):
+        if path.stem != "monitor":
+            path.unlink()
+    cluster.run_round()
+    execute_proposal(cluster, "--create-task", TASK, "--model", SMALL_MODEL, "--set", "deadline_seconds", 1)
+    with run_monitor(home) as url, ExitStack() as stack:
+        clients = [
+            stack.enter_context(Client(cluster.get_home(name), task=TASK)) for name in cluster.members[1:]
+        ]
+        model = clients[0].wait_for_model(0, timeout=TIMEOUT)
+        for number in (1, 2, 3):
+            for client in clients:
+                client.submit_update(
+                    cluster.create_update(client.home.name, number, model), number, timeout=TIMEOUT
+                )
+            model = clients[0].wait_for_model(number, timeout=TIMEOUT)
+        problems = wait_for_conditions(cluster, MEMBER, url, ["round_overdue", "rounds_missed"], False)
+        assert [problems[name]["subject"] for name in ("round_overdue", "rounds_missed")] == [
+            TASK,
+            f"{TASK}/{MEMBER}",
+        ]
+
+        execute_proposal(cluster, "--pause-task", TASK)
+        wait_for_conditions(cluster, MEMBER, url, [], False)
+        auditor = cluster.get_client()
+        record = sign_audit(
+            cluster.genesis.consortium_id, auditor.home.load_signing_key("client"), 1, "disputed"
+        )
+        auditor.run(auditor.session.ledger.submit_record(record), TIMEOUT)
+        problems = wait_for_conditions(cluster, MEMBER, url, ["model_disputed"], True)
+        assert "auditor-0 disputes round 1" in problems["model_disputed"]["message"]

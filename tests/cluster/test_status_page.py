@@ -14,7 +14,7 @@ from fedvault.errors import RefusedError
 from fedvault.monitor.conditions import format_duration
 from fedvault.runtime.dates import format_time
 from tests.cluster.governance_support import approve_proposal, execute_proposal
-from tests.cluster.harness import ADAPTERS, TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import fetch, open_monitor_process, run_monitor
 from tests.support.storage import locate_shards, set_node_states
 
@@ -271,7 +271,7 @@ def test_page_says_what_a_round_waits_for_and_takes_its_times_from_the_ledger(ov
         for _ in range(3):
             cluster.run_round()
         process.send_signal(signal.SIGCONT)
-        wait_for_text(page, "#round-4", "UTC")
+        page.wait_for_selector("#round-5")
         times = [cluster.get_client().get_round(number).closed_at for number in (4, 3, 2, 1)]
         expected = [[format_time(end), format_duration(end - start)] for end, start in pairwise(times)]
         assert [row[2:4] for row in read_rows(page, "rounds")[1:4]] == expected
@@ -291,3 +291,19 @@ def test_tags_and_curves_are_found(history, page):
     assert "nan" not in page.inner_html("#curves")
     page.click("#tags span:has-text('v1.0') a")
     wait_for_text(page, "#model dl", re.compile(f"{history.models[2].fingerprint}v1.0"))
+
+
+def test_running_paused_and_finished_tasks_are_found(history, page):
+    cluster = history.cluster
+    execute_proposal(cluster, "--create-task", "summaries", "--model", SMALL_MODEL)
+    page.goto(history.url)
+    page.click("#tasks a >> text=summaries")
+    wait_for_text(page, "#current h2", "Round 1 of task summaries")
+    execute_proposal(cluster, "--pause-task", "summaries")
+    wait_for_text(page, "#current", "The task is paused")
+    execute_proposal(cluster, "--finish-task", "summaries")
+    wait_for_text(page, "#tasks", "summaries finished")
+    page.click("#current a")
+    wait_for_text(page, "#model h2", "Round 0 of task summaries")
+    page.goto(f"{history.url}tasks/other")
+    wait_for_text(page, "#absent", "There is no such task")

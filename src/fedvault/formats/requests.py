@@ -57,6 +57,8 @@ class Status(Struct, frozen=True):
 class ProbeOwnServers(Struct, frozen=True, tag="probe_own_servers"):
     """To a validator. Reply: the names of the servers of the caller's organization that do not answer it."""
 
+    timeout_ms: WaitTime
+
 
 class GetHead(Struct, frozen=True, tag="get_head"):
     """Reply: HeadProof, once the committed head has `min_height` and `min_round`; else None.

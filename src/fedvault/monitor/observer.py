@@ -12,7 +12,7 @@ from dataclasses import replace
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, compute_fault_limit
-from fedvault.formats.requests import ProbeOwnServers
+from fedvault.formats.requests import MAX_WAIT_MS, ProbeOwnServers
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.acknowledgement import read_acknowledgement
 from fedvault.monitor.blob_counter import BlobCounter
@@ -130,8 +130,9 @@ class Observer:
         # Each member asks the validators whose names follow its own, which spreads the load.
         others = sorted(config.validator_endpoints.items(), key=lambda item: (item[0] < viewer, item[0]))
         endpoints = [endpoint for name, endpoint in others if name != viewer and not pool.is_down(endpoint)]
+        request = ProbeOwnServers(min(round(1000 * self._step_timeout), MAX_WAIT_MS))
         replies = await gather_all(
-            fetch_optional(pool.call(endpoint, ProbeOwnServers(), list[str]), 1.5 * self._step_timeout)
+            fetch_optional(pool.call(endpoint, request, list[str]), self._step_timeout + self._count_timeout)
             for endpoint in endpoints[:PROBING_VALIDATOR_COUNT]
         )
         answers = [set(reply) for reply in replies if reply is not None]

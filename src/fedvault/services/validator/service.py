@@ -235,8 +235,8 @@ class Validator:
                     return self._reservations.reserve_round(sender, signed)
                 case requests.ReportAbsence():
                     return await self._absences.answer_report(sender, request)
-                case requests.ProbeOwnServers():
-                    return await self._prober.list_unreachable_servers(sender)
+                case requests.ProbeOwnServers(timeout_ms):
+                    return await self._prober.list_unreachable_servers(sender, timeout_ms / 1000)
                 case requests.ReadBarrier(epoch):
                     await self._driver.wait_for_barrier()
                     return prover.create_head_proof(ledger, epoch)
