@@ -2,11 +2,9 @@
 
 import json
 import shutil
-from contextlib import ExitStack
 
 import pytest
 
-from fedvault import Client
 from tests.cluster.governance_support import approve_proposal, execute_proposal
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import (
@@ -178,17 +176,10 @@ def test_each_task_is_watched_with_only_the_monitor_key(cluster, tmp_path):
             path.unlink()
     cluster.run_round()
     execute_proposal(cluster, "--create-task", TASK, "--model", SMALL_MODEL, "--set", "deadline_seconds", 1)
-    with run_monitor(home) as url, ExitStack() as stack:
-        clients = [
-            stack.enter_context(Client(cluster.get_home(name), task=TASK)) for name in cluster.members[1:]
-        ]
-        model = clients[0].wait_for_model(0, timeout=TIMEOUT)
-        for number in (1, 2, 3):
-            for client in clients:
-                client.submit_update(
-                    cluster.create_update(client.home.name, number, model), number, timeout=TIMEOUT
-                )
-            model = clients[0].wait_for_model(number, timeout=TIMEOUT)
+    cluster.get_client(task=TASK).wait_for_model(0, timeout=TIMEOUT)
+    for _ in range(3):
+        cluster.run_round(cluster.members[1:], TASK)
+    with run_monitor(home) as url:
         problems = wait_for_conditions(cluster, MEMBER, url, ["round_overdue", "rounds_missed"], False)
         assert [problems[name]["subject"] for name in ("round_overdue", "rounds_missed")] == [
             TASK,

@@ -16,6 +16,7 @@ from fedvault.runtime.dates import format_time
 from tests.cluster.governance_support import approve_proposal, execute_proposal
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import fetch, open_monitor_process, run_monitor
+from tests.support.faulty_monitoring import sign_audit
 from tests.support.storage import locate_shards, set_node_states
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
@@ -307,3 +308,17 @@ def test_running_paused_and_finished_tasks_are_found(history, page):
     wait_for_text(page, "#model h2", "Round 0 of task summaries")
     page.goto(f"{history.url}tasks/other")
     wait_for_text(page, "#absent", "There is no such task")
+
+
+def test_audit_results_appear_on_their_round(history, page):
+    auditor = history.cluster.get_client()
+    page.goto(f"{history.url}rounds/5")
+    wait_for_text(page, "#model dl", re.compile("Audits *none"))
+    key, consortium_id = auditor.home.load_signing_key("client"), history.cluster.genesis.consortium_id
+    auditor.run(
+        auditor.session.ledger.submit_record(sign_audit(consortium_id, key, 5, "disputed", MARKUP)), TIMEOUT
+    )
+    wait_for_text(page, "#model dl", f"disputed by auditor-0 {MARKUP}")
+    wait_for_text(page, "#problems.error", "auditor-0 disputes round 5")
+    page.click("text=All rounds")
+    wait_for_text(page, "#round-5", "disputed")

@@ -9,6 +9,7 @@ from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
 from fedvault.client import ledger_reads, results
+from fedvault.client.audit_results import list_audits
 from fedvault.client.evaluations import list_metrics
 from fedvault.client.releases import fetch_tags
 from fedvault.client.tasks import list_task_heads
@@ -98,6 +99,10 @@ class History:
             or head.restore_task(FinishedTask(0, item.config.selected_task, item.state.selected_task))
             for item in self._tasks
         ]
+
+    async def list_audits(self, head: Head, number: int) -> list[results.Audit]:
+        """The head has no trace of some results, so those of a cached round may be outdated."""
+        return await list_audits(self._ledger, head, head.state.task, range(number, number + 1))
 
     async def get_tags(self, head: Head) -> dict[str, int]:
         """Return the round of each of the task's tags."""

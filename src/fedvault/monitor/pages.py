@@ -13,6 +13,7 @@ from fedvault.monitor.history import fetch_optional
 from fedvault.monitor.layout import create_round_form, create_round_link, render_page
 from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import Observer
+from fedvault.monitor.round_details import render_round
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import PROBE_TIMEOUT_SECONDS
 from fedvault.runtime.tasks import gather_all
@@ -122,8 +123,9 @@ class Pages:
                 "p", "It has not opened. The latest one is ", create_round_link(name, current_number), "."
             )
             return self._create_absence_page(observation, title, text, create_round_form(name))
-        summary, tags = await asyncio.gather(
+        summary, audits, tags = await asyncio.gather(
             fetch_optional(self._history.get_round(head, number), PROBE_TIMEOUT_SECONDS),
+            fetch_optional(self._history.list_audits(head, number), PROBE_TIMEOUT_SECONDS),
             fetch_optional(self._history.get_tags(head), PROBE_TIMEOUT_SECONDS),
         )
         if summary is None:
@@ -132,6 +134,4 @@ class Pages:
         reasons = await self._fetch_reasons(
             [value.rolled_back_index, *(entry.revoked_index for entry in value.updates)]
         )
-        return self._create_page(
-            observation, title, round_sections.render_round(head, summary, reasons, tags)
-        )
+        return self._create_page(observation, title, render_round(head, summary, reasons, tags, audits))

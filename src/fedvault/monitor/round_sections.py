@@ -6,7 +6,6 @@ from xml.etree.ElementTree import Element
 
 from fedvault.client.results import Round
 from fedvault.client.tasks import TaskSummary
-from fedvault.formats.plans import format_plan
 from fedvault.formats.state import RollbackEntry
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.monitor.conditions import format_duration
@@ -120,7 +119,7 @@ def _render_tags(tags: Mapping[str, int] | None, number: int) -> list[Element]:
     ]
 
 
-def _render_result(head: Head, value: Round, tags: Mapping[str, int] | None) -> Content:
+def render_result(head: Head, value: Round, tags: Mapping[str, int] | None) -> Content:
     if value.model is None or value.model.fingerprint is None:
         return create_badge("no model", "missing") if value.state == "ended" else create_badge(value.state)
     marks = [] if value.rolled_back_index is None else [create_badge("abandoned")]
@@ -155,7 +154,7 @@ def render_rounds(
                 _render_strip(summary) if number else "initial model",
                 format_time(close_time) if close_time else None,
                 format_duration(close_time - start_time) if start_time and close_time else None,
-                _render_result(head, summary.round, tags),
+                render_result(head, summary.round, tags),
             )
         )
     table = create_table(["Round", "Members", "Closed", "Duration", "Model"], rows)
@@ -180,7 +179,7 @@ def render_rounds(
     )
 
 
-def _render_reason(reasons: Mapping[int, str | None], ledger_index: int) -> Element:
+def render_reason(reasons: Mapping[int, str | None], ledger_index: int) -> Element:
     return create_user_text("reason unknown" if (reason := reasons.get(ledger_index)) is None else reason)
 
 
@@ -192,7 +191,7 @@ def render_rollbacks(
             create_round_link(task, entry.ended_round),
             create_round_link(task, entry.restored_round, f"model {entry.restored_round}"),
             entry.ledger_index,
-            _render_reason(reasons, entry.ledger_index),
+            render_reason(reasons, entry.ledger_index),
         )
         for entry in reversed(rollbacks)
     ]
@@ -215,81 +214,3 @@ def render_tags(head: Head, tags: Mapping[str, int] | None) -> Content:
     ]
     content = create_note(UNKNOWN_TEXT) if tags is None else create_element("nav", *items)
     return create_section("tags", "Tags", content) if tags != {} else None
-
-
-def _render_updates(summary: RoundSummary, reasons: Mapping[int, str | None]) -> Element:
-    value, outcomes = summary.round, summary.get_outcomes()
-    inputs = {item.member: item for item in value.model.inputs} if value.model else {}
-    updates = {entry.member: entry for entry in value.updates}
-    exclusions = {item.member: item.reason for item in value.excluded}
-    rows = []
-    for member in sorted(outcomes, key=lambda member: (outcomes[member] == "input", member)):
-        item, entry = inputs.get(member), updates.get(member)
-        notes: list[Content] = [
-            f"scaled by {item.clip_factor:.3g}. " if item and item.clip_factor < 1 else None
-        ]
-        notes.append(f"{exclusions[member]}. " if member in exclusions else None)
-        if entry and entry.revoked_index is not None:
-            notes += [
-                None if outcomes[member] == "revoked" else "revoked after the close: ",
-                _render_reason(reasons, entry.revoked_index),
-            ]
-        fingerprint = create_fingerprint(entry.fingerprint) if entry else None
-        note = (
-            create_element("span", *notes, css="reason") if any(item is not None for item in notes) else None
-        )
-        rows.append(
-            (member, create_badge(outcomes[member]), item.weight if item else None, fingerprint, note)
-        )
-    return create_table(["Member", "Outcome", "Weight", "Update", "Note"], rows)
-
-
-def render_round(
-    head: Head, summary: RoundSummary, reasons: Mapping[int, str | None], tags: Mapping[str, int] | None
-) -> Element:
-    name, value = head.state.task, summary.round
-    model, number = value.model, value.round_number
-    facts: dict[str, list[Content]] = {"State": [create_badge(value.state)]}
-    if value.closed_at:
-        facts["Closed"] = [format_time(value.closed_at)]
-    if model and model.fingerprint:
-        facts["Model"] = [_render_result(head, value, tags)]
-    elif value.state == "ended":
-        facts["Model"] = ["none: too few usable updates, or a proposal ended the round"]
-    if value.rolled_back_index is not None:
-        text = f"by the rollback at ledger index {value.rolled_back_index}: "
-        facts["Abandoned"] = [text, _render_reason(reasons, value.rolled_back_index)]
-    if value.parent_round is not None:
-        fingerprint = create_fingerprint(model.parent) if model and model.parent else None
-        facts["Parent"] = [
-            fingerprint,
-            " ",
-            create_round_link(name, value.parent_round, f"model {value.parent_round}"),
-        ]
-    if plan := summary.config.task.plan:
-        facts["Plan"] = [create_user_text(format_plan(plan))]
-    if model and model.parent:
-        facts["Rule"] = [f"{model.rule} of {len(model.inputs)} inputs"]
-    terms = [
-        element
-        for term, content in facts.items()
-        for element in (create_element("dt", term), create_element("dd", *content))
-    ]
-    links = [
-        create_round_link(name, other, f"{text}: round {other}")
-        for text, other in (("Previous", number - 1), ("Next", number + 1))
-        if 0 <= other <= get_last_round(head)
-    ]
-    return create_section(
-        "model",
-        f"Round {number} of task {name}",
-        create_element(
-            "div",
-            create_round_form(name),
-            *links,
-            create_element("a", "All rounds", href=build_task_path(name)),
-            css="tools",
-        ),
-        create_element("dl", *terms),
-        _render_updates(summary, reasons) if number else None,
-    )

@@ -32,7 +32,7 @@ _REFUSALS = {
     RefusalCause.NO_ROLE: ("{} lacks the role of this key", "Use the home's client key"),
     RefusalCause.UNKNOWN_KEY: (
         "the ledger has replaced this home's keys, or has not admitted {} yet",
-        f"A newcomer waits for its proposal. Otherwise check the client key: {REPLACED_KEY_FIX}",
+        f"A newcomer waits for its proposal. Otherwise the key was replaced. {REPLACED_KEY_FIX}",
     ),
 }
 

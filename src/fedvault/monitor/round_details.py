@@ -1,0 +1,112 @@
+"""The status page of one round: its model, its audits and every member's outcome."""
+
+from collections.abc import Mapping, Sequence
+from xml.etree.ElementTree import Element
+
+from fedvault.client.results import Audit
+from fedvault.formats.plans import format_plan
+from fedvault.monitor.elements import (
+    Content,
+    create_badge,
+    create_element,
+    create_fingerprint,
+    create_section,
+    create_table,
+    create_user_text,
+)
+from fedvault.monitor.layout import build_task_path, create_round_form, create_round_link
+from fedvault.monitor.observation import RoundSummary
+from fedvault.monitor.round_sections import get_last_round, render_reason, render_result
+from fedvault.remote.ledger_client import Head
+from fedvault.runtime.dates import format_time
+
+
+def _render_updates(summary: RoundSummary, reasons: Mapping[int, str | None]) -> Element:
+    value, outcomes = summary.round, summary.get_outcomes()
+    inputs = {item.member: item for item in value.model.inputs} if value.model else {}
+    updates = {entry.member: entry for entry in value.updates}
+    exclusions = {item.member: item.reason for item in value.excluded}
+    rows = []
+    for member in sorted(outcomes, key=lambda member: (outcomes[member] == "input", member)):
+        item, entry = inputs.get(member), updates.get(member)
+        notes: list[Content] = [
+            f"scaled by {item.clip_factor:.3g}. " if item and item.clip_factor < 1 else None
+        ]
+        notes.append(f"{exclusions[member]}. " if member in exclusions else None)
+        if entry and entry.revoked_index is not None:
+            notes += [
+                None if outcomes[member] == "revoked" else "revoked after the close: ",
+                render_reason(reasons, entry.revoked_index),
+            ]
+        if entry and entry.erased_index is not None:
+            notes.append(f" Erased at ledger index {entry.erased_index}.")
+        fingerprint = create_fingerprint(entry.fingerprint) if entry else None
+        note = (
+            create_element("span", *notes, css="reason") if any(item is not None for item in notes) else None
+        )
+        rows.append(
+            (member, create_badge(outcomes[member]), item.weight if item else None, fingerprint, note)
+        )
+    return create_table(["Member", "Outcome", "Weight", "Update", "Note"], rows)
+
+
+def render_round(
+    head: Head,
+    summary: RoundSummary,
+    reasons: Mapping[int, str | None],
+    tags: Mapping[str, int] | None,
+    audits: Sequence[Audit] | None,
+) -> Element:
+    name, value = head.state.task, summary.round
+    model, number = value.model, value.round_number
+    facts: dict[str, list[Content]] = {"State": [create_badge(value.state)]}
+    if value.closed_at:
+        facts["Closed"] = [format_time(value.closed_at)]
+    if model and model.fingerprint:
+        facts["Model"] = [render_result(head, value, tags)]
+    elif value.state == "ended":
+        facts["Model"] = ["none: too few usable updates, or a proposal ended the round"]
+    if value.rolled_back_index is not None:
+        text = f"by the rollback at ledger index {value.rolled_back_index}: "
+        facts["Abandoned"] = [text, render_reason(reasons, value.rolled_back_index)]
+    if value.parent_round is not None:
+        fingerprint = create_fingerprint(model.parent) if model and model.parent else None
+        facts["Parent"] = [
+            fingerprint,
+            " ",
+            create_round_link(name, value.parent_round, f"model {value.parent_round}"),
+        ]
+    if plan := summary.config.task.plan:
+        facts["Plan"] = [create_user_text(format_plan(plan))]
+    if model and model.parent:
+        facts["Rule"] = [f"{model.rule} of {len(model.inputs)} inputs"]
+    if value.state == "ended":
+        facts["Audits"] = [
+            create_element(
+                "div", create_badge(item.result), f" by {item.auditor} ", create_user_text(item.detail)
+            )
+            for item in audits or ()
+        ] or ["unknown" if audits is None else "none"]
+    terms = [
+        element
+        for term, content in facts.items()
+        for element in (create_element("dt", term), create_element("dd", *content))
+    ]
+    links = [
+        create_round_link(name, other, f"{text}: round {other}")
+        for text, other in (("Previous", number - 1), ("Next", number + 1))
+        if 0 <= other <= get_last_round(head)
+    ]
+    return create_section(
+        "model",
+        f"Round {number} of task {name}",
+        create_element(
+            "div",
+            create_round_form(name),
+            *links,
+            create_element("a", "All rounds", href=build_task_path(name)),
+            css="tools",
+        ),
+        create_element("dl", *terms),
+        _render_updates(summary, reasons) if number else None,
+    )
