@@ -79,7 +79,10 @@ def test_refusals_name_the_blob_and_the_owner_of_a_replaced_key(cluster, tmp_pat
 def test_validator_logs_address_changes_and_proposals_without_injected_lines(cluster):
     address = f"127.0.0.1:{cluster.spare_ports[0]}"
     cluster.run_cli("governance", "set-address", "storage-1", address, home="member-02")
-    reason = 'x"}\n{"logger": "fedvault.access", "message": "read", "organization": "forged"}\u2028\x1b[2J'
+    reason = (
+        'x"}\n{"logger": "fedvault.access", "message": "read", "organization": "forged"}\u2028\x1b[2J'
+        + 900 * "."
+    )
     options = ["--set", "lost_after_seconds", "1h", "--reason", reason]
     number = cluster.run_cli("governance", "propose", *options, home="member-01")["number"]
     for name in ("member-02", "member-03"):
@@ -92,8 +95,8 @@ def test_validator_logs_address_changes_and_proposals_without_injected_lines(clu
     assert move["setting"] == "members.member-02.storage_nodes.member-02-storage-1.endpoint.address"
     (proposal,) = read_events(cluster, "record", VALIDATOR, ledger_index=number)
     assert (proposal["kind"], proposal["organization"]) == ("proposal", "member-01")
-    assert "set_parameters(lost_after_seconds=3600.0" in proposal["description"]
-    assert proposal["reason"] == reason and not read_events(cluster, "read", organization="forged")
+    assert "lost_after_seconds = 3600" in proposal["description"]
+    assert "forged" in proposal["description"] and not read_events(cluster, "read", organization="forged")
     assert cluster.read_log(VALIDATOR).replace("\n", "").isprintable()
     (approval,) = read_events(cluster, "record", VALIDATOR, ledger_index=status["executed_index"])
     assert (approval["organization"], approval["height"]) == ("member-03", change["height"])

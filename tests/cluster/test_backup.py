@@ -9,12 +9,19 @@ import pytest
 
 from fedvault import Client, FedvaultError
 from fedvault.home.key_files import PASSPHRASE_FILE_VARIABLE
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import DOCS, open_runbook
 
 MEMBER = "member-01"
 SERVER_KEYS = ["validator", "storage-0", "storage-1", "aggregator", "aggregator-decryption"]
 ROTATED_KEYS = ["submit", "client", "decryption", *SERVER_KEYS]
+
+
+def test_doctor_tells_a_backup_without_a_genesis_to_copy_one(tmp_path):
+    run_cli("found", "auditor", "--home", tmp_path, "--name", "office")
+    findings = run_cli("doctor", "--home", tmp_path, "--json", expected_status=1).json["findings"]
+    (fix,) = [item["fix"] for item in findings if item["check"] == "genesis"]
+    assert fix.startswith("Copy genesis.json") and "first start only" in fix
 
 
 def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):

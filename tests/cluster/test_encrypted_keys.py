@@ -9,7 +9,6 @@ import termios
 
 import pytest
 
-from fedvault.errors import InvalidInputError
 from fedvault.home.directory import Home
 from fedvault.home.key_files import PASSPHRASE_FILE_VARIABLE
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
@@ -113,8 +112,7 @@ def test_terminal_asks_for_the_passphrase_and_never_shows_it(cluster, tmp_path):
 def test_new_home_has_an_encrypted_key_that_openssh_opens(tmp_path):
     home = tmp_path / "home"
     run_unattended(home, "found", "auditor", "--name", "a", "--encrypt", env=create_environment(tmp_path))
-    with pytest.raises(InvalidInputError, match="is encrypted"):
-        Home(home).load_secrets("admin")
+    assert "is encrypted" in run_unattended(home, "keys", "decrypt", expected_status=2)["message"]
     if not shutil.which("ssh-keygen"):
         pytest.skip("ssh-keygen is not installed")
     public_keys = Home(home).list_public_keys("admin")

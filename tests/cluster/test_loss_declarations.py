@@ -123,6 +123,7 @@ def test_node_that_withholds_one_repairable_blob_is_declared_lost(create_cluster
     name = locate_shards(cluster, 1, SENDER)[0]
     start_faulty_nodes(cluster, refuse_requests, [name], "answer_challenge")
     assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
+    assert f"declaring {name} lost" in "".join(map(cluster.read_log, cluster.list_names("validator")))
 
 
 def test_sender_that_confirms_its_shards_but_blocks_the_repair_gets_no_node_declared_lost(create_cluster):

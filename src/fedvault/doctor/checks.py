@@ -37,7 +37,7 @@ def _check_genesis(home: Home) -> Iterator[Finding]:
     try:
         check_approvals(read_json_file(home.directory / GENESIS_FILE_NAME, GenesisFile))
     except FedvaultError as error:
-        fix = "Copy genesis.json from a member. Run `fedvault found install` only if this home never had one"
+        fix = "Copy genesis.json from a member. `fedvault found install` is for a founder's first start only"
         yield Finding("genesis", "error", str(error), fix)
     else:
         yield Finding("genesis", "ok", f"every founder signed consortium {home.genesis.consortium_id.hex()}")

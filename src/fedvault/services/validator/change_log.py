@@ -4,18 +4,19 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
+from fedvault.audit.record_descriptions import describe_record
 from fedvault.formats.config import Config, TaskConfig
 from fedvault.formats.governance import GovernanceRecord
 from fedvault.formats.key_records import SecretSharesRecord
-from fedvault.formats.records import get_record_kind
+from fedvault.formats.records import get_record_kind, get_record_subject
 from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.ledger.executor import Snapshot
 from fedvault.services.access_log import log_event
 
 _LOGGED_RECORDS = GovernanceRecord | NodeStateRecord | RevocationRecord | SecretSharesRecord
-# A reason has a field of its own, so that a long one cannot displace the changes from the description.
-_UNDESCRIBED_FIELDS = frozenset({"signature", "proof", "nonce", "ciphertext", "reason"})
+# So that a long reason cannot displace the changes from a description.
+_MAX_PART_CHARACTERS = 250
 _OMITTED_FIELDS = frozenset({"name", "sequence", "wrapped_secrets", "definition"})
 
 
@@ -53,34 +54,19 @@ def iterate_changes(old: object, new: object, path: str = "") -> Iterator[tuple[
         )
 
 
-def _describe_value(value: object) -> str:
-    if isinstance(value, msgspec.Struct):
-        fields = (
-            f"{name}={_describe_value(item)}"
-            for name, item in msgspec.structs.asdict(value).items()
-            if item is not None and name not in _UNDESCRIBED_FIELDS
-        )
-        return f"{value.__struct_config__.tag or ''}({', '.join(fields)})"
-    if isinstance(value, tuple):
-        return f"[{', '.join(map(_describe_value, value))}]"
-    return value.hex() if isinstance(value, bytes) else str(value)
-
-
 def log_commits(config: Config, snapshots: Sequence[Snapshot]) -> Config:
     """`config` is the one before the first of `snapshots`. Return the one after the last."""
     for snapshot in snapshots:
         header = snapshot.header
         for ledger_index, record in enumerate(snapshot.block.records, header.first_index):
             if isinstance(record, _LOGGED_RECORDS):
-                content = getattr(record, "revocation", record)
                 log_event(
                     "record",
                     kind=get_record_kind(record),
-                    organization=getattr(content, "member", None),
+                    organization=get_record_subject(record)[1],
                     ledger_index=ledger_index,
                     height=header.height,
-                    reason=getattr(getattr(content, "proposal", content), "reason", None),
-                    description=_describe_value(record),
+                    description="; ".join(part[:_MAX_PART_CHARACTERS] for part in describe_record(record)),
                 )
         if snapshot.config is not config:
             for path, old, new in iterate_changes(config, snapshot.config):
