@@ -54,7 +54,7 @@ A member can still hide the faults of its own servers, and a lying auditor can r
 
 ## Reachability
 Storage nodes already probe each other, but each picks one random node a minute, and nobody probes aggregators or validators. A new
-request lets a validator probe the caller's servers, on new connections, at most once in 2 s for each organization. Asking all
+request lets a validator probe the caller's servers, on new connections, at most once a second for each organization. Asking all
 validators would be 40 x 40 x 5 = 8,000 handshakes for each scrape interval; asking five is 1,000 (computed). A request waits for the
 next probe: the first version answered from a cache, which calls a server unreachable just after it has started.
 

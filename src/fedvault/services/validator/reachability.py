@@ -12,7 +12,7 @@ from fedvault.remote.status_probes import list_servers, probe_servers
 from fedvault.runtime.tasks import cancel_tasks
 
 # One organization's requests cause at most one probe of each of its servers in this time.
-MIN_PROBE_INTERVAL_SECONDS = 2.0
+MIN_PROBE_INTERVAL_SECONDS = 1.0
 
 
 class ReachabilityProber:
