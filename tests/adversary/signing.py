@@ -6,6 +6,7 @@ from msgspec.structs import astuple, replace
 from fedvault.consensus import messages
 from fedvault.formats import governance, key_records, repair, round_records, statements, storage_requests, v1
 from fedvault.formats.aggregator_requests import RoundReport, SignedManifest
+from fedvault.formats.audits import AuditRecord
 from fedvault.formats.blobs import ReceiptClaim, list_holders
 from fedvault.formats.encoding import Tag
 from fedvault.formats.evaluations import EvaluationRecord
@@ -22,6 +23,7 @@ SIGNED_VALUES = {
     statements.SignedStatement: lambda item: ("submit", *item.get_signed_value()),
     statements.CertificationRequest: lambda item: ("submit", *item.get_signed_value()),
     round_records.RevocationRecord: lambda item: ("admin", Tag.REVOCATION, item.revocation),
+    AuditRecord: lambda item: ("client", Tag.AUDIT, item.audit),
     EvaluationRecord: lambda item: ("submit", Tag.EVALUATION, item.evaluation),
     round_records.RestartRecord: lambda item: ("validator", Tag.RESTART, item.nonce),
     repair.NodeStateRecord: lambda item: ("admin", Tag.NODE_STATE, item.change),

@@ -10,6 +10,7 @@ from fedvault.consensus.messages import BlockProposal
 from fedvault.formats import governance, key_records, repair, requests, round_records, statements
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.aggregator_requests import ConfirmGroupKey, ForwardShard
+from fedvault.formats.audits import AUDIT_RESULTS, Audit
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint
 from fedvault.formats.encoding import decode, decode_typed
@@ -158,6 +159,10 @@ class Templates:
         return round_records.Revocation(
             entry.blob.header.round_number, self._view.name, entry.fingerprint, ""
         )
+
+    def create_audit(self) -> Audit:
+        name = self._choice((self._view.name, self._view.config.auditors[0].name))
+        return Audit(self._select_entry().blob.header.round_id, name, self._choice(AUDIT_RESULTS), "")
 
     def create_evaluation(self) -> Evaluation:
         names = [f"metric_{index:02}" for index in range(self._choice((1, MAX_METRIC_COUNT)))]

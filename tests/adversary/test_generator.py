@@ -18,6 +18,8 @@ RECORDS_THAT_NEED_OTHERS = {
     *("UpdateRecord", "TimedCloseRecord", "ExclusionRecord", "ModelRecord"),
     *("NodeLossRecord", "RelocationRecord", "KeyGenerationRecord"),
     *("AbsenceRecord", "TickRecord", "DecisionRecord", "PartitionEvidenceRecord"),
+    # An auditor.
+    "AuditRecord",
     # A version 1 ledger.
     "CloseRecord",
     *("GroupKeyRecord", "ShareRecord", "ShareRejectionRecord", "Version1RelocationRecord", "UpgradeRecord"),

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedvault.coordination import inputs, jobs
 from fedvault.coordination.coordinator import Coordinator
+from fedvault.errors import UnavailableError
 from fedvault.formats.aggregator_requests import InputMeasurement, SignedManifest
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.encoding import Tag
@@ -20,6 +21,7 @@ from fedvault.formats.statements import MemberSignature
 from fedvault.remote.shard_reader import ShardReader
 from fedvault.services.aggregator import round_runner, slice_store
 from fedvault.services.aggregator.distribution import ModelServer
+from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.workspace import ModelSlice, Workspace
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
@@ -128,6 +130,20 @@ def report_wrong_measurements():
             for index, member in enumerate(coordinator.view.members)
         }
         return _replace_in_partitions(report, measurements=measurements)
+
+
+def exclude_valid_input(member, reason):
+    """Give the update of `member` that verdict, or fail to read it."""
+    inputs.UNREADABLE_SECONDS = 0.0 if reason == "unreadable" else inputs.UNREADABLE_SECONDS
+
+    @wrap_method(InputReader, "measure_input")
+    async def measure_input(original, reader, job):
+        if job.statement.member != member:
+            return await original(reader, job)
+        record_fault()
+        if reason == "unreadable":
+            raise UnavailableError("the aggregator claims that no holder answers")
+        return InputMeasurement(reason)
 
 
 def report_unreadable_inputs():

@@ -3,6 +3,7 @@
 from fedvault.client import storage_admin
 from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.loop import run_event_loop
 from tests.cluster.harness import TIMEOUT, wait_until
 
@@ -68,6 +69,19 @@ def wait_for_full_redundancy(cluster):
 
 def list_shard_files(cluster, name, directory="shards"):
     return sorted((cluster.get_data_directory(name) / directory).rglob("*.shard"))
+
+
+def get_shard_root(cluster, round_number, member):
+    client = cluster.get_client()
+    return client.run(locate_blob(client.session.ledger, round_number, member), TIMEOUT)[
+        1
+    ].blob.shard_root.hex()
+
+
+def list_shard_copies(cluster, shard_root, names=None):
+    """Return the blob's files on the nodes `names`, by default all, including those in the trash."""
+    directories = (cluster.get_data_directory(name) for name in names or cluster.list_names("storage"))
+    return [path for directory in directories for path in directory.rglob(f"*-{shard_root}-*.shard")]
 
 
 def get_gauge(cluster, name, gauge):

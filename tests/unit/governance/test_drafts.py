@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
-from fedvault.formats.blobs import Code
+from fedvault.formats.audits import Dispute
+from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.config import Task, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.governance.drafts import parse_parameters
@@ -141,6 +142,8 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         ),
         formats.EditOrganization("north", (formats.RegisterValidator(endpoint),)),
         formats.RevokeUpdate(1, "north", value),
+        formats.AnnulRevocation(1, "north", value),
+        formats.EraseUpdate(Blob(BlobHeader(1, "north", 1, Code(2, 1)), bytes(32)), value),
         formats.RollBack(1, value),
         formats.TagModel("b", "v1", 1, value),
         formats.CreateTask(replace(config.selected_task, task=Task("b", definition=definition))),
@@ -169,6 +172,9 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
             "change the aggregator machines of north",
             "keep only the first 2",
             "add a:1",
+        ],
+        formats.DismissDispute(Dispute("b", "other", 3, 5)): [
+            "dismiss a dispute: the auditor other disputes rounds from 3 to 5 in the task 'b'"
         ],
         formats.SetLinkRate("north", 200): ["set the link_mbit of north to 200"],
         formats.SetPlan("b", (("steps", None), ("hyperparameters.a", "1"))): [

@@ -1,0 +1,135 @@
+"""Selection by date, and key changes, reasons and references in the log and in reports."""
+
+from datetime import UTC, datetime
+
+import pytest
+
+from fedvault import InvalidInputError, RefusedError
+from tests.cluster.governance_support import execute_proposal, read_head
+from tests.cluster.harness import TIMEOUT, run_cli
+
+SENDER = "member-01"
+REASON = 'wrong data"; executes it\n\x1b[2J'
+REFERENCE = "consent:2027/118 \u00e9"
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster, tmp_path_factory):
+    """Rounds 1 to 3 have models. A rollback to model 2 ends round 4, and round 5 has a model."""
+    cluster = create_module_cluster()
+    directory = tmp_path_factory.mktemp("adapter") / "adapter"
+    cluster.get_client().get_model().save(directory)
+    cluster.run_cli("submit", directory, "--round", 1, "--reference", REFERENCE, home=SENDER)
+    cluster.run_round([name for name in cluster.members if name != SENDER])
+    cluster.run_round()
+    cluster.get_client(SENDER).revoke_update(1, REASON)
+    cluster.run_cli("keys", "rotate", "submit", home=SENDER)
+    cluster.run_round()
+    cluster.rollback_index = execute_proposal(cluster, "--rollback", 2)["executed_index"]
+    cluster.run_round()
+    cluster.times = {item.round_number: item.closed_at for item in cluster.get_client().list_models(1)}
+    return cluster
+
+
+def format_instant(unix_time):
+    return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="microseconds")
+
+
+def test_model_in_force_at_a_date(cluster, tmp_path):
+    client, times = cluster.get_client(), cluster.times
+    dates = {"1 Jan 2020": 0, times[1] - 0.001: 0, times[1]: 1, times[3] - 0.001: 2, times[5]: 5, "today": 5}
+    assert {date: client.get_model(at=date).round_number for date in dates} == dates
+    assert client.get_round(at=datetime.fromtimestamp(times[2] + 0.001, UTC)).round_number == 3
+    assert (
+        cluster.run_cli("model", "get", "--at", format_instant(times[2] + 0.001), "--output", tmp_path)[
+            "round"
+        ]
+        == 2
+    )
+    assert cluster.run_cli("round", "show", "--at", "3 March 2020 2pm +01:00")["round"] == 1
+    with pytest.raises(RefusedError, match="is 3 or 2: a rollback"):
+        client.get_model(at=times[3] + 0.001)
+
+
+def test_rounds_and_records_of_a_period(cluster, tmp_path):
+    client, times = cluster.get_client(), cluster.times
+    assert client.select_rounds(times[2], times[2]) == range(2, 3)
+    assert client.select_rounds(since=times[3] + 0.001) == range(4, 6)
+    assert client.select_rounds(until=times[2] - 0.001) == range(2)
+    assert not client.select_rounds(since="1 Jan 4000")
+    period = ("--since", format_instant(times[1] + 0.001), "--until", format_instant(times[3] - 0.001))
+    assert [item["round"] for item in cluster.run_cli("model", "list", *period)] == [2]
+    report = cluster.run_cli("audit", "replay", *period)
+    assert [(item["round"], item["closed_at"]) for item in report["rounds"]] == [(2, times[2])]
+    assert cluster.run_cli("audit", "export", *period[:2], "--output", tmp_path / "bundle")["last_round"] == 5
+    indexes = [item["index"] for item in cluster.run_cli("ledger", "log", *period)]
+    assert indexes == list(range(client.get_round(1).close_index + 1, client.get_round(3).close_index))
+    signed = cluster.run_cli(
+        "audit", "signatures", "--member", SENDER, "--since", format_instant(times[2] + 0.001)
+    )
+    assert [(item["kind"], item["round"]) for item in signed] == [
+        ("revocation", 1),
+        ("update", 3),
+        ("update", 5),
+    ]
+    assert cluster.run_cli("model", "list", "--since", "9000-01-01") == []
+    assert cluster.run_cli("ledger", "log", "--since", "9000-01-01", "--kind", "edit") == []
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_status", "expected_phrase"),
+    [
+        ("round show --at 03/04/2027", 2, "ambiguous"),
+        ("round show 1 --at today", 2, "at most one"),
+        ("model list --since today --until 2020-01-01", 2, "is before"),
+        ("audit replay --until today", 2, "exactly one"),
+        ("audit replay --since 9000-01-01", 3, "no ended round"),
+        ("ledger log --kind keys", 2, "edit"),
+    ],
+)
+def test_bad_selection_is_refused(cluster, arguments, expected_status, expected_phrase):
+    assert expected_phrase in cluster.run_cli(*arguments.split(), expected_status=expected_status)["message"]
+
+
+@pytest.mark.parametrize("date", [datetime(2027, 3, 3), float("nan"), -1, 1.8e12])
+def test_date_without_a_zone_or_out_of_range_is_refused(cluster, date):
+    with pytest.raises(InvalidInputError):
+        cluster.get_client().get_model(at=date)
+
+
+def test_log_and_reports_show_keys_reasons_and_references_as_text(cluster, tmp_path):
+    key = read_head(cluster).config.members_by_name[SENDER].submit_key.hex()
+    expected = [
+        f"set the submit key to {key}",
+        'reason "wrong data\\"; executes it\\n\\u001b[2J"',
+        "continue from model 2",
+    ]
+    home, genesis = ("--home", cluster.get_home()), ("--genesis", cluster.genesis_path)
+    cluster.run_cli("audit", "export-ledger", "--output", tmp_path / "ledger")
+    log = run_cli("ledger", "log", *home).stdout
+    replay = run_cli("audit", "replay", "--round", 1, "--last-round", 5, *home).stdout
+    for output in (log, replay, run_cli("audit", "verify", tmp_path / "ledger", *genesis).stdout):
+        assert all(text in output for text in expected) and "\x1b" not in output
+    assert all(f'"{REFERENCE}"' in output for output in (log, replay))
+    records = cluster.get_client().list_records()
+    executions = [item.index for item in records if "executes it" in item.details]
+    assert executions[0] == cluster.rollback_index
+    (edit,) = cluster.run_cli("ledger", "log", "--kind", "Edit")
+    cluster.run_cli("audit", "export-record", "--index", edit["index"], "--output", tmp_path / "edit")
+    assert expected[0] in run_cli("audit", "verify", tmp_path / "edit", *genesis).stdout
+    with pytest.raises(InvalidInputError, match="reference"):
+        cluster.get_client(SENDER).submit_update({}, 6, reference="x" * 257)
+
+
+def test_proposal_annuls_a_revocation(cluster):
+    client = cluster.get_client(SENDER)
+    first_index = client.revoke_update(2, "with a stolen key", timeout=TIMEOUT).ledger_index
+    execute_proposal(cluster, "--annul-revocation", 2, SENDER)
+    assert [item.revoked_index for item in client.get_round(2).updates] == [None] * 4
+    assert cluster.run_cli("audit", "replay", "--round", 2)["rounds"][0]["revoked"] == []
+    assert client.revoke_update(2, "by the member", timeout=TIMEOUT).ledger_index > first_index
+
+
+def test_default_genesis_refuses_erasure(cluster):
+    arguments = ("governance", "propose", "--erase", 1, SENDER, "--reason", "test")
+    assert "does not allow erasure" in cluster.run_cli(*arguments, home=SENDER, expected_status=3)["message"]
