@@ -72,8 +72,8 @@ def test_rounds_and_records_of_a_period(cluster, tmp_path):
         ("update", 3),
         ("update", 5),
     ]
-    assert cluster.run_cli("model", "list", "--since", "9000-01-01") == []
-    assert cluster.run_cli("ledger", "log", "--since", "9000-01-01", "--kind", "edit") == []
+    assert cluster.run_cli("model", "list", "--since", "4000-01-01") == []
+    assert cluster.run_cli("ledger", "log", "--since", "4000-01-01", "--kind", "edit") == []
 
 
 @pytest.mark.parametrize(
@@ -83,7 +83,7 @@ def test_rounds_and_records_of_a_period(cluster, tmp_path):
         ("round show 1 --at today", 2, "at most one"),
         ("model list --since today --until 2020-01-01", 2, "is before"),
         ("audit replay --until today", 2, "exactly one"),
-        ("audit replay --since 9000-01-01", 3, "no ended round"),
+        ("audit replay --since 4000-01-01", 3, "no ended round"),
         ("ledger log --kind keys", 2, "edit"),
     ],
 )

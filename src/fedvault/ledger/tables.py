@@ -1,7 +1,7 @@
 """The history tables: a key-value map that is the same on every validator."""
 
 from collections.abc import Callable
-from enum import Enum
+from enum import Enum, unique
 from typing import Self, TypeVar
 
 from fedvault.formats.encoding import decode, encode
@@ -10,14 +10,15 @@ from fedvault.formats.round_ids import TaskRound
 T = TypeVar("T")
 
 
+@unique
 class Table(Enum):
     """Key prefixes. The comments give each table's key parts and value. Version 1 databases also use "n"."""
 
     TAG = b"A"  # ledger index, task and name in lower case: TagEntry
     CLOSE_TIME = b"C"  # round: Unix time in ms
     EVALUATION = b"E"  # round, member: EvaluationEntry
-    AUDIT = b"A"  # round, ledger index: AuditEntry
-    ERASURE = b"E"  # shard root: Blob
+    AUDIT = b"a"  # round, ledger index: AuditEntry
+    ERASURE = b"d"  # shard root: Blob
     BLOB = b"b"  # round, member: BlobEntry
     CONFIG = b"c"  # digest: Config
     EVIDENCE = b"e"  # ledger index: EvidenceEntry

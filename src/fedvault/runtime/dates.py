@@ -10,7 +10,7 @@ from zoneinfo import ZoneInfo
 from fedvault.errors import InvalidInputError
 
 MAX_DATE_LENGTH = 100
-MIN_YEAR, MAX_YEAR = 1971, 9998
+MIN_YEAR, MAX_YEAR = 1971, 4999
 MAX_UNIX_TIME = 10**11
 
 _DAY_FORMATS = ("%Y %m %d", "%Y%m%d", "%d %B %Y", "%d %b %Y", "%B %d %Y", "%b %d %Y")
