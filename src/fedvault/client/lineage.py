@@ -1,4 +1,4 @@
-"""Keeps an update that was trained from an abandoned model out of the rounds after a rollback.
+"""Keeps an update that descends from an abandoned model, or repeats an input of one, out of later rounds.
 
 An adapter does not name its parent. The home's training log decides where it can. The tensors decide only the
 rest, because new training from the restored model can resemble an abandoned one.
@@ -6,16 +6,21 @@ rest, because new training from the restored model can resemble an abandoned one
 
 import math
 import os
+from collections.abc import AsyncIterator
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
-from fedvault.client.blob_reads import read_model
+from fedvault.client.blob_reads import fetch_update, read_model
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.session import Session
-from fedvault.errors import RefusedError
+from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.encoding import Buffer
+from fedvault.formats.requests import FingerprintQuery
+from fedvault.formats.state import FingerprintEntry
 from fedvault.home.training_log import TrainingLog
+from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.arguments import Adapter
@@ -23,6 +28,8 @@ from fedvault.runtime.arguments import Adapter
 # A home that reads no models compares its updates for this many rounds after a rollback.
 COMPARISON_ROUNDS = 16
 MAX_COMPARED_MODELS = 4
+# Of an earlier update's distance from its parent. The same training on other hardware stays far below it.
+NEAR_COPY_FRACTION = 0.1
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,14 +50,63 @@ def read_modification_time(adapter: Adapter) -> float:
     return math.inf
 
 
-async def _measure_distance(session: Session, payload: memoryview, round_number: int) -> float:
+def _compute_distance(session: Session, payload: Buffer, other: Buffer, *, is_model: bool) -> float:
     from fedvault.adapters.payload import PayloadLayout
     from fedvault.aggregation.kernels import measure_update, merge_measurements
 
-    model = session.model_layout.get_elements((await read_model(session, round_number))[1])
-    measurement = measure_update(model, PayloadLayout(session.definition.spec).get_elements(payload))
-    norm, exclusion_reason = merge_measurements([measurement])
+    layout = PayloadLayout(session.definition.spec)
+    reference = (session.model_layout if is_model else layout).get_elements(other)
+    norm, exclusion_reason = merge_measurements([measure_update(reference, layout.get_elements(payload))])
     return math.inf if exclusion_reason else norm
+
+
+async def _measure_distance(session: Session, payload: Buffer, round_number: int) -> float:
+    return _compute_distance(session, payload, (await read_model(session, round_number))[1], is_model=True)
+
+
+async def _iterate_disclosed_rounds(session: Session, head: Head) -> AsyncIterator[int]:
+    """Yield the abandoned rounds in which an update of the member from the current parent reached a model."""
+    ledger, parent, current = session.ledger, head.state.round.parent, head.state.round.number
+    assert parent is not None
+    restored = [
+        item.ended_round for item in head.state.rollbacks if item.restored_round == parent.round_number
+    ]
+    for start in {parent.round_number, *restored} if restored else ():
+        for number in range(start + 1, current):
+            if (state := await get_round_state(ledger, head, number)).parent != parent:
+                break
+            if entry := state.find_update(session.home.name):
+                query = FingerprintQuery(entry.member, entry.fingerprint)
+                use: FingerprintEntry = await ledger.run_query(query, FingerprintEntry, head)
+                # Version 1 has no decisions, and discloses only a certified model.
+                successor = (await get_round_state(ledger, head, number + 1)).parent
+                if use.is_disclosed or (successor and successor.round_number == number):
+                    yield number
+            if number in restored:
+                break
+
+
+async def check_near_copies(session: Session, head: Head, payload: memoryview) -> None:
+    """Raise RefusedError if the update nearly equals an input of an abandoned model with the same parent.
+
+    The ledger refuses only an equal fingerprint, and repeated training can differ in its last bits.
+    """
+    async for number in _iterate_disclosed_rounds(session, head):
+        assert head.state.round.parent is not None
+        try:
+            earlier = (await fetch_update(session, number, session.home.name, retries=False)).payload
+            limit = NEAR_COPY_FRACTION * await _measure_distance(
+                session, earlier, head.state.round.parent.round_number
+            )
+        except FedvaultError:
+            # The update may be erased or malformed, or its loss may have been the reason for the rollback.
+            continue
+        if _compute_distance(session, payload, earlier, is_model=False) <= limit < math.inf:
+            raise RefusedError(
+                f"the update nearly equals that of round {number}, which became an input of a model; "
+                f"{RETRAINING_ADVICE}",
+                "replay",
+            )
 
 
 async def _find_nearer_model(session: Session, head: Head, payload: memoryview) -> int | None:

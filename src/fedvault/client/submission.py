@@ -10,8 +10,9 @@ from typing import Any
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client import results
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
-from fedvault.client.lineage import Origin, check_lineage
+from fedvault.client.lineage import Origin, check_lineage, check_near_copies
 from fedvault.client.session import Session
+from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
@@ -195,7 +196,7 @@ class _Submission:
             "conflict",
         )
 
-    async def _check_earlier_use(self, head: Head, fingerprint: bytes, parent: bytes) -> bool:
+    async def _check_earlier_use(self, head: Head, fingerprint: bytes) -> bool:
         """Return whether the member has submitted `fingerprint` before; raise RefusedError for a replay."""
         query = requests.FingerprintQuery(self.member, fingerprint)
         validators = self.ledger.validators
@@ -206,21 +207,22 @@ class _Submission:
 
         if await validators.ask_any(ask, HEDGE_SECONDS) == [None]:
             return False
-        earlier = await self.ledger.run_query(
-            query, FingerprintEntry | None, await self.ledger.read_barrier()
-        )
-        if earlier and earlier.round_id != self._round_id:
-            authorization.check_replay(earlier, self.member, fingerprint, parent)
+        latest = await self.ledger.read_barrier()
+        earlier = await self.ledger.run_query(query, FingerprintEntry | None, latest)
+        # If the round has ended meanwhile, the upload fails with the better reason.
+        if earlier and earlier.round_id != self._round_id and latest.state.round.round_id == self._round_id:
+            authorization.check_replay(earlier, latest.state, self.member, fingerprint)
         return earlier is not None
 
-    async def _check_replay(self, head: Head, parent: bytes) -> None:
+    async def _check_replay(self, head: Head) -> None:
         """Refuse an update of another model before it is signed, so that the member can submit a new one."""
         fingerprints = self._list_fingerprints()
-        if any([await self._check_earlier_use(head, fingerprint, parent) for fingerprint in fingerprints]):
+        if any([await self._check_earlier_use(head, fingerprint) for fingerprint in fingerprints]):
             return
-        is_doubtful = head.state.rollbacks and not self.origin.has_known_parent
-        if is_doubtful and read_reserved_fingerprint(self.session.home, self._round_id) is None:
-            await check_lineage(self.session, head, self.payload, self.fingerprint, self.origin)
+        if head.state.rollbacks and read_reserved_fingerprint(self.session.home, self._round_id) is None:
+            await check_near_copies(self.session, head, self.payload)
+            if not self.origin.has_known_parent:
+                await check_lineage(self.session, head, self.payload, self.fingerprint, self.origin)
 
     async def _prepare_upload(self, head: Head) -> Upload:
         session, round_config, parent = self.session, head.round_config, head.state.round.parent
@@ -228,7 +230,7 @@ class _Submission:
         assert parent is not None
         self._key = load_submit_key(session, head)
         if not self.skip_checks:
-            await self._check_replay(head, parent.fingerprint)
+            await self._check_replay(head)
         loop = asyncio.get_running_loop()
         reservation = loop.run_in_executor(None, reserve_round, session.home, self._round_id, fingerprint)
         header = BlobHeader(self._round_id, self.member, self._shape, round_config.storage.code)
@@ -409,9 +411,7 @@ def _load_revocation_key(session: Session, head: Head) -> SigningKey:
         return session.home.load_signing_key("admin", admin_key)
 
 
-async def revoke_update(session: Session, round_number: int, reason: str) -> results.Revocation:
-    """Revoke the member's certified update, with the admin key if the submit key is disabled."""
-    check_member_home(session)
+async def _revoke_certificate(session: Session, round_number: int, reason: str) -> results.Revocation:
     member = session.home.name
     located = await find_certified(session.ledger, round_number, member)
     assert isinstance(located.proof.record, UpdateRecord)
@@ -435,3 +435,12 @@ async def revoke_update(session: Session, round_number: int, reason: str) -> res
             head = await session.ledger.read_barrier()
             if _load_revocation_key(session, head).public_key == key.public_key:
                 raise
+
+
+async def revoke_update(session: Session, round_number: int, reason: str) -> results.Revocation:
+    """Revoke the member's certified update, with the admin key if the submit key is disabled."""
+    check_member_home(session)
+    revocation = await _revoke_certificate(session, round_number, reason)
+    if copy := await find_upgraded_copy(session, round_number, session.home.name):
+        await _revoke_certificate(session, copy.round_number, reason)
+    return revocation

@@ -253,10 +253,14 @@ class BlobEntry(Struct, frozen=True):
 
 
 class FingerprintEntry(RoundScoped, frozen=True):
-    """The use that a member made of one fingerprint, in any task."""
+    """The use that a member made of one fingerprint, in any task.
+
+    It `is_disclosed` once it is an input of a model that readers may have. Version 1 rows lack the field.
+    """
 
     parent: Digest
     is_revoked: bool
+    is_disclosed: bool = False
 
 
 class ModelEntry(RoundScoped, frozen=True):

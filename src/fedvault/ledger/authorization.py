@@ -12,7 +12,7 @@ from fedvault.formats.config import Config, Group, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.formats.state import FingerprintEntry, RoundState
+from fedvault.formats.state import FingerprintEntry, RoundState, State
 from fedvault.formats.statements import (
     MAX_MEMBER_COUNT,
     Manifest,
@@ -21,6 +21,8 @@ from fedvault.formats.statements import (
     Statement,
 )
 from fedvault.ledger.placement import is_within_caps
+
+RETRAINING_ADVICE = "train again with another seed or other data"
 
 
 def check_unfinished(current_round: RoundState) -> None:
@@ -54,15 +56,26 @@ def check_sender(genesis: Genesis, config: Config, signed: SignedStatement) -> N
         raise RefusedError(f"the statement lacks the signature of {statement.member!r}", "unauthorized")
 
 
-def check_replay(earlier: FingerprintEntry, member: str, fingerprint: bytes, parent: bytes) -> None:
-    """A member may repeat its update only on the same parent, as after a round without a model."""
-    if earlier.is_revoked or earlier.parent != parent:
-        cause = "was revoked" if earlier.is_revoked else "started from another model"
-        raise RefusedError(
-            f"update {fingerprint.hex()} is a replay: {member!r} submitted it in round "
-            f"{earlier.round_id}, where it {cause}",
-            "replay",
-        )
+def check_replay(earlier: FingerprintEntry, state: State, member: str, fingerprint: bytes) -> None:
+    """A member may repeat its update only on the same parent, after a round that ended without a model.
+
+    Two models with some inputs in common reveal the others by their difference (journal/232).
+    """
+    if earlier.is_revoked:
+        cause = "was revoked"
+    elif state.round.parent is None or earlier.parent != state.round.parent.fingerprint:
+        cause = "started from another model"
+    elif earlier.is_disclosed:
+        cause = f"became an input of a model; {RETRAINING_ADVICE}"
+    elif any(earlier.round_id == current.round_id for current in state.current_rounds.values()):
+        cause = f"may still become an input of a model; {RETRAINING_ADVICE}"
+    else:
+        return
+    raise RefusedError(
+        f"update {fingerprint.hex()} is a replay: {member!r} submitted it in round {earlier.round_id}, "
+        f"where it {cause}",
+        "replay",
+    )
 
 
 def _check_key_generation(round_config: Config, group: Group, generation: int) -> None:

@@ -2,13 +2,16 @@
 
 from msgspec.structs import replace
 
+from fedvault.aggregation.outcome import is_model_due
 from fedvault.aggregation.partitions import Partition, plan_partitions
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_records import AbsenceRecord, DecisionRecord, ExclusionRecord, ModelRecord
-from fedvault.formats.state import DecisionLink
+from fedvault.formats.state import DecisionLink, FingerprintEntry
+from fedvault.formats.statements import Manifest
 from fedvault.ledger import authorization, rounds
 from fedvault.ledger.proofs import verify_quorum
+from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
 
 
@@ -40,6 +43,14 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
     authorization.check_committee(_list_partitions(transition), Tag.EXCLUSION, record.signatures)
 
 
+def _mark_disclosed(transition: Transition, manifest: Manifest) -> None:
+    """Readers can get the model from the decision on, so not even a rollback releases its inputs."""
+    for item in manifest.inputs:
+        key = build_key(Table.FINGERPRINT, item.fingerprint, item.member)
+        if entry := transition.tables.get(key, FingerprintEntry):
+            transition.tables.put(key, replace(entry, is_disclosed=True))
+
+
 def apply_decision(transition: Transition, record: DecisionRecord) -> None:
     decision = record.decision
     transition.claim_unique(decision.round_id, "decision")
@@ -51,6 +62,8 @@ def apply_decision(transition: Transition, record: DecisionRecord) -> None:
             transition.genesis, transition.config, Tag.DECISION, decision, record.signatures
         )
         authorization.check_committee(_list_partitions(transition)[:1], Tag.DECISION, record.signatures)
+    if is_model_due(transition.state.round, transition.round_config, decision.inputs):
+        _mark_disclosed(transition, decision)
     link = DecisionLink(transition.ledger_index, compute_digest(Tag.DECISION, decision))
     transition.state = replace(transition.state, decision=link)
 
@@ -62,3 +75,5 @@ def apply_model(transition: Transition, record: ModelRecord) -> None:
     authorization.check_committee(partitions[:1], Tag.ATTESTATION, attested.attestations)
     if link and link.digest != compute_digest(Tag.DECISION, replace(attested.manifest, model=None)):
         raise InvalidInputError("the manifest differs from the round's decision")
+    if attested.manifest.model and not link:
+        _mark_disclosed(transition, attested.manifest)

@@ -58,7 +58,7 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
     authorization.check_running(transition.config)
     fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
     if earlier := tables.get(fingerprint_key, FingerprintEntry):
-        authorization.check_replay(earlier, member, fingerprint, statement.parent)
+        authorization.check_replay(earlier, transition.state, member, fingerprint)
     _certify_blob(transition, statement.blob, fingerprint, record.receipts)
     tables.put(fingerprint_key, FingerprintEntry(round_state.round_id, statement.parent, is_revoked=False))
     entry = UpdateEntry(member, fingerprint, transition.ledger_index)

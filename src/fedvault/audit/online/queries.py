@@ -1,7 +1,7 @@
 """Questions after an incident: which models an update reached, and what a member's submit keys signed."""
 
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 
 from fedvault.audit.chain import ChainReplay, verify_opening
@@ -9,6 +9,7 @@ from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.records import list_submit_signatures
 from fedvault.audit.reports import ImpactReport, SignatureReport
 from fedvault.client import ledger_reads
+from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -53,7 +54,11 @@ def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> Impa
     """List every certified model that descends from the update, as of the call."""
     ledger = cluster.ledger
     head, entry = cluster.run(blob_lookup.locate_blob(ledger, round_number, member))
-    current = head.state.round
+    current, update_fingerprints = head.state.round, {entry.fingerprint}
+    # A member may not read another's update, and then cannot follow it across the upgrade.
+    with suppress(RefusedError):
+        if copy := cluster.run(find_upgraded_copy(cluster.session, round_number, member)):
+            update_fingerprints.add(copy.fingerprint)
     rounds: list[int] = []
     fingerprints: set[bytes] = set()
     reads = (partial(_fetch_manifest, ledger, head, number) for number in range(round_number, current.number))
@@ -62,9 +67,9 @@ def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> Impa
             cluster.report_progress(number - round_number, current.number - round_number)
             if manifest is None or manifest.model is None:
                 continue
-            # After a round without a model or a rollback, the member may certify the same update again.
+            # After a round without a model, the member may certify the same update again.
             is_input = any(
-                (item.member, item.fingerprint) == (member, entry.fingerprint) for item in manifest.inputs
+                item.member == member and item.fingerprint in update_fingerprints for item in manifest.inputs
             )
             if is_input or manifest.parent in fingerprints:
                 rounds.append(number)
