@@ -51,8 +51,7 @@ def main():
     with run_benchmark_cluster(settings, *options) as benchmark, open_operator(benchmark) as operator:
         start, names = time.monotonic(), list(operator.owners)
         with benchmark.network.suspend_emulation():
-            for _ in range(arguments.rounds):
-                benchmark.run_round(0.0)
+            benchmark.append_history(arguments.rounds)
         print_figures("history", seconds=time.monotonic() - start)
         for _ in range(arguments.repeats):
             lost_names, names = names[-LOST_NODE_COUNT:], names[:-LOST_NODE_COUNT]

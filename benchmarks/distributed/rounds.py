@@ -133,7 +133,7 @@ class RoundRecorder:
         if set(self._barrier.receive_values()) != {blake3(self._model.payload).hexdigest()}:
             raise IntegrityError(f"a member holds other bytes than the model of round {round_number}")
         self._barrier.send_time(time.time())
-        summary, inputs = figures.summarize_times(round_number, times, {}), self._model.manifest.inputs
+        summary = figures.summarize_times(round_number, times, {})
         return {
             "round": round_number,
             "traffic": preset,
@@ -142,13 +142,7 @@ class RoundRecorder:
             "close_to_model_seconds": summary.close_to_model_seconds,
             "saved_seconds": summary.saved_seconds,
             "last_saved_at": max(item.saved_at for item in times),
-            "clipped_count": sum(item.clip_factor < 1 for item in inputs),
-            "revoked_count": len(self._names) - len(inputs),
-            "audit_request_count": len(audit_seconds),
-            "audit_read_seconds": sorted(round(item, 4) for item in audit_seconds if item is not None),
-            "submission_phases": figures.compute_submission_phases(times),
-            "close_events": figures.compute_close_events(times, self._ledger.commits),
-            "members": figures.summarize_members(self._names, times),
+            **figures.describe_round(self._names, times, self._model, audit_seconds, self._ledger.commits),
             "max_clock_offset_seconds": round(max(map(abs, self._barrier.clock_offsets)), 4),
         }
 

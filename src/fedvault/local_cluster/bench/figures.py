@@ -8,6 +8,7 @@ from itertools import pairwise
 from statistics import median
 from typing import Any
 
+from fedvault.client.results import Model
 from fedvault.local_cluster.bench.member import MemberTimes
 
 
@@ -84,3 +85,23 @@ def compute_close_events(
     events["first member holds the model"] = min(item.model_at for item in times)
     events["last member holds the model"] = end
     return {name: round(events[name] - last_saved_at, 4) for name in sorted(events, key=events.__getitem__)}
+
+
+def describe_round(
+    names: Sequence[str],
+    times: Sequence[MemberTimes],
+    model: Model,
+    audit_seconds: Sequence[float | None],
+    commits: Iterable[tuple[float, str]],
+) -> dict[str, object]:
+    """Return a report's details of one round. `audit_seconds` has None for a read that did not start."""
+    inputs = model.manifest.inputs
+    return {
+        "clipped_count": sum(item.clip_factor < 1 for item in inputs),
+        "revoked_count": len(names) - len(inputs),
+        "audit_request_count": len(audit_seconds),
+        "audit_read_seconds": sorted(round(item, 4) for item in audit_seconds if item is not None),
+        "submission_phases": compute_submission_phases(times),
+        "close_events": compute_close_events(times, commits),
+        "members": summarize_members(names, times),
+    }

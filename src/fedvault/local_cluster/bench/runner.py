@@ -136,6 +136,20 @@ class Benchmark:
             peaks[role] = max(peaks[role], usage.read_peak_memory(pid))
         return dict(peaks)
 
+    def _prepare_updates(self, traffic: Traffic) -> None:
+        norm_factors = traffic.draw_norm_factors(len(self._names))
+        self._members.send_calls("prepare_updates", [(group,) for group in _split_by_process(norm_factors)])
+        self._members.receive_results()
+
+    def append_history(self, round_count: int) -> None:
+        """Run bursts that are neither timed nor checked, to fill the store."""
+        groups = _split_by_process(PLAIN_TRAFFIC.draw_schedules(len(self._names), 0.0, 0))
+        for _ in range(round_count):
+            self._prepare_updates(PLAIN_TRAFFIC)
+            self._members.send_calls("run_round", [(time.time(), group) for group in groups])
+            self._members.receive_results()
+        self.model = self._client.get_model(timeout=self._timeout)
+
     def run_round(
         self,
         spread_seconds: float,
@@ -148,10 +162,8 @@ class Benchmark:
         """
         round_number, processes = self.next_round, list(self._list_processes())
         traffic = self.traffic if round_number > 1 else PLAIN_TRAFFIC
-        norm_factors = traffic.draw_norm_factors(len(self._names))
         schedules = traffic.draw_schedules(len(self._names), spread_seconds, round_number)
-        self._members.send_calls("prepare_updates", [(group,) for group in _split_by_process(norm_factors)])
-        self._members.receive_results()
+        self._prepare_updates(traffic)
         self.ledger.skip_committed(self._timeout)
         os.sync()
         links = LinkObserver(self.network) if self.network else None
@@ -175,14 +187,5 @@ class Benchmark:
 
         self.model = fetch_checked_model(self._client, self.model, traffic, self._timeout)
         self._check_members()
-        inputs = self.model.manifest.inputs
-        details = {
-            "clipped_count": sum(item.clip_factor < 1 for item in inputs),
-            "revoked_count": len(self._names) - len(inputs),
-            "audit_request_count": len(audit_seconds),
-            "audit_read_seconds": sorted(round(item, 4) for item in audit_seconds if item is not None),
-            "submission_phases": figures.compute_submission_phases(times),
-            "close_events": figures.compute_close_events(times, self.ledger.commits),
-            "members": figures.summarize_members(self._names, times),
-        }
+        details = figures.describe_round(self._names, times, self.model, audit_seconds, self.ledger.commits)
         return replace(figures.summarize_times(round_number, times, cpu_seconds), details=details | link_use)
