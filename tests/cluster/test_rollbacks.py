@@ -122,11 +122,24 @@ def test_update_of_the_restored_model_is_saved_even_if_it_equals_an_abandoned_mo
     assert client.submit_update(incident.models[1].tensors, round_number, timeout=TIMEOUT).round_number == 4
 
 
-def test_update_that_was_certified_on_the_restored_model_is_saved_again(incident):
-    client = incident.cluster.get_client("member-02")
-    client.get_model(2)
-    tensors = incident.cluster.create_update("member-02", 1, incident.models[0])
-    assert client.submit_update(tensors, 4, timeout=TIMEOUT).round_number == 4
+def test_input_of_an_abandoned_model_and_its_near_copy_are_refused(incident):
+    client, parent = incident.cluster.get_client("member-02"), incident.models[0]
+    tensors = incident.cluster.create_update("member-02", 1, parent)
+    near_copy = {name: value + (value - parent.tensors[name]) / 20 for name, value in tensors.items()}
+    for adapter, message in ((tensors, "is a replay"), (near_copy, "nearly equals that of round 1")):
+        with pytest.raises(RefusedError, match=f"{message}.* became an input of a model") as caught:
+            client.submit_update(adapter, parent=parent, timeout=TIMEOUT)
+        assert caught.value.code == "replay"
+    tensors = incident.cluster.create_update("member-02", 4, parent)
+    assert client.submit_update(tensors, parent=parent, timeout=TIMEOUT).round_number == 4
+
+
+def test_update_of_an_undecided_round_is_saved_again_after_a_rollback(cluster):
+    client, parent = cluster.get_client("member-02"), cluster.get_client().get_model()
+    tensors = cluster.create_update("member-02", 1, parent)
+    client.submit_update(tensors, 1, timeout=TIMEOUT)
+    execute_proposal(cluster, "--rollback", 0)
+    assert client.submit_update(tensors, 2, timeout=TIMEOUT).round_number == 2
 
 
 def test_update_of_an_abandoned_model_is_refused_in_a_later_round(cluster):

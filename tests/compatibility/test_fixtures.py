@@ -80,9 +80,9 @@ def upgraded_cluster(tmp_path):
         yield cluster
 
 
-def resubmit_update(cluster, round_number, member, parent):
+def resubmit_update(cluster, round_number, member, parent, **options):
     tensors = cluster.get_client().get_update(round_number, member).tensors
-    return cluster.get_client(member).submit_update(tensors, parent=parent, timeout=TIMEOUT)
+    return cluster.get_client(member).submit_update(tensors, parent=parent, timeout=TIMEOUT, **options)
 
 
 def test_saved_version_1_model_names_the_parent(upgraded_cluster, tmp_path):
@@ -102,7 +102,9 @@ def test_update_revoked_under_version_1_is_refused_even_on_its_own_parent(upgrad
     upgraded_cluster.get_client().get_model().save(tmp_path / "parent")
     with pytest.raises(RefusedError, match="round 2, where it was revoked"):
         resubmit_update(upgraded_cluster, 2, "member-00", tmp_path / "parent")
-    assert resubmit_update(upgraded_cluster, 2, "member-01", tmp_path / "parent").round_number == 6
+    with pytest.raises(RefusedError, match="that of round 2, which became an input of a model"):
+        resubmit_update(upgraded_cluster, 2, "member-01", tmp_path / "parent")
+    assert upgraded_cluster.run_round().round_number == 6
 
 
 def test_round_repeated_after_a_rollback_to_version_1_gives_the_same_bytes(upgraded_cluster, tmp_path):
@@ -111,7 +113,7 @@ def test_round_repeated_after_a_rollback_to_version_1_gives_the_same_bytes(upgra
     execute_proposal(cluster, "--rollback", 2)
     auditor.get_model().save(tmp_path / "parent")
     for member in cluster.members:
-        resubmit_update(cluster, 3, member, tmp_path / "parent")
+        resubmit_update(cluster, 3, member, tmp_path / "parent", skip_checks=True)
     expected, model = auditor.get_model(3), auditor.wait_for_model(7, TIMEOUT)
     assert (model.manifest.parent, bytes(model.payload)) == (
         expected.manifest.parent,
@@ -122,6 +124,12 @@ def test_round_repeated_after_a_rollback_to_version_1_gives_the_same_bytes(upgra
     cluster.run_cli("audit", "export", "--round", 7, "--output", tmp_path / "bundle")
     arguments = (tmp_path / "bundle", "--genesis", cluster.directory / "genesis.json", "--json")
     assert run_cli("audit", "verify", *arguments).json["fingerprint"] == model.fingerprint
+    # Each of those updates now has two fingerprints.
+    assert cluster.run_cli("audit", "impact", "--round", 3, "--member", "member-01")["rounds"] == [3, 5, 7]
+    cluster.get_client("member-01").revoke_update(3, "wrong data set", timeout=TIMEOUT)
+    for number in (3, 7):
+        updates = auditor.get_round(number).updates
+        assert [item.member for item in updates if item.revoked_index] == ["member-01"]
 
 
 def test_unreadable_files_are_noticed(directory):

@@ -215,13 +215,12 @@ class _Submission:
         return earlier is not None
 
     async def _check_replay(self, head: Head) -> None:
-        """Refuse an update of another model before it is signed, so that the member can submit a new one."""
+        """Refuse a repeated or outdated update before it is signed, so that the member can submit another."""
         fingerprints = self._list_fingerprints()
-        if any([await self._check_earlier_use(head, fingerprint) for fingerprint in fingerprints]):
-            return
+        is_known = any([await self._check_earlier_use(head, fingerprint) for fingerprint in fingerprints])
         if head.state.rollbacks and read_reserved_fingerprint(self.session.home, self._round_id) is None:
             await check_near_copies(self.session, head, self.payload)
-            if not self.origin.has_known_parent:
+            if not is_known and not self.origin.has_known_parent:
                 await check_lineage(self.session, head, self.payload, self.fingerprint, self.origin)
 
     async def _prepare_upload(self, head: Head) -> Upload:

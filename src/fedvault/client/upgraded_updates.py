@@ -8,6 +8,7 @@ from fedvault.client.session import Session
 from fedvault.formats.requests import FingerprintQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import FingerprintEntry
+from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.shards.fingerprints import compute_fingerprint
 
@@ -20,8 +21,8 @@ class UpgradedCopy(NamedTuple):
 async def find_upgraded_copy(session: Session, round_number: int, member: str) -> UpgradedCopy | None:
     """Return the latest version 2 certificate of the payload of a version 1 update, if there is one.
 
-    The ledger cannot connect the two, so this reads the update. A client repeats only an update whose round
-    ended without a model.
+    The ledger cannot connect the two, so this reads the update, unless its parent has a successor that is still
+    in force: then no later round has that parent.
     """
     ledger = session.ledger
     if session.genesis.version > 1 or ledger.task != DEFAULT_TASK:
@@ -30,7 +31,8 @@ async def find_upgraded_copy(session: Session, round_number: int, member: str) -
     if not isinstance(entry.blob.header.size, int) or round_number >= head.state.round.number:
         return None
     parent = (await get_round_state(ledger, head, round_number + 1)).parent
-    if parent and parent.round_number == round_number:
+    has_model = parent is not None and parent.round_number == round_number
+    if has_model and find_rollback_index(head.state.rollbacks, round_number) is None:
         return None
     fingerprint = compute_fingerprint((await fetch_update(session, round_number, member)).payload)
     copy = await ledger.run_query(FingerprintQuery(member, fingerprint), FingerprintEntry | None, head)
