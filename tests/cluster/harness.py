@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import zlib
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -151,7 +152,9 @@ class Cluster(ClusterDirectory):
         """Return deterministic tensors near `parent`, which is by default the latest model."""
         parent = parent or self.get_client().get_model()
         member_index = self.members.index(member)
-        return generate_update(parent.spec, parent.tensors, member_index, round_number)
+        # Tasks can have the same model 0, and the ledger takes an update in only one of them.
+        task_offset = 0 if parent.task == "default" else zlib.crc32(parent.task.encode())
+        return generate_update(parent.spec, parent.tensors, member_index, round_number + task_offset)
 
     def run_round(self, members=None, task="default"):
         """Submit an update for each of `members`, by default all, and return the round's model."""

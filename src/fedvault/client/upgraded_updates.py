@@ -21,8 +21,8 @@ class UpgradedCopy(NamedTuple):
 async def find_upgraded_copy(session: Session, round_number: int, member: str) -> UpgradedCopy | None:
     """Return the latest version 2 certificate of the payload of a version 1 update, if there is one.
 
-    The ledger cannot connect the two, so this reads the update, unless its parent has a successor that is still
-    in force: then no later round has that parent.
+    The ledger cannot connect the two, so this reads the update. That is unnecessary if its round has a model
+    that no rollback abandoned, because no later round then has its parent.
     """
     ledger = session.ledger
     if session.genesis.version > 1 or ledger.task != DEFAULT_TASK:
