@@ -128,6 +128,11 @@ def test_refused_key_keeps_its_owner_after_two_rotations(server):
     ] * 2
 
 
+def test_change_of_a_plan_is_named_by_its_entry():
+    planned = CONFIG.replace_task(plan=(("steps", 20),))
+    assert list(iterate_changes(CONFIG, planned)) == [("tasks.selected.plan.steps", None, 20)]
+
+
 def test_changes_are_named_by_their_owner():
     newcomer = create_member(4)
     members = (

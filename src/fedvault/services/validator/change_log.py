@@ -32,6 +32,8 @@ def _get_children(value: object) -> dict[str, object] | None:
     for index, item in enumerate(value):
         if isinstance(item, str):
             children[item] = True
+        elif isinstance(item, tuple):
+            children[str(item[0])] = item[-1]
         else:
             named = item.task if isinstance(item, TaskConfig) else item
             names = (getattr(named, name, None) for name in ("name", "member", "group"))
@@ -54,8 +56,8 @@ def iterate_changes(old: object, new: object, path: str = "") -> Iterator[tuple[
         )
 
 
-def log_commits(config: Config, snapshots: Sequence[Snapshot]) -> Config:
-    """`config` is the one before the first of `snapshots`. Return the one after the last."""
+def log_commits(config: Config, snapshots: Sequence[Snapshot]) -> None:
+    """`config` is the one before the first of `snapshots`."""
     for snapshot in snapshots:
         header = snapshot.header
         for ledger_index, record in enumerate(snapshot.block.records, header.first_index):
@@ -72,4 +74,3 @@ def log_commits(config: Config, snapshots: Sequence[Snapshot]) -> Config:
             for path, old, new in iterate_changes(config, snapshot.config):
                 log_event("change", setting=path, old=old, new=new, height=header.height)
             config = snapshot.config
-    return config

@@ -23,6 +23,7 @@ from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.refusals import explain_refusal
+from fedvault.network.connection import run_callback
 from fedvault.network.server import Call, Server
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import stop_process
@@ -183,7 +184,9 @@ class Validator:
 
     def _handle_commit(self, snapshots: Sequence[Snapshot]) -> None:
         self._queries.notify_commit()
-        self._logged_config = log_commits(self._logged_config, snapshots)
+        # Every validator describes the same records, so a bug in a description must not stop them.
+        run_callback(log_commits, self._logged_config, snapshots)
+        self._logged_config = snapshots[-1].config if snapshots else self._logged_config
         config = self._ledger.head.config
         if config is not self._config:
             self._config = config
