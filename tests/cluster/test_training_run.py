@@ -5,6 +5,7 @@ import shlex
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ import pytest
 from fedvault import Client, InvalidInputError, RefusedError
 from fedvault.formats.plans import Plan
 from tests.cluster.governance_support import approve_proposal, execute_proposal
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
 
 DEADLINE_SECONDS = 10**6
 FIRST_PLAN = Plan({"learning_rate": 0.001, "schedule": "cosine"}, steps=20, last_round=100, momentum=0.7)
@@ -40,7 +41,7 @@ def check_progress_and_round_time(cluster):
     progress = client.get_progress()
     assert str(progress) == "round 1 has 2 of 3 updates; missing: member-02, member-03"
     assert (progress.is_idle, progress.weight_share, progress.first_eligible_round) == (False, 0.5, 1)
-    assert DEADLINE_SECONDS / 2 < client.get_time_left(1) < DEADLINE_SECONDS
+    assert client.get_time_left(1) == DEADLINE_SECONDS
     assert f"Progress: {progress}" in read_text_output(cluster, "round", "show")
     with ThreadPoolExecutor() as executor, Client(client.home.directory, stages.append) as waiting_client:
         future = executor.submit(waiting_client.wait_for_parent)
@@ -193,3 +194,65 @@ def test_run_from_model_0_to_its_release(create_cluster, tmp_path):
     check_reinstated_member(cluster, tmp_path / "model")
     check_last_round(cluster)
     check_model_card(cluster, tmp_path)
+
+
+def test_idle_round_waits_for_its_weight_share_and_then_for_a_whole_deadline(create_cluster):
+    members = [
+        {"name": f"member-{index:02}", "weight": weight} for index, weight in enumerate([4, 2, 2, 1, 1])
+    ]
+    cluster = create_cluster(members, rounds={"deadline_seconds": 2, "min_weight_share": 0.7})
+    summary = run_cli("found", "show", cluster.directory / "genesis.json").stdout
+    assert "share of 0.7, which always needs member-00;" in " ".join(summary.split())
+    client = cluster.get_client()
+    submit_updates(cluster, cluster.members[1:4])
+    for name in cluster.list_names("validator"):
+        wait_until(
+            lambda name=name: (
+                (status := cluster.get_status(name)) and (status.deadline_at or status.time) < status.time
+            )
+        )
+    expected = "round 1 has 50.0% of the weight, and needs 70.0%; missing: member-00, member-04"
+    assert (str(client.get_progress()), client.get_time_left(1)) == (expected, 2)
+    start_time = time.time()
+    submit_updates(cluster, cluster.members[:1])
+    model = client.wait_for_model(1, TIMEOUT)
+    assert len(model.manifest.inputs) == 4 and model.closed_at >= start_time + 2 - 0.01
+    assert cluster.run_cli("audit", "replay", "--round", 1)["matches"]
+
+
+def test_documented_loop_runs_a_new_task_to_its_last_round(create_cluster, monkeypatch, tmp_path):
+    def train(tensors, plan):
+        return {name: tensor + plan.hyperparameters["learning_rate"] for name, tensor in tensors.items()}
+
+    def run_loop(member):
+        namespace = {"train": train}
+        exec(source.replace("~/north", str(cluster.get_home(member))), namespace)
+        return namespace["model"]
+
+    cluster = create_cluster()
+    source = re.findall(
+        r"(?s)```python\n(.*?)```", (Path(__file__).parents[2] / "docs" / "api.md").read_text()
+    )[0]
+    plan = ("--set", "plan.last_round", 2, "--set", "plan.hyperparameters.learning_rate", 0.25)
+    execute_proposal(cluster, "--create-task", "short", "--model", SMALL_MODEL, *plan)
+    execute_proposal(cluster, "--pause-task", "short")
+    monkeypatch.setenv("FEDVAULT_TASK", "short")
+    client = cluster.get_client(task="short")
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(run_loop, member) for member in cluster.members]
+        wait_until(lambda: str(client.get_progress()) == "the task is paused in round 1")
+        execute_proposal(cluster, "--resume-task", "short")
+        models = [future.result(TIMEOUT) for future in futures]
+    assert {(model.round_number, model.task, model.closed_at) for model in models} == {
+        (2, "short", client.get_round(2).closed_at)
+    }
+    for name, tensor in client.get_model(0).tensors.items():
+        np.testing.assert_allclose(models[0].tensors[name], tensor + 0.5, atol=1e-5)
+    assert (client.get_time_left(3), client.get_model(1).plan.last_round) == (0, 2)
+    report = cluster.run_cli("metrics", "report", "loss=1", "--round", 2, "--examples", 1, home="member-00")
+    assert cluster.run_cli("metrics", "list") == [report]
+    approve_proposal(cluster, cluster.run_cli("model", "tag", "v1", "--round", 2, home="member-00"))
+    assert cluster.run_cli("model", "get", "--tag", "v1", "--output", tmp_path)["is_final"]
+    assert cluster.run_cli("model", "verify", tmp_path, "--round", 2)["tags"] == ["v1"]
+    assert cluster.run_cli("metrics", "list", "--task", "default") == []
+    assert [item["tags"] for item in cluster.run_cli("model", "list", "--task", "default")] == [[]]

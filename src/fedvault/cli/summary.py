@@ -23,6 +23,14 @@ def _describe_aggregators(config: Config) -> str:
     return f"{config.aggregator_threshold} of {', '.join(names)} must agree"
 
 
+def _describe_weight_share(config: Config) -> str:
+    """Name each member that can hold a round open alone."""
+    share, total = config.rounds.min_weight_share, config.total_weight
+    needed = [name for name in config.trainers if (total - config.weights[name]) / total < share]
+    text = f" with a weight share of {share}" if share else ""
+    return f"{text}, which always needs {', '.join(needed)}" if needed else text
+
+
 def _describe_readers(config: Config) -> str:
     if config.update_readers == "members":
         return "the aggregators and auditors, and every trainer"
@@ -54,7 +62,6 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
     consent = (
         "" if is_uniform else " (the validators); wider access to updates also needs 2/3 of the trainers"
     )
-    weight_share = f" with a weight share of {rounds.min_weight_share}" if rounds.min_weight_share else ""
     fields = {
         "Consortium": genesis.name,
         "Consortium id": genesis.consortium_id.hex()
@@ -68,7 +75,7 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
         "Aggregators": _describe_aggregators(config),
         "Update readers": _describe_readers(config),
         "Models reveal": f"the update of {', '.join(compute_exposure(config).members) or 'no member'}",
-        "Rounds": f"{config.rule} of at least {rounds.min_updates} updates{weight_share}; deadline "
+        "Rounds": f"{config.rule} of at least {rounds.min_updates} updates{_describe_weight_share(config)}; deadline "
         f"{rounds.deadline_seconds:g} s, grace {rounds.grace_seconds:g} s, close_early={rounds.close_early}",
         "Plan": format_plan(config.task.plan) or "none",
         "Round time": f"at least {burst_seconds:.1f} s on these links if all updates arrive at once",

@@ -147,6 +147,10 @@ class RoundProgress(_Result):
     is_idle: bool
     awaits_keys: bool
 
+    @property
+    def has_required_updates(self) -> bool:
+        return self.update_count >= self.min_updates and self.weight_share >= self.min_weight_share
+
     def __str__(self) -> str:
         subject, names = f"round {self.round_number}", self.missing_members
         if self.state == "finished":

@@ -1,5 +1,6 @@
 """A validator's close votes for each task's open round, and the close records that quorums of them form."""
 
+from collections import deque
 from functools import lru_cache, partial
 
 from fedvault.consensus.context import ReplicaContext
@@ -12,6 +13,8 @@ from fedvault.formats.round_records import CloseRecord, RevocationRecord, TimedC
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.rounds import find_missing_members
+
+USUAL_DURATION_ROUNDS = 5
 
 
 def _find_missing_after(task: str, snapshot: Snapshot) -> set[str]:
@@ -34,6 +37,8 @@ class RoundCloser:
         self._head = context.ledger.head.for_task(task)
         self._round_number = self._epoch = -1
         self._opened_ms = context.now_ms
+        # How long the latest rounds took to get their required updates.
+        self._required_durations_ms = deque[int](maxlen=USUAL_DURATION_ROUNDS)
         self._cutoffs_ms: dict[bool, int] = {}
         self._own_votes: dict[bool, CloseVote] = {}
         # By (round number, is_complete).
@@ -56,12 +61,12 @@ class RoundCloser:
     def _compute_cutoff_ms(self, deadline_ms: int) -> int:
         """Return the cutoff of a round that gets its required updates now.
 
-        Past the deadline, the round has been idle, and its time starts again. No member can cause that early,
-        or a second time (journal/250-rounds-after-an-idle-period.md).
+        The time beyond that of the fastest recent round counts as idle, and moves the deadline. Past the
+        deadline, all of it does. It moves once, and only later (journal/250-idle-rounds.md).
         """
-        now_ms = self._context.now_ms
-        if now_ms > deadline_ms:
-            deadline_ms += now_ms - self._opened_ms
+        now_ms, durations_ms = self._context.now_ms, self._required_durations_ms
+        usual_ms = min(durations_ms) if durations_ms and now_ms <= deadline_ms else 0
+        deadline_ms += max(now_ms - self._opened_ms - usual_ms, 0)
         return max(deadline_ms, now_ms + round(1000 * self._head.round_config.rounds.grace_seconds))
 
     def get_time_left_ms(self) -> int:
@@ -88,13 +93,14 @@ class RoundCloser:
             key: item for key, item in self._signatures.items() if self._is_round_tracked(key[0])
         }
         self._records = {key: item for key, item in self._records.items() if self._is_round_tracked(key[0])}
-        deadline_ms = self.deadline_ms
         if (
-            deadline_ms is not None
-            and False not in self._cutoffs_ms
+            False not in self._cutoffs_ms
+            and head.config.task.state == "running"
             and head.round_config.has_required_updates(round_state.list_senders())
         ):
-            self._cutoffs_ms[False] = self._compute_cutoff_ms(deadline_ms)
+            # A round that the same commit closed has no deadline, but still a duration.
+            self._cutoffs_ms[False] = self._compute_cutoff_ms(self.deadline_ms or 0)
+            self._required_durations_ms.append(context.now_ms - self._opened_ms)
         self._observe_snapshot(context.ledger.head)
         for record in self._records.values():
             self._add_pending_record(record)

@@ -70,7 +70,7 @@ def _resolve_parameter_name(spelling: str, names: Collection[str]) -> str:
     table, _, key = name.partition(".")
     if name not in names and table in ConsortiumSettings.__struct_fields__ and key:
         name = _PARAMETERS_BY_SETTING.get(name, key)
-    return match_key(name, names)
+    return match_key(name, [*names, "plan.hyperparameters.NAME"])
 
 
 def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> formats.SetParameters:

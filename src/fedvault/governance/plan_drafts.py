@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
-from fedvault.formats.plans import HYPERPARAMETER_PREFIX, PlanValue, parse_plan
+from fedvault.formats.plans import HYPERPARAMETER_PREFIX, Plan, PlanValue, parse_plan
 from fedvault.ledger.config_rules import check_unique
 from fedvault.runtime.setting_values import fold_word, parse_number
 
@@ -36,7 +36,7 @@ def take_task_changes(
     changes: list[formats.Change] = []
     entries, others = [], []
     for name, (spelling, text) in zip(names, assignments, strict=True):
-        if name.startswith(_PLAN_PREFIX):
+        if name.startswith((_PLAN_PREFIX, HYPERPARAMETER_PREFIX)) or name in Plan.__struct_fields__:
             entry_name = name.removeprefix(_PLAN_PREFIX)
             entries.append((entry_name, _parse_plan_value(entry_name, text)))
         elif name == _SHARE_NAME:

@@ -39,17 +39,34 @@ def check_vote_after(harness, duration_ms):
     assert get_time_left_ms(harness) == 0
 
 
+def close_round(harness, *updates):
+    harness.commit(*updates, harness.consortium.create_close(harness.ledger.head))
+    harness.commit(harness.consortium.create_model(harness.ledger.head))
+    harness.effects.clear()
+
+
 @pytest.mark.parametrize(
-    ("elapsed_ms", "expected_ms"),
+    ("earlier_ms", "elapsed_ms", "expected_ms"),
     [
-        (0, DEADLINE_MS),
-        (5000, 15_000),
-        (DEADLINE_MS, GRACE_MS),
-        (DEADLINE_MS + 1, DEADLINE_MS),
-        (90_000, DEADLINE_MS),
+        # A round of the usual duration, or a faster one, closes at its deadline.
+        ([5000], 5000, 15_000),
+        ([5000], 2000, 18_000),
+        ([DEADLINE_MS], DEADLINE_MS, GRACE_MS),
+        ([40_000, 5000, 40_000, 40_000], 5000, 15_000),
+        ([0, *[5000] * 5], 5000, 15_000),
+        # After idle time, as much time remains as usual.
+        ([5000], DEADLINE_MS, 15_000),
+        ([5000, 40_000], 18_000, 15_000),
+        # The whole time remains after the deadline, and in the first round.
+        ([5000], DEADLINE_MS + 1, DEADLINE_MS),
+        ([DEADLINE_MS], 90_000, DEADLINE_MS),
+        ([], 15_000, DEADLINE_MS),
     ],
 )
-def test_time_left_once_the_round_has_its_required_updates(harness, elapsed_ms, expected_ms):
+def test_time_left_once_the_round_has_its_required_updates(harness, earlier_ms, elapsed_ms, expected_ms):
+    for duration_ms in earlier_ms:
+        harness.advance_time(duration_ms)
+        close_round(harness, *map(harness.create_update, range(7)))
     harness.advance_time(elapsed_ms)
     assert get_time_left_ms(harness) == expected_ms
     commit_updates(harness, *range(7))
@@ -78,8 +95,7 @@ def test_resumed_round_has_its_whole_time(harness):
 
 def test_round_stays_open_until_it_has_its_share_of_the_weight(harness):
     commit_changes(harness, SetMinWeightShare("default", 0.6))
-    harness.commit(harness.consortium.create_close(harness.ledger.head))
-    harness.commit(harness.consortium.create_model(harness.ledger.head))
+    close_round(harness)
     commit_updates(harness, *range(7))
     harness.advance_time(2 * DEADLINE_MS)
     commit_updates(harness, 7)

@@ -171,9 +171,9 @@ def test_early_close_vote_waits_for_a_pending_revocation():
 def test_deadline_vote_waits_for_min_updates_the_grace_period_and_timely_records():
     harness = create_harness(10, deadline_seconds=20.0)
     harness.commit(*map(harness.create_update, range(6)))
-    harness.advance_time(19_900)
+    harness.advance_time(30_000)
     harness.commit(harness.create_update(6))
-    harness.advance_time(999)
+    harness.advance_time(19_999)
     assert not harness.get_sent(CloseVote)
     submit_records(harness, harness.create_update(7))
     harness.advance_time(2)

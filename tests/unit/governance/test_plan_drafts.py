@@ -26,7 +26,7 @@ def test_hyperparameter_keeps_its_type(text, expected):
 
 
 def test_other_parameters_are_left():
-    assignments = [("Rule", "mean"), ("rounds.min_weight_share", "1"), ("plan.steps", "1_000")]
+    assignments = [("Rule", "mean"), ("rounds.min_weight_share", "1"), ("steps", "1_000")]
     expected = [SetMinWeightShare("b", 1.0), SetPlan("b", (("steps", 1000),))]
     assert take_task_changes("b", assignments) == (expected, assignments[:1])
 

@@ -38,8 +38,9 @@ def _format_round(value: "Round", progress: "RoundProgress") -> Iterator[str]:
         yield f"Closed: {format_time(value.closed_at)}"
     if value.deadline_at is not None:
         remaining = value.deadline_at - time.time()
+        extension = "" if progress.has_required_updates else ", or later after idle time"
         yield (
-            f"Deadline: in {remaining:.0f} s"
+            f"Deadline: in {remaining:.0f} s{extension}"
             if remaining > 0
             else "Deadline: passed; it starts again once the round has its required updates"
         )
