@@ -75,7 +75,8 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
         "Aggregators": _describe_aggregators(config),
         "Update readers": _describe_readers(config),
         "Models reveal": f"the update of {', '.join(compute_exposure(config).members) or 'no member'}",
-        "Rounds": f"{config.rule} of at least {rounds.min_updates} updates{_describe_weight_share(config)}; deadline "
+        "Rounds": f"{config.rule} of at least {rounds.min_updates} updates"
+        f"{_describe_weight_share(config)}; deadline "
         f"{rounds.deadline_seconds:g} s, grace {rounds.grace_seconds:g} s, close_early={rounds.close_early}",
         "Plan": format_plan(config.task.plan) or "none",
         "Round time": f"at least {burst_seconds:.1f} s on these links if all updates arrive at once",
