@@ -21,6 +21,7 @@ from fedvault.remote.keyring import fetch_group_key
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head, read_shard
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until
+from tests.support import independent_verifier
 
 OTHER_MODEL = ADAPTERS / "t5_patterns" / "reference"
 PARTICIPANTS, OUTSIDER = ["member-00", "member-01", "member-02"], "member-03"
@@ -123,6 +124,7 @@ def test_task_runs_beside_a_script_of_release_0_1_until_it_is_finished(cluster, 
         cluster.run_cli("audit", "replay", "--task", "Second", "--round", 1)["fingerprint"]
         == model.fingerprint
     )
+    assert independent_verifier.verify_bundle(bundle, cluster.genesis_path) == {1: model.fingerprint}
     impact = cluster.run_cli("audit", "impact", "--task", "Second", "--round", 1, "--member", "member-00")
     assert impact["rounds"] == [1]
 

@@ -13,16 +13,19 @@ home_option = click.option("--home", type=PATH, required=True)
 history_option = click.option("--history", type=PATH, required=True, help="The history's directory.")
 
 
-def check_directory(history, clock_skew=0.0):
+def check_directory(*histories, clock_skew=0.0):
     from tests.history.payloads import PayloadStore
     from tests.history.promises import check_history
     from tests.history.records import read_history
     from tests.history.report import format_report
 
-    events = read_history(history)
-    violations = check_history(events, PayloadStore(history), clock_skew)
-    click.echo(format_report(events, violations))
-    sys.exit(any(violations.values()))
+    has_violation = False
+    for history in histories:
+        events = read_history(history)
+        violations = check_history(events, PayloadStore(history), clock_skew)
+        click.echo(format_report(events, violations))
+        has_violation |= any(violations.values())
+    sys.exit(has_violation)
 
 
 @click.group(help=__doc__)
@@ -42,6 +45,7 @@ def main():
 @click.option("--loss-phase-interval", default=2, show_default=True, help="Phases per forced node loss.")
 @click.option("--lying-members", "lying_member_count", default=0, help="Members that lie; the others govern.")
 @click.option("--members-aggregate", is_flag=True, help='Set aggregators = "members".')
+@click.option("--second-task", "has_second_task", is_flag=True, help="Also load and check another task.")
 @click.option("--update-megabytes", type=click.FloatRange(0.01), help="The size of an update and of a model.")
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
@@ -51,7 +55,7 @@ def run_all(directory, seed, members, **options):
         seed, members, **{name: value for name, value in options.items() if value is not None}
     )
     run_scenario(directory.absolute(), scenario, click.echo)
-    check_directory(directory / "history")
+    check_directory(*sorted(directory.glob("history*")))
 
 
 @main.command("load")
@@ -117,7 +121,7 @@ def scan_directories(home, history, data_directories):
 @click.option("--clock-skew", default=0.0, help="The largest difference of two machines' clocks, in seconds.")
 def check_promises(history, clock_skew):
     """Check the history files below the directory against every promise."""
-    check_directory(history, clock_skew)
+    check_directory(history, clock_skew=clock_skew)
 
 
 main()

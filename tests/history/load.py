@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from fedvault import Client
+from fedvault.formats.round_ids import build_round_id
 from tests.history.payloads import create_update
 from tests.history.recorder import RETRYABLE_CODES, Recorder
 from tests.history.records import HistoryWriter
@@ -46,7 +47,7 @@ class Load:
 
     def run_round(self, parent, executor):
         round_number = self.round_number = parent.next_round
-        seed_text = f"{self.seed}:{self.name}:{round_number}"
+        seed_text = f"{self.seed}:{self.name}:{build_round_id(self.recorder.client.task, round_number)}"
         generator = random.Random(seed_text)
         # Rare behaviors occur about once per round in a consortium of any size.
         rare_probability = min(0.2, 1 / len(self.members))

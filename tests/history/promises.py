@@ -117,7 +117,7 @@ def check_conflicts(reference):
         if item["kind"] != "conflicting_updates" or len(fingerprints) < 2 or not is_deliberate:
             yield f"evidence against a party that signed no conflict: {item}"
     listed = [item["ledger_index"] for item in reference.evidence]
-    if listed != [entry["index"] for entry in reference.log if entry["kind"].endswith("evidence")]:
+    if listed != [entry["index"] for entry in reference.own_log if entry["kind"].endswith("evidence")]:
         yield f"the evidence list has the records {listed}, which differ from the ledger's"
     for event in reference.select_succeeded("list_evidence"):
         if event.result != reference.evidence[: len(event.result)]:

@@ -50,10 +50,10 @@ def _record_losses(client, writer, log):
             writer.record_event("node_loss", details)
 
 
-def read_back(auditor_home, history_directory, lying_members=()):
+def read_back(auditor_home, history_directory, lying_members=(), task="default"):
     """Read everything, without retries. Rounds that change meanwhile are read again."""
     store = PayloadStore(history_directory)
-    with Client(auditor_home) as client, ThreadPoolExecutor(THREAD_COUNT) as executor:
+    with Client(auditor_home, task=task) as client, ThreadPoolExecutor(THREAD_COUNT) as executor:
         writer = HistoryWriter(history_directory, "readback")
         recorder = Recorder(client, writer, READ_TIMEOUT_SECONDS, is_final=True)
         config = client.home.genesis.config
@@ -64,13 +64,19 @@ def read_back(auditor_home, history_directory, lying_members=()):
         # The run may have added members, but has changed no weight.
         weights = {member.name: member.weight for member in (*final_config.members, *config.members)}
         assert config.rule == "clipped_mean", f"rule={config.rule} has no reference computation"
-        writer.record_event("genesis", {"weights": weights, "min_updates": config.rounds.min_updates})
+        writer.record_event(
+            "genesis", {"task": task, "weights": weights, "min_updates": config.rounds.min_updates}
+        )
         validators = [member.name for member in final_config.validators if member.name not in lying_members]
         list(executor.map(recorder.list_records, validators))
         read_count = 0
         while log := recorder.read_ledger()[0]:
             _record_losses(client, writer, log[read_count:])
-            numbers = {entry.round_number for entry in log[read_count:] if entry.kind in ROUND_RECORD_KINDS}
+            numbers = {
+                entry.round_number
+                for entry in log[read_count:]
+                if entry.kind in ROUND_RECORD_KINDS and entry.task == task
+            }
             if not numbers:
                 break
             read_count = len(log)
@@ -78,9 +84,9 @@ def read_back(auditor_home, history_directory, lying_members=()):
             list(executor.map(lambda number: _read_round(recorder, store, number), sorted(numbers)))
 
 
-def audit_rounds(auditor_home, history_directory):
+def audit_rounds(auditor_home, history_directory, task="default"):
     """Export and verify all ended rounds in one bundle, and alone each round that follows a rollback."""
-    with Client(auditor_home) as client:
+    with Client(auditor_home, task=task) as client:
         state = client.run(client.session.ledger.read_barrier(), READ_TIMEOUT_SECONDS).state
     last_round, writer = state.round.number - 1, HistoryWriter(history_directory, "audit")
     following = [item.ended_round + 1 for item in state.rollbacks if item.ended_round < last_round]
@@ -88,7 +94,7 @@ def audit_rounds(auditor_home, history_directory):
     def verify_bundle(first, last):
         with TemporaryDirectory(dir=history_directory) as directory:
             bundle, rounds = Path(directory) / "bundle", ("--round", first, "--last-round", last)
-            run_cli("audit", "export", *rounds, "--output", bundle, "--home", auditor_home)
+            run_cli("audit", "export", *rounds, "--output", bundle, "--home", auditor_home, "--task", task)
             run_cli("audit", "verify", bundle, "--genesis", Path(auditor_home) / "genesis.json")
 
     for rounds in [(0, last_round), *zip(following, following, strict=True)]:

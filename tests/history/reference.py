@@ -25,8 +25,13 @@ class Reference:
             for number, state in self.rounds.items()
             for update in state["updates"]
         }
+        # A history is that of one task, whose log also has the records of the others.
+        task = next((event.arguments.get("task", "default") for event in self.select("genesis")), "default")
+        self.own_log = [
+            entry for entry in self.log if entry["round"] is None or entry.get("task", "default") == task
+        ]
         self.indexes = defaultdict(list)
-        for entry in self.log:
+        for entry in self.own_log:
             self.indexes[entry["kind"], entry["round"], entry["member"]].append(entry["index"])
         # A rollback ends its round as a record without a model does.
         self.restored_rounds = {}

@@ -5,6 +5,7 @@ import math
 import random
 import shutil
 import time
+from contextlib import ExitStack
 from dataclasses import dataclass
 
 from tests.cluster.harness import run_cluster
@@ -12,6 +13,7 @@ from tests.history.faults import FaultInjector
 from tests.history.lying_system import LyingSystem
 from tests.history.proxy import run_proxies
 from tests.history.readback import audit_rounds, read_back, scan_disks
+from tests.history.second_task import read_second_task, run_second_task
 from tests.history.system import System
 
 # Five slices, of which the last is shorter.
@@ -39,6 +41,7 @@ class Scenario:
     loss_phase_interval: int = 0
     lying_member_count: int = 0
     members_aggregate: bool = False
+    has_second_task: bool = False
     update_megabytes: float = DEFAULT_UPDATE_MEGABYTES
 
     def create_settings(self):
@@ -113,7 +116,14 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
     ):
         try:
             system.start_load()
-            injector = _run_phases(system, scenario, report_progress)
+            with ExitStack() as stack:
+                if scenario.has_second_task:
+                    stack.enter_context(
+                        run_second_task(
+                            system, write_layout(directory / "second.json", scenario.update_megabytes / 2)
+                        )
+                    )
+                injector = _run_phases(system, scenario, report_progress)
             system.stop_load()
             report_progress(f"{time.strftime('%X')} reading everything back")
             # The final reads must succeed with as many further nodes down as the code tolerates.
@@ -127,6 +137,8 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             audit_rounds(cluster.auditor_home, history_directory)
             names = [name for name, process in system.processes.items() if process.role != "aggregator"]
             scan_disks(cluster.auditor_home, history_directory, map(cluster.get_data_directory, names))
+            if scenario.has_second_task:
+                read_second_task(system)
         finally:
             cluster.kill()
             shutil.move(cluster.directory / "logs", directory / "logs")

@@ -28,6 +28,25 @@ def test_promises_hold_under_random_faults(tmp_path):
     assert {"kill", "kill_all"} <= {event.arguments["kind"] for event in events if event.operation == "fault"}
 
 
+def test_promises_hold_in_each_of_two_tasks(tmp_path):
+    scenario = Scenario(
+        seed=3,
+        member_count=4,
+        storage_node_count=3,
+        seconds=15,
+        mean_gap_seconds=1.5,
+        max_fault_seconds=3,
+        deadline_seconds=1.5,
+        required_kinds=("lose_nodes", "partition", "kill", "wipe"),
+        has_second_task=True,
+    )
+    run_scenario(tmp_path, scenario)
+    for directory in (tmp_path / "history", tmp_path / "history-second"):
+        events = read_history(directory)
+        violations = check_history(events, PayloadStore(directory))
+        assert not any(violations.values()), format_report(events, violations)
+
+
 def test_promises_hold_with_a_lying_member(tmp_path):
     scenario = Scenario(
         seed=2,

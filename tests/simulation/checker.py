@@ -5,7 +5,7 @@ from collections import defaultdict
 from fedvault.consensus.effects import BlocksCommitted
 from fedvault.consensus.log_entries import VoteEntry
 from fedvault.consensus.messages import Vote, VoteKind
-from fedvault.formats.records import get_record_subject
+from fedvault.formats.records import get_record_round, get_record_subject
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
     CloseRecord,
@@ -42,7 +42,8 @@ class Checker:
         self.conflicting_slots, self._placements = set(), set()
         self.certified = defaultdict(dict)
         self.revoked, self.input_sets = set(), {}
-        self.round_opened_ms = 0
+        # By task: when its latest model committed.
+        self._opened_ms = defaultdict(int)
         # For the open round's records: the (node, start count) pairs that accepted one before any cutoff.
         self.acceptors = defaultdict(set)
         self._votes, self._required_heights, self._nonce_heights = defaultdict(dict), {}, {}
@@ -107,16 +108,23 @@ class Checker:
             assert snapshot.header.parent == self.head.digest, f"fork: {node} below height {height}"
             parent = self.head
             for record in snapshot.block.records:
-                self._check_record(record, parent)
+                self._check_record(record, parent, snapshot)
                 self.records.append(record)
             self.chain.append(snapshot)
             if snapshot.config.digest != parent.config.digest:
                 self.acceptors.clear()
             self.simulation.workload.observe_commit(parent, snapshot)
 
-    def _check_record(self, record, parent):
+    def _check_record(self, record, parent, snapshot):
         assert record not in self.forged_records, f"forged record: {type(record).__name__} committed"
         round_number, member = get_record_subject(record)
+        task, number = get_record_round(record)
+        if isinstance(record, UpdateRecord | CloseRecord):
+            # An approval earlier in the block may have resumed the task.
+            heads = filter(None, (parent.find_task(task), snapshot.find_task(task)))
+            assert any(item.config.task.state != "paused" for item in heads), (
+                f"paused task: round {round_number} advances"
+            )
         if blob := get_certified_blob(record):
             assert (blob, record.receipts) in self._placements, f"replaced holder: {blob.header}"
         match record:
@@ -134,18 +142,18 @@ class Checker:
             case RestartRecord(nonce=nonce):
                 self._nonce_heights[nonce[:RANDOM_NONCE_BYTES]] = len(self.chain)
             case CloseRecord():
-                self._check_close(round_number, parent)
+                self._check_close(round_number, parent.for_task(task))
             case ModelRecord(attested):
                 inputs = {(item.member, item.fingerprint) for item in attested.manifest.inputs}
-                expected = self.input_sets.get(round_number, None if round_number else set())
+                expected = self.input_sets.get(round_number, None if number else set())
                 assert inputs == expected, f"promise 4: model {round_number} has other inputs than the close"
-                self.round_opened_ms = self.simulation.now_ms
+                self._opened_ms[task] = self.simulation.now_ms
 
-    def get_earliest_deadline(self):
+    def get_earliest_deadline(self, task="default"):
         """Return the open round's deadline on the fastest clock, rounded down."""
         scenario = self.simulation.scenario
         return (
-            self.round_opened_ms
+            self._opened_ms[task]
             + scenario.deadline_ms * 100 // max([100, *scenario.clock_rates.values()])
             - 2
         )
@@ -153,11 +161,17 @@ class Checker:
     def _check_close(self, round_number, parent):
         certified, config = self.certified[round_number], parent.round_config
         assert round_number not in self.input_sets, f"round {round_number} closed twice"
-        members = config.active_members.keys() & parent.config.active_members.keys()
+        members = config.trainers.keys() & parent.config.trainers.keys()
         assert members <= certified.keys() or (
-            self.simulation.now_ms >= self.get_earliest_deadline()
+            self.simulation.now_ms >= self.get_earliest_deadline(parent.state.task)
             and len(certified) >= config.rounds.min_updates
         ), f"early close: round {round_number} with {len(certified)} updates"
+        self.input_sets[round_number] = set(certified.items()) - self.revoked
+        if parent.state.task == "default":
+            self._check_accepted_records(round_number, parent)
+
+    def _check_accepted_records(self, round_number, parent):
+        certified = self.certified[round_number]
         # Every quorum of close votes includes one of any f + 1 validators.
         for record, acceptors in self.acceptors.items():
             member = get_record_subject(record)[1]
@@ -169,7 +183,6 @@ class Checker:
                 f"censored record: {type(record).__name__} of {member} in round {round_number}"
             )
         self.acceptors.clear()
-        self.input_sets[round_number] = set(certified.items()) - self.revoked
 
     def check_committed_result(self, record, ledger_index):
         committed = self.records[ledger_index]

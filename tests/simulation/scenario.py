@@ -118,6 +118,7 @@ class Scenario:
     tick_ms: int = 10
     progress_timeout_ms: int = 60_000
     version: int = 2
+    has_second_task: bool = False
 
 
 def _generate_faults(validator_count, seed):

@@ -17,6 +17,7 @@ from tests.simulation.lying_members import LYING_MEMBERS
 from tests.simulation.maintenance import Maintainer
 from tests.simulation.network import Network
 from tests.simulation.node import Node
+from tests.simulation.second_task import SecondTask
 from tests.simulation.validator_changes import ValidatorChanger
 from tests.simulation.workload import Workload
 from tests.support.consortium import Consortium, get_key
@@ -63,6 +64,7 @@ class Simulation:
         self.nodes, self.network = [], Network(self, encodes_messages)
         self.workload, self._changer = Workload(self), ValidatorChanger(self)
         self._maintainer = Maintainer(self)
+        self._second_task = SecondTask(self) if scenario.has_second_task else None
         for index, member in enumerate(self.consortium.genesis.config.members):
             name = scenario.behaviors.get(index)
             for _ in range(1 + (name == "twins")):
@@ -191,6 +193,8 @@ class Simulation:
         self.wait_until(
             lambda: not self._maintainer.task_count, "a key rotation, proposal or repair does not finish"
         )
+        if second_task := self._second_task:
+            self.wait_until(lambda: second_task.is_finished, "the second task does not finish")
         workload.is_stopped, height = True, checker.head.header.height
         self.wait_until(
             lambda: all(

@@ -12,6 +12,7 @@ import json
 import math
 import struct
 import sys
+import zlib
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -128,10 +129,10 @@ def read_committed_records(directory, header, history_path, committed):
 
 
 def verify_state(state, header, subject):
-    """Return the state with all 13 fields: an export leaves out the last seven while they are empty."""
+    """Return at least 11 fields of the state: an export has only six while the others are empty."""
     require(compute_digest("state", state) == header[STATE_DIGEST], subject)
-    require(len(state) == (13 if any(state[6:]) else 6), subject)
-    return state if len(state) == 13 else [*state, None, [], None, [], [], 0, None]
+    require(any(state[6:]) or len(state) == 6, subject)
+    return state if len(state) > 6 else [*state, None, [], None, [], []]
 
 
 def report_retractions(retractions, committed, first_index):
@@ -140,7 +141,7 @@ def report_retractions(retractions, committed, first_index):
     link, rollbacks = verify_state(state, committed, "anchor state")[6:8]
     for entry in revocations:
         require(link == [entry[0], compute_digest("2/revocation-entry", entry)], "revocation")
-        ledger_index, member, fingerprint, link = entry
+        ledger_index, member, fingerprint, link = entry[:4]
         print(f"record {ledger_index} revoked update {fingerprint.hex()} of {member}", file=sys.stderr)
     require(link is None or link[0] < first_index, "revocation count")
     for ledger_index, ended_round, restored_round, task in rollbacks:
@@ -202,6 +203,38 @@ class Layout:
         return np.frombuffer(data, f"<f{self.element_bytes}").astype(np.float64)
 
 
+def split_round_id(round_id):
+    return ("default", round_id) if isinstance(round_id, int) else tuple(round_id)
+
+
+def select_task(config, name):
+    """Return the config with that task's settings as `task`, and only its trainers and aggregators."""
+    tasks = config.get("tasks", {})
+    settings = [tasks.get("selected", {}), *(item["task"] for item in tasks.get("others", []))]
+    (task,) = (item for item in settings if item.get("name", "default") == name)
+    weights = {member["name"]: member["weight"] for member in select_members(config, "trainer", ("active",))}
+    if "participants" in task:
+        weights = {
+            item["member"]: item["weight"] for item in task["participants"] if item["member"] in weights
+        }
+    aggregators = [
+        item for item in config["aggregators"] if item in weights or not config.get("members_aggregate")
+    ]
+    return config | {"task": task, "weights": weights, "aggregators": aggregators}
+
+
+def get_round_id(record):
+    match record:
+        case (
+            ["update", [_, [[[round_id, *_], _], *_], *_], _]
+            | ["decision", [round_id, *_], _]
+            | ["model", [_, [round_id, *_], *_], _]
+            | ["close" | "timed_close" | "absence" | "exclusion", round_id, *_]
+        ):
+            return round_id
+    return None
+
+
 def list_committees(config, slice_count, absent_aggregators):
     """Return the set of aggregator names for each slice."""
     regions = {member["name"]: member["region"] for member in config["members"]}
@@ -242,27 +275,34 @@ class RecordReader:
     def __init__(self, consortium_id, config, slice_count, epoch_keys, revocations):
         self.consortium_id, self.config, self.version = consortium_id, config, config.get("version", 1)
         self.slice_count, self.epoch_keys, self.revocations = slice_count, epoch_keys, revocations
-        self.rounds = defaultdict(lambda: Round(self.config))
+        self.task, self.rounds = (
+            config["task"].get("name", "default"),
+            defaultdict(lambda: Round(self.config)),
+        )
 
     def read_record(self, ledger_index, epoch, record):
+        if (round_id := get_round_id(record)) is not None:
+            task, number = split_round_id(round_id)
+            if task != self.task:
+                return
         match record:
-            case ["update", [_, [[[number, member, *_], _], fingerprint, parent, *_], *_], _]:
+            case ["update", [_, [[[_, member, *_], _], fingerprint, parent, *_], *_], _]:
                 self.rounds[number].updates[member] = fingerprint, parent
             case ["revocation", [_, member, fingerprint, _], _]:
                 self.revocations.append([ledger_index, member, fingerprint])
-            case ["close" | "timed_close", number, *_]:
+            case ["close" | "timed_close", *_]:
                 self.rounds[number].close_index = ledger_index
-            case ["absence", number, member, votes]:
-                message = self.build_message("2/absence", [epoch, number, member])
+            case ["absence", _, member, votes]:
+                message = self.build_message("2/absence", [epoch, round_id, member])
                 verify_quorum(votes, self.epoch_keys[epoch], message)
                 self.rounds[number].absent_aggregators.add(member)
-            case ["exclusion", number, member, signatures]:
-                self.verify_signers(number, signatures, "exclusion", [number, member], self.slice_count)
+            case ["exclusion", _, member, signatures]:
+                self.verify_signers(number, signatures, "exclusion", [round_id, member], self.slice_count)
                 self.rounds[number].unreadable_members.add(member)
-            case ["decision", [number, *_] as decision, signatures]:
+            case ["decision", decision, signatures]:
                 self.verify_signers(number, signatures, "2/decision", decision)
                 self.rounds[number].decision = decision
-            case ["model", [_, [number, *_] as manifest, attestations, *_], _]:
+            case ["model", [_, manifest, attestations, *_], _]:
                 self.verify_signers(number, attestations, "attestation", manifest)
                 self.rounds[number].manifest, self.rounds[number].version = manifest, self.version
                 self.verify_manifest(self.rounds[number])
@@ -348,7 +388,8 @@ def reproduce_models(directory, genesis, rounds, opening_parent):
         require(fingerprint == genesis["model_fingerprint"], "model 0")
 
     for ended in rounds:
-        round_number, parent_fingerprint, rule, inputs, _, (fingerprint, *_) = ended.manifest
+        round_id, parent_fingerprint, rule, inputs, _, (fingerprint, *_) = ended.manifest
+        round_number = split_round_id(round_id)[1]
         versions[fingerprint] = [ended.version]
         model = read_model(fingerprint)
         if round_number == 0:
@@ -362,9 +403,7 @@ def reproduce_models(directory, genesis, rounds, opening_parent):
                 f"round {round_number} is not reproduced: export it alone, with its config", file=sys.stderr
             )
             continue
-        total_weight = sum(
-            member["weight"] for member in select_members(ended.config, "trainer", ("active",))
-        )
+        total_weight = sum(ended.config["weights"].values())
         payloads = (layout.read_payload(directory, item[1], [ended.version]) for item in inputs)
         updates, weights = list(map(layout.decode_elements, payloads)), [item[2] for item in inputs]
         elements = compute_model(rule, model_layout.decode_elements(parent), updates, weights, total_weight)
@@ -379,20 +418,28 @@ def verify_bundle(directory, genesis_path):
     genesis = json.loads(json.dumps(genesis), object_hook=decode_base64_fields)
     version, _, data = (directory / "proof.bin").read_bytes().partition(b"\n")
     require(version == b"fedvault bundle 1", "version")
-    consortium_id, _, (header, state, configs, _), history_path, anchor, *retractions = decode(data)
+    consortium_id, _, (header, state, configs, _), history_path, anchor, *optional = decode(data)
+    retractions, (task,) = optional[:1], optional[1:] or ["default"]
     require(consortium_id == compute_digest("genesis", genesis), "consortium id")
     committed, epoch_keys = verify_anchor(anchor, genesis, consortium_id)
     records = read_committed_records(directory, header, history_path, committed)
-    _, record_count, config_digest, round_state, *_ = verify_state(state, header, "state")
-    first_round, round_config_digest, parent, *_ = round_state
+    _, record_count, config_digest, round_state, *fields = verify_state(state, header, "state")
+    round_states = {
+        split_round_id(item[0])[0]: item for item in (round_state, *(item[0] for item in fields[6]))
+    }
+    round_id, round_config_digest, parent, *_ = round_states[task]
     require(retractions or genesis["version"] == 1, "retractions")
     revocations = report_retractions(*retractions, committed, record_count) if retractions else []
     configs = {compute_digest("config", config): config for config in configs}
-    require(set(configs) == {config_digest, round_config_digest}, "configs")
+    require(set(configs) == {config_digest, *(item[1] for item in round_states.values())}, "configs")
+    config, round_config = (select_task(configs[item], task) for item in (config_digest, round_config_digest))
+    if definition := config["task"].get("definition"):
+        spec = decode(zlib.decompress(definition[0]))
+        genesis = {"version": 2, "spec": spec, "model_fingerprint": definition[1]}
     dtype, tensors, _ = genesis["spec"]
     slice_count = Layout(tensors, dtype).slice_count
-    reader = RecordReader(consortium_id, configs[config_digest], slice_count, epoch_keys, revocations)
-    reader.rounds[first_round] = Round(configs[round_config_digest])
+    reader = RecordReader(consortium_id, config, slice_count, epoch_keys, revocations)
+    reader.rounds[split_round_id(round_id)[1]] = Round(round_config)
     for item in records:
         reader.read_record(*item)
     rounds = [ended for ended in reader.rounds.values() if ended.manifest and ended.manifest[-1]]
