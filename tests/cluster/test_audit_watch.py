@@ -97,7 +97,7 @@ def test_wrong_model_of_three_aggregators_is_disputed_before_the_next_round_ends
         assert runbook.run("audit replay", home="auditor-0", expected_status=1)["error"] == "integrity"
         approve_proposal(cluster, runbook.run("governance propose --rollback"))
         assert runbook.run("audit disputes") == []
-    assert member.get_model().fingerprint == good.fingerprint
+    assert {cluster.get_client(name).get_model().fingerprint for name in MEMBERS} == {good.fingerprint}
 
 
 @pytest.mark.parametrize("reason", ["non_finite", "corrupt_payload", "unreadable"])
