@@ -184,6 +184,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [251 Plans and the end of a run](251-plans-and-the-end-of-a-run.md) | A plan is a list of named scalars, and one call drives a training loop to the last round. | Holds |
 | [252 Round times](252-round-times.md) | A round's time is the median of its close votes' clocks, without a clamp. | Holds |
 | [253 Metrics and releases](253-metrics-and-releases.md) | Curves are unweighted order statistics. Only a proposal tags a model, and a tag never moves. | Holds |
+| [270 Continuous audit](270-continuous-audit.md) | Auditors sign each round's replay. Open disputes are in the state, and mark models without stopping rounds. | Holds |
+| [271 Erasure](271-erasure.md) | If the genesis allows it, a proposal removes an ended update's holders, and each node deletes its copies. | Holds |
+| [272 Dates and history](272-dates-and-history.md) | Dates bisect the closes, in UTC by default. Updates have a reference, and a proposal can annul a revocation. | Holds |
 
 ## Commands and operation
 

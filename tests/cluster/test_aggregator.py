@@ -175,6 +175,8 @@ def test_slices_beyond_the_memory_limit_wait_for_disk_space_and_are_encrypted(sh
             )
         current.close()
         current.check_model()
+        # An erasure relies on this: it takes effect only in a round that has ended.
+        wait_until(lambda: len(read_contents()) < SLICE_BYTES)
 
 
 def test_aggregator_and_its_workers_end_together(shared_cluster):

@@ -148,7 +148,7 @@ def test_watch_covers_every_task_and_resumes_without_a_gap(cluster):
         parent = cluster.get_client(task="other").get_model(timeout=TIMEOUT)
         wait_for_result(cluster, 0, "confirmed", "other")
     for index, member in enumerate(MEMBERS):
-        update = generate_update(parent.spec, parent.tensors, index, 1)
+        update = generate_update(parent.spec, parent.tensors, len(MEMBERS) + index, 1)
         cluster.get_client(member, "other").submit_update(update, 1, timeout=TIMEOUT)
     cluster.get_client(task="other").wait_for_model(1, TIMEOUT)
     execute_proposal(cluster, "--finish-task", "other")

@@ -113,7 +113,7 @@ def _format_models(models: "list[ModelSummary]") -> Iterator[str]:
             item.fingerprint[:SHORT_DIGEST_LENGTH],
             None if item.closed_at is None else format_time(item.closed_at),
             ",".join(item.tags) or None,
-            "disputed" * item.is_disputed
+            "may be wrong: see `audit disputes`" * item.is_disputed
             if item.rolled_back_index is None
             else f"rolled back at ledger index {item.rolled_back_index}",
         )
