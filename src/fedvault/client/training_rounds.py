@@ -38,6 +38,7 @@ async def wait_for_parent(session: Session, min_round: int) -> Model:
                 # That round had no model, so the next one starts from an earlier model.
                 if error.code not in ("not_found", "task_finished"):
                     raise
+                await ledger.wait_for_head(min_round=next_round)
         elif head.config.task.state == "paused":
             await wait_with_progress(ledger, "a proposal", ledger.wait_for_head(head.header.height + 1))
         elif model and _is_current_parent(head, model):
