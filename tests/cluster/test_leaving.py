@@ -28,7 +28,9 @@ def test_three_of_seven_members_leave_and_then_another_fails(create_cluster):
             cluster.run_cli("governance", "approve", number, home=member)
         model = cluster.run_round(remaining)
         assert (model.round_number, model.manifest.parent) == (3, first.fingerprint)
-        wait_until(lambda: runbook.run("storage status")["repair"]["pending_shard_count"] == 0)
+        wait_until(
+            lambda: runbook.run("storage status", expected_status=None)["repair"]["pending_shard_count"] == 0
+        )
     cluster.kill(*(name for member in LEAVERS for name in cluster.list_names(member=member)))
     assert cluster.run_cli("storage", "status")["degraded_count"] == 0
     update = cluster.create_update("member-03", 4)

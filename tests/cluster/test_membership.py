@@ -52,7 +52,11 @@ def remove_member(cluster, trainers):
         )
         is None
     )
-    wait_until(lambda: cluster.run_cli("storage", "status")["repair"]["pending_shard_count"] == 0)
+    wait_until(
+        lambda: (
+            cluster.run_cli("storage", "status", expected_status=None)["repair"]["pending_shard_count"] == 0
+        )
+    )
     for member in cluster.members:
         shards = cluster.run_cli("storage", "locate", "--round", 1, "--member", member)["shards"]
         assert "member-05" not in {shard["member"] for shard in shards}

@@ -116,7 +116,7 @@ def test_blobs_keep_their_code_and_stay_repairable_after_it_changes(cluster):
             assert entry.blob.header.code == expected
     cluster.wipe("member-00-storage-0")
     cluster.run_cli("node", "declare-lost", "member-00-storage-0", home="member-00")
-    wait_until(lambda: cluster.run_cli("storage", "status")["degraded_count"] == 0)
+    wait_until(lambda: cluster.run_cli("storage", "status", expected_status=None)["degraded_count"] == 0)
     cluster.kill(*cluster.list_names("storage", "member-01"))
     report = cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 2)
     assert [item["fingerprint"] for item in report["rounds"]] == [model.fingerprint for model in models]

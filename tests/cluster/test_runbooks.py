@@ -65,7 +65,7 @@ def test_node_that_was_down_moves_no_data(store, node):
         text = read_status_text(store, runbook)
         assert node in text and "Repair: waiting" in text
         store.start(node)
-        wait_until(lambda: "Repair: nothing to do" in read_status_text(store, runbook))
+        wait_until(lambda: "Repair: nothing to do" in read_status_text(store, runbook, None))
     assert locate_shards(store, 1) == holders
 
 
@@ -73,7 +73,7 @@ def test_lost_disk_is_replaced(store, node):
     store.wipe(node)
     with open_runbook(store, "A disk is lost", {"north-storage-2": node}, get_owner(node)) as runbook:
         runbook.run("node declare-lost")
-        wait_until(lambda: "Repair: nothing to do" in read_status_text(store, runbook))
+        wait_until(lambda: "Repair: nothing to do" in read_status_text(store, runbook, None))
         assert node not in locate_shards(store, 1)
         store.start(node)
         runbook.run("node reinstate")
@@ -85,7 +85,10 @@ def test_retired_node_leaves_no_blob_degraded(store, node):
         wait_until(
             lambda: (
                 (node, 0)
-                in [(item["name"], item["shard_count"]) for item in runbook.run("storage status")["nodes"]]
+                in [
+                    (item["name"], item["shard_count"])
+                    for item in runbook.run("storage status", expected_status=None)["nodes"]
+                ]
             )
         )
         store.stop(node)

@@ -242,4 +242,7 @@ def test_model_0_and_shards_survive_lost_disks(cluster):
     cluster.wipe(node)
     cluster.start(node)
     wait_until(lambda: name in list_files())
-    wait_until(lambda: cluster.run_cli("storage", "status")["degraded_count"] == 0, interval=0.5)
+    wait_until(
+        lambda: cluster.run_cli("storage", "status", expected_status=None)["degraded_count"] == 0,
+        interval=0.5,
+    )

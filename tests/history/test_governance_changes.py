@@ -137,7 +137,12 @@ def test_promises_hold_while_the_consortium_changes(create_cluster, tmp_path):
         removal_start = time.time()
         execute_proposal(cluster, "--remove", REMOVED)
         removal_end, removal_round = time.time(), read_head(cluster).state.round.number
-        wait_until(lambda: cluster.run_cli("storage", "status")["repair"]["pending_shard_count"] == 0)
+        wait_until(
+            lambda: (
+                cluster.run_cli("storage", "status", expected_status=None)["repair"]["pending_shard_count"]
+                == 0
+            )
+        )
         cluster.stop(*cluster.list_names(member=REMOVED))
         replace_aggregator_in_mid_round(cluster)
         rotation_start = time.time()

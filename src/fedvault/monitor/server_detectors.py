@@ -217,8 +217,8 @@ def _detect_aggregator_shortage(observation: Observation, config: Config) -> Ite
     ready_count = len(config.active_aggregators) - len({probe.server.member for probe in failed})
     if ready_count < config.aggregator_threshold:
         message = f"task {config.task.name} has {ready_count} ready aggregators, "
-        message += f"expected {config.aggregator_threshold}"
-        fix = f"Have the operators start {_list_names(failed)}, or propose `--add-aggregator`"
+        message += f"expected {config.aggregator_threshold}; not {_list_names(failed)}"
+        fix = "Have their operators start them, or propose `--add-aggregator`"
         yield Condition.TOO_FEW_AGGREGATORS.create_finding(config.task.name, message, fix)
 
 
