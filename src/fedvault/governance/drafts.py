@@ -92,7 +92,7 @@ def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> 
 
 def _get_common_weight(config: Config, newcomer: str) -> int:
     """The weight in a public file is the newcomer's own claim, so it is never used."""
-    weights = {member.weight for member in config.trainers.values()}
+    weights = {member.weight for member in config.all_trainers.values()}
     if len(weights) > 1:
         raise InvalidInputError(
             f"the members have weights from {min(weights)} to {max(weights)}, expected --weight {newcomer} N"

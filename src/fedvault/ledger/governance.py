@@ -273,10 +273,7 @@ def apply_edit(transition: Transition, record: formats.EditRecord) -> None:
         budgets.KEY_ROTATIONS.charge(transition, name)
     if config.validator_keys != transition.config.validator_keys:
         # Every client verifies every epoch, so one member must not be able to start them at will.
-        opening = transition.round_config.members_by_name.get(name)
-        endpoint = opening.validator if opening else None
-        if not endpoint or endpoint.public_key not in transition.config.validator_keys:
-            raise RefusedError(f"the validator key of {name!r} is new in this round; retry in the next round")
+        budgets.VALIDATOR_KEY_CHANGES.charge(transition, name)
     _put_config(transition, config)
 
 

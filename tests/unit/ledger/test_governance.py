@@ -243,7 +243,7 @@ def test_lost_nodes_block_no_edit_and_cannot_return_to_a_reused_address(scenario
 def test_edits_are_limited_except_disabling_the_submit_key(scenario):
     update = scenario.consortium.create_update(scenario.ledger.head, "member-06")
     scenario.commit(scenario.create_key_rotation("member-06", "validator"))
-    scenario.assert_refused(scenario.create_key_rotation("member-06", "validator"), match="next round")
+    scenario.assert_refused(scenario.create_key_rotation("member-06", "validator"), match="in period 2")
     for _ in range(budgets.CONFIG_CHANGES.capacity - 1):
         scenario.commit(scenario.create_key_rotation("member-06", "admin"))
     scenario.assert_refused(scenario.create_key_rotation("member-06", "admin"), match="config changes")
