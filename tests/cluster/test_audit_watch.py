@@ -152,6 +152,8 @@ def test_watch_covers_every_task_and_resumes_without_a_gap(cluster):
         cluster.get_client(member, "other").submit_update(update, 1, timeout=TIMEOUT)
     cluster.get_client(task="other").wait_for_model(1, TIMEOUT)
     execute_proposal(cluster, "--finish-task", "other")
+    other = cluster.get_client(task="other")
+    assert (other.get_model(at="today").round_number, other.get_round(at="today").round_number) == (1, 2)
     last_round = [cluster.run_round().round_number for _ in range(2)][-1]
     assert {item["result"] for item in cluster.run_cli("audit", "watch", "--once")} == {"confirmed"}
     audited = {

@@ -35,7 +35,6 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.state import RoundState
 from fedvault.formats.statements import MAX_REFERENCE_BYTES
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import check_name
@@ -249,8 +248,9 @@ class Client:
         if sum(value is not None for value in (round_number, tag, at)) > 1:
             raise InvalidInputError("expected at most one of round_number, tag and at")
         if at is not None:
-            parent = self._find_round(at, timeout).parent
-            round_number = parent.round_number if parent else 0
+            return self.run(
+                round_times.fetch_model_at(self.session, convert_date(at, time.time()).end), timeout
+            )
         if tag is not None:
             return self.run(releases.fetch_tagged_model(self.session, tag), timeout)
         if round_number is not None:
@@ -341,12 +341,10 @@ class Client:
         if at is not None:
             if round_number is not None:
                 raise InvalidInputError("expected at most one of round_number and at")
-            round_number = self._find_round(at, timeout).number
+            return self.run(
+                round_times.fetch_round_at(self.session.ledger, convert_date(at, time.time()).end), timeout
+            )
         return self.run(ledger_reads.get_round(self.session.ledger, round_number), timeout)
-
-    def _find_round(self, at: Date, timeout: float | None) -> RoundState:
-        unix_time = convert_date(at, time.time()).end
-        return self.run(round_times.find_round_at(self.session.ledger, unix_time), timeout)
 
     @check_arguments
     def select_rounds(

@@ -4,7 +4,10 @@ import math
 import time
 from dataclasses import dataclass
 
-from fedvault.client.ledger_reads import fetch_close_time, get_round_state
+from fedvault.client import results
+from fedvault.client.blob_reads import fetch_model
+from fedvault.client.ledger_reads import fetch_close_time, get_round, get_round_state
+from fedvault.client.session import Session
 from fedvault.client.tasks import list_task_heads
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.round_ids import DEFAULT_TASK
@@ -57,7 +60,7 @@ def _check_order(since: float | None, until: float | None) -> None:
         raise InvalidInputError(f"until={format_time(until)} is before since={format_time(since)}")
 
 
-async def find_round_at(ledger: LedgerClient, unix_time: float) -> RoundState:
+async def _find_round_at(ledger: LedgerClient, unix_time: float) -> RoundState:
     """Return the round that was in progress; its parent was the model in force.
 
     Raise RefusedError if a rollback, or a round of version 1, leaves several models possible.
@@ -77,6 +80,18 @@ async def find_round_at(ledger: LedgerClient, unix_time: float) -> RoundState:
             "not_found",
         )
     return last
+
+
+async def fetch_model_at(session: Session, unix_time: float) -> results.Model:
+    parent = (await _find_round_at(session.ledger, unix_time)).parent
+    return await fetch_model(session, parent.round_number if parent else 0)
+
+
+async def fetch_round_at(ledger: LedgerClient, unix_time: float) -> results.Round:
+    """After a task has finished, return its last round."""
+    state = await _find_round_at(ledger, unix_time)
+    is_after_last = state.phase == "ended" and state.end_index is None
+    return await get_round(ledger, None if is_after_last else state.number)
 
 
 async def select_rounds(ledger: LedgerClient, since: float | None, until: float | None) -> range:

@@ -138,11 +138,11 @@ def list_models(
 ) -> None:
     """List the certified models with their times and tags."""
     with open_client(home) as client:
-        rounds = client.select_rounds(since, until, timeout=timeout)
-        last_round = (
-            max(rounds.stop - 1, 0) if last_round is None else min(last_round, max(rounds.stop - 1, 0))
-        )
-        models = client.list_models(max(first_round, rounds.start), last_round, timeout=timeout)
+        if (since, until) != (None, None):
+            rounds = client.select_rounds(since, until, timeout=timeout)
+            first_round, last_closed = max(first_round, rounds.start), max(rounds.stop - 1, 0)
+            last_round = last_closed if last_round is None else min(last_round, last_closed)
+        models = client.list_models(first_round, last_round, timeout=timeout)
     models = [item for item in models if item.tags or not tagged]
     print_result([item.to_json() for item in models], _format_models(models) if models else "No model")
 
