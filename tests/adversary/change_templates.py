@@ -77,6 +77,16 @@ class ChangeTemplates:
             state.task, "v1", state.round.parent.round_number, state.round.parent.fingerprint
         )
 
+    def create_erasure(self) -> governance.EraseUpdate:
+        entry = self._generator.sample(
+            self._view.list_entries(self._view.state.round.parent.round_number), 1
+        )[0]
+        return governance.EraseUpdate(entry.blob, entry.fingerprint)
+
+    def create_annulment(self) -> governance.AnnulRevocation:
+        header, fingerprint = (erasure := self.create_erasure()).blob.header, erasure.fingerprint
+        return governance.AnnulRevocation(header.round_number, header.member, fingerprint, header.task)
+
     def create_machine_change(self) -> governance.SetAggregatorMachines:
         member = self._select_member()
         used = {endpoint.address for _, endpoint in list_endpoints(member)}

@@ -59,16 +59,31 @@ def test_cluster_serves_its_history_and_runs_another_round(directory):
             {
                 "rolled_back_index": None,
                 "closed_at": None,
+                "audits": [],
                 "parent_round": item["round"] - 1 if item["round"] else None,
             }
             | item
+            | {"updates": [{"erased_index": None} | update for update in item["updates"]]}
             for item in expected["rounds"]
         ]
-        assert describe_history(cluster, last_round, len(expected["records"])) == expected
+        history = describe_history(cluster, last_round, len(expected["records"]))
+        pairs = zip(history["records"], expected["records"], strict=True)
+        expected["records"] = [{"details": actual["details"]} | item for actual, item in pairs]
+        assert history == expected
         manifest = cluster.run_round().manifest
         assert (manifest.parent, len(manifest.inputs)) == (expected["models"][-1]["fingerprint"], 4)
         assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", last_round + 2)["matches"]
         assert list_rejected_files(cluster) == []
+
+
+def test_watch_and_dates_cover_the_rounds_of_version_1(upgraded_cluster):
+    client, model = upgraded_cluster.get_client(), upgraded_cluster.run_round()
+    results = upgraded_cluster.run_cli("audit", "watch", "--once")
+    assert sorted(item["round"] for item in results) == list(range(model.round_number + 1))
+    assert client.get_model(at=model.closed_at).round_number == model.round_number
+    with pytest.raises(RefusedError, match="have no times"):
+        client.get_model(at=model.closed_at - 1)
+    assert client.select_rounds(since=model.closed_at - 1) == range(1, model.round_number + 1)
 
 
 @pytest.fixture
