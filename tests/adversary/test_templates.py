@@ -1,5 +1,7 @@
 """The templates of the partitioned round and of the role changes pass the product's checks once signed."""
 
+from typing import get_args
+
 import pytest
 from msgspec.structs import replace
 
@@ -115,7 +117,8 @@ def test_update_of_each_mismatched_shape_is_valid_for_a_storage_node(consortium,
 
 
 def test_valid_proposals_have_each_change_of_roles_and_aggregators(generator):
-    for _ in range(20 * SAMPLE_COUNT):
+    # Each new type of change makes the others rarer.
+    for _ in range(2 * SAMPLE_COUNT * len(get_args(governance.Change))):
         generator.generate_message(governance.ProposalRecord)
     changes = {change for record in generator.valid_records for change in record.proposal.changes}
     assert set(map(type, changes)) >= {

@@ -129,8 +129,9 @@ def test_true_exclusion_of_a_corrupt_payload_is_verified(cluster):
 
 def test_unreadable_input_is_incomplete_delays_no_round_and_is_confirmed_later(cluster, tmp_path):
     number, nodes = cluster.run_round().round_number, cluster.list_names("storage")
-    paths = list_shard_copies(cluster, get_shard_root(cluster, number, MEMBERS[0]))
+    shard_root = get_shard_root(cluster, number, MEMBERS[0])
     cluster.kill(*nodes)
+    paths = list_shard_copies(cluster, shard_root)
     moved = {path: path.rename(tmp_path / str(index)) for index, path in enumerate(paths)}
     cluster.start(*nodes)
     with run_watch(cluster):

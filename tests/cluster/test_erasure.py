@@ -33,7 +33,7 @@ def test_erasure_deletes_every_copy_and_keeps_the_certificate(cluster, tmp_path)
         get_shard_root(cluster, number, SENDER),
         locate_shards(cluster, number, SENDER),
     )
-    (backup_path,) = list_shard_copies(cluster, root, [restored])
+    (backup_path,) = (path for path in list_shard_files(cluster, restored) if f"{root}-2-" in path.name)
     backup = backup_path.read_bytes()
     # The former holder's copy goes to its trash, and another node gets a spare copy.
     set_node_states(cluster, [former], "draining")

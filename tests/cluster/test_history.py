@@ -64,10 +64,11 @@ def test_rounds_and_records_of_a_period(cluster, tmp_path):
     assert cluster.run_cli("audit", "export", *period[:2], "--output", tmp_path / "bundle")["last_round"] == 5
     indexes = [item["index"] for item in cluster.run_cli("ledger", "log", *period)]
     assert indexes == list(range(client.get_round(1).close_index + 1, client.get_round(3).close_index))
+    last_index = client.get_round(5).close_index
     signed = cluster.run_cli(
         "audit", "signatures", "--member", SENDER, "--since", format_instant(times[2] + 0.001)
     )
-    assert [(item["kind"], item["round"]) for item in signed] == [
+    assert [(item["kind"], item["round"]) for item in signed if item["ledger_index"] <= last_index] == [
         ("revocation", 1),
         ("update", 3),
         ("update", 5),

@@ -28,7 +28,16 @@ FIRST_INDEX = 4
 SEGMENT_ELEMENTS = 32768
 DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2)}
 # The types of changes that affect no weight, committee or aggregator key.
-NEUTRAL_CHANGES = {"revoke_update", "roll_back", "rotate_group_key", "set_plan", "tag_model"}
+NEUTRAL_CHANGES = {
+    "revoke_update",
+    "annul_revocation",
+    "erase_update",
+    "dismiss_dispute",
+    "roll_back",
+    "rotate_group_key",
+    "set_plan",
+    "tag_model",
+}
 
 
 def require(condition, subject):
@@ -136,20 +145,22 @@ def verify_state(state, header, subject):
 
 
 def report_retractions(retractions, committed, first_index):
-    """Print every rollback and the revocations from `first_index` on, and return those revocations."""
+    """Print every rollback and the revocations from `first_index` on, and return the latter."""
     state, revocations = retractions
     link, rollbacks = verify_state(state, committed, "anchor state")[6:8]
     for entry in revocations:
         require(link == [entry[0], compute_digest("2/revocation-entry", entry)], "revocation")
-        ledger_index, member, fingerprint, link = entry[:4]
-        print(f"record {ledger_index} revoked update {fingerprint.hex()} of {member}", file=sys.stderr)
+        ledger_index, member, fingerprint, link, _, kind, _ = entry
+        print(
+            f"record {ledger_index} is the {kind} of update {fingerprint.hex()} of {member}", file=sys.stderr
+        )
     require(link is None or link[0] < first_index, "revocation count")
     for ledger_index, ended_round, restored_round, task in rollbacks:
         print(
             f"record {ledger_index} rolled round {ended_round} back to {restored_round} in {task}",
             file=sys.stderr,
         )
-    return [entry[:3] for entry in revocations]
+    return revocations
 
 
 def divide_up(dividend, divisor):
@@ -288,8 +299,8 @@ class RecordReader:
         match record:
             case ["update", [_, [[[_, member, *_], _], fingerprint, parent, *_], *_], _]:
                 self.rounds[number].updates[member] = fingerprint, parent
-            case ["revocation", [_, member, fingerprint, _], _]:
-                self.revocations.append([ledger_index, member, fingerprint])
+            case ["revocation", [round_id, member, fingerprint, _], _]:
+                self.revocations.append([ledger_index, member, fingerprint, None, round_id, "revocation"])
             case ["close" | "timed_close", *_]:
                 self.rounds[number].close_index = ledger_index
             case ["absence", _, member, votes]:
@@ -335,7 +346,11 @@ class RecordReader:
 
     def verify_manifest(self, ended):
         _, parent, _, inputs, excluded, _ = ended.manifest
-        revoked = {(member, item) for index, member, item in self.revocations if index < ended.close_index}
+        entries = sorted(
+            (item for item in self.revocations if item[0] < ended.close_index), key=lambda item: item[0]
+        )
+        kinds = {(member, item): kind for _, member, item, _, _, kind, *_ in entries}
+        revoked = {update for update, kind in kinds.items() if kind != "annulment"}
         input_set = {
             member: item for member, item in ended.updates.items() if (member, item[0]) not in revoked
         }
@@ -374,7 +389,7 @@ def compute_model(rule, parent, updates, weights, total_weight):
     return parent + total.astype(np.float64) / math.fsum(multipliers)
 
 
-def reproduce_models(directory, genesis, rounds, opening_parent):
+def reproduce_models(directory, genesis, rounds, opening_parent, erased):
     dtype, tensors, _ = genesis["spec"]
     layout, model_layout = Layout(tensors, dtype), Layout(tensors, "float32")
     # A parent from before the bundle has any version since that of the genesis.
@@ -402,6 +417,9 @@ def reproduce_models(directory, genesis, rounds, opening_parent):
             print(
                 f"round {round_number} is not reproduced: export it alone, with its config", file=sys.stderr
             )
+            continue
+        if any([round_id, item[0]] in erased for item in inputs):
+            print(f"round {round_number} is not reproduced: an input is erased", file=sys.stderr)
             continue
         total_weight = sum(ended.config["weights"].values())
         payloads = (layout.read_payload(directory, item[1], [ended.version]) for item in inputs)
@@ -443,7 +461,8 @@ def verify_bundle(directory, genesis_path):
     for item in records:
         reader.read_record(*item)
     rounds = [ended for ended in reader.rounds.values() if ended.manifest and ended.manifest[-1]]
-    return reproduce_models(directory, genesis, rounds, parent)
+    erased = [[item[4], item[1]] for item in revocations if item[5] == "erasure"]
+    return reproduce_models(directory, genesis, rounds, parent, erased)
 
 
 if __name__ == "__main__":
