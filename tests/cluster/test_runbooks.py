@@ -119,11 +119,12 @@ def test_unreadable_blobs_and_blocked_shards_are_resolved(store, node):
 
 
 def test_shard_is_restored_from_the_trash(store, node):
-    """Without the other members' nodes, no repair can replace the file of a model with several holders."""
+    """Without the other members' nodes, and the holder's cache, a repair has one of the 2 shards it needs."""
     others = [name for name in store.list_names("storage") if get_owner(name) != get_owner(node)]
     path = find_model_shard(store)
-    store.kill(*others)
+    store.kill(node, *others)
     trashed = path.rename(store.get_data_directory(node) / "trash" / path.name)
+    store.start(node)
     with open_runbook(store, "A shard was deleted by mistake", home=get_owner(node)) as runbook:
         runbook.run("storage scrub", expected_status=1)
         trashed.rename(store.get_data_directory(node) / "shards" / "0" / path.name)
