@@ -1,10 +1,10 @@
 """Several tasks on one cluster, through the commands and the Python API."""
 
 import os
-import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -20,7 +20,7 @@ from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import fetch_group_key
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head, read_shard
-from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until, write_sliced_layout
 from tests.support import independent_verifier
 
 OTHER_MODEL = ADAPTERS / "t5_patterns" / "reference"
@@ -55,8 +55,9 @@ def get_task(cluster, name):
     return next(item for item in cluster.run_cli("task", "list") if item["name"] == name)
 
 
-def call_as(cluster, member, key_name, endpoint, request):
-    client = cluster.get_client(member)
+def is_unauthorized(cluster, key_name, endpoint, request):
+    """Send a request that must be refused, as OUTSIDER. A server that lags may give another reason."""
+    client = cluster.get_client(OUTSIDER)
 
     async def call():
         pool = ConnectionPool(client.home.load_signing_key(key_name))
@@ -65,7 +66,9 @@ def call_as(cluster, member, key_name, endpoint, request):
         finally:
             await pool.close()
 
-    return client.run(call(), TIMEOUT)
+    with pytest.raises(RefusedError) as refusal:
+        client.run(call(), TIMEOUT)
+    return refusal.value.code == "unauthorized"
 
 
 def test_task_runs_beside_a_script_of_release_0_1_until_it_is_finished(cluster, tmp_path):
@@ -154,9 +157,7 @@ def test_other_members_read_neither_updates_nor_models(cluster):
         ("client", head.config.nodes[0].endpoint, ReadModelSlice(round_id, 0)),
         ("aggregator", aggregator, ReadInitialModel(TaskRound("private", 0), 0)),
     ):
-        with pytest.raises(RefusedError) as refusal:
-            call_as(cluster, OUTSIDER, key_name, endpoint, request)
-        assert refusal.value.code == "unauthorized"
+        wait_until(partial(is_unauthorized, cluster, key_name, endpoint, request))
     member, auditor = head.config.members_by_name[OUTSIDER], cluster.get_client()
     for group in ("updates", "models"):
         key = auditor.run(fetch_group_key(auditor.session.ledger, head, KeyId("private", group, 1)))
@@ -181,8 +182,8 @@ def test_stalled_and_paused_tasks_hold_up_no_other(cluster):
         "test",
         home="member-00",
     )
-    for name in cluster.list_names("aggregator"):
-        shutil.rmtree(cluster.get_data_directory(name) / "initial-models", ignore_errors=True)
+    cluster.wipe(*cluster.list_names("aggregator"))
+    cluster.start()
     approve_proposal(cluster, status)
     parent = create_task(cluster, "paused", model=OTHER_MODEL)
     execute_proposal(cluster, "--pause-task", "paused")
@@ -206,18 +207,9 @@ def test_stalled_and_paused_tasks_hold_up_no_other(cluster):
     assert cluster.run_cli("round", "show", "--task", "nothing", expected_status=3)["error"] == "not_found"
 
 
-def test_model_0_and_shards_survive_lost_disks(cluster):
-    status = cluster.run_cli(
-        "governance",
-        "propose",
-        "--create-task",
-        "durable",
-        "--model",
-        OTHER_MODEL,
-        "--reason",
-        "test",
-        home="member-00",
-    )
+def test_model_0_of_two_parts_and_shards_survive_lost_disks(cluster, tmp_path):
+    options = ("--create-task", "durable", "--layout", write_sliced_layout(tmp_path, 40), "--reason", "test")
+    status = cluster.run_cli("governance", "propose", *options, home="member-00")
     aggregators = cluster.list_names("aggregator")
     # At least three of the four have the model, so one of these two still has it.
     cluster.wipe(*aggregators[:2])

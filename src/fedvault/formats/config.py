@@ -477,7 +477,8 @@ class Config(Document, frozen=True, dict=True):
     @property
     def awaits_keys(self) -> bool:
         """Whether a round with this config takes no update or model until new group keys are confirmed."""
-        return self.version == 1 or any(key.needs_rotation for key in self.group_keys)
+        is_due = self.version == 1 or any(key.needs_rotation for key in self.group_keys)
+        return is_due and self.task.state != "finished"
 
     def get_group_key(self, group: Group) -> GroupKey:
         """Return the generation in force."""

@@ -41,7 +41,8 @@ async def find_history_gaps(session: Session, head: Head) -> list[HistoryGap]:
     """Return what the active auditors lack. An auditor's own home also checks that its secrets unwrap."""
     owners, home, gaps = _map_key_owners(head.config), session.home, list[HistoryGap]()
     has_own_key = home.identity.kind == "auditor" and home.get_key_path("decryption").exists()
-    for task_head, group in product(head.list_tasks(), GROUPS):
+    unfinished = (item for item in head.list_tasks() if not item.state.is_finished)
+    for task_head, group in product(unfinished, GROUPS):
         group_gaps = [
             HistoryGap(item.name, group, task=task_head.state.task)
             for item in head.config.auditors

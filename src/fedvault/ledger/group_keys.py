@@ -8,7 +8,7 @@ from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import compute_record_digest
 from fedvault.formats.round_ids import build_round_id
-from fedvault.ledger.authorization import check_aggregator_signatures
+from fedvault.ledger.authorization import check_aggregator_signatures, check_unfinished
 from fedvault.ledger.budgets import SHARE_BYTES, measure_record
 from fedvault.ledger.readers import list_entitled_readers, list_proposer_keys, list_reader_keys, list_readers
 from fedvault.ledger.tables import Table, Tables, build_key
@@ -82,6 +82,7 @@ def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> N
     for key_id, wrapped_secrets in additions.items():
         # A finished task's participants could not approve a later reader, so its keys are never shared.
         transition.select_task(key_id.task)
+        check_unfinished(transition.state.round)
         config, round_config, parent_key_id = (
             transition.config,
             transition.round_config,

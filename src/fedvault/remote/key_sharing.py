@@ -6,7 +6,7 @@ from functools import partial
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.config import DEFAULT_TASK, GROUPS, GroupKey, KeyId
+from fedvault.formats.config import GROUPS, GroupKey, KeyId
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import MAX_SHARE_COUNT, SecretShare, SecretSharesRecord
 from fedvault.formats.round_records import ModelRecord
@@ -58,7 +58,7 @@ class KeySharer:
 
     async def _list_recipients(self, head: Head, key_id: KeyId, is_stalled: bool) -> set[bytes]:
         """An `updates` generation opens earlier rounds, so a new aggregator gets it only in a stall."""
-        if head.state.is_finished and head.state.task != DEFAULT_TASK:
+        if head.state.is_finished:
             return set()
         is_parent_key = key_id == await self._find_parent_key_id(head)
         return {

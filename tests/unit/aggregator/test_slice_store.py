@@ -76,3 +76,14 @@ def test_aggregators_on_one_host_divide_a_quarter_of_its_memory(monkeypatch):
     monkeypatch.setattr(slice_store, "read_memory_limit", lambda: 24 * 10**9)
     limits = [slice_store.compute_slice_memory_limit(count) for count in (1, 5)]
     assert limits == [2500 * 10**6, 1200 * 10**6]
+
+
+def test_rounds_of_all_tasks_share_the_memory_limit(tmp_path):
+    data = memoryview(bytes(range(100)))
+    with closing(slice_store.SliceStore(tmp_path, 150)) as second:
+        with closing(slice_store.SliceStore(tmp_path, 150)) as first:
+            first.put("a", data)
+            second.put("b", data)
+            assert first.get("a") is data and second.get("b") is not data and second.get("b") == data
+        second.put("c", data)
+        assert second.get("c") is data

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import TaskParticipant
+from fedvault.formats.config import KeyId, TaskParticipant, WrappedSecret
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import decode, encode
+from fedvault.formats.key_records import SecretShare
 from fedvault.formats.model_requests import GetModelTable
 from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.round_records import EvidenceRecord
@@ -176,7 +177,11 @@ def test_finished_task_takes_only_revocations_and_evidence(scenario):
 
 def test_finished_default_task_leaves_the_others_and_governance_running(scenario):
     update = scenario.consortium.create_update(scenario.ledger.head, MEMBER)
-    scenario.commit_changes(formats.SetTaskState("default", "finished"))
+    scenario.commit_changes(formats.RotateGroupKey("updates"), formats.SetTaskState("default", "finished"))
+    assert not scenario.ledger.head.round_config.awaits_keys
+    wrapped = WrappedSecret(scenario.config.auditors[0].decryption_key, bytes(80))
+    shares = scenario.create_shares(MEMBER, SecretShare(KeyId("default", "models", 0), wrapped))
+    assert get_outcome(scenario.ledger, shares) == "task_finished"
     assert get_outcome(scenario.ledger, update) == "task_finished"
     scenario.commit_changes(formats.SetWeight(MEMBER, 2, TASK))
     scenario.consortium.run_round(scenario.ledger, TASK)
