@@ -1,4 +1,4 @@
-"""Live PeftModels against a spec: the base model, added tokens and converted experts."""
+"""Live PeftModels against a spec: the base model, and added tokens."""
 
 import pytest
 

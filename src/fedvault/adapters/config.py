@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+from fedvault.adapters.names import EXPERT_HINT, has_expert_tensor
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 
@@ -52,6 +53,11 @@ _IGNORED_FIELDS = frozenset(
         # A local path or a hub id does not identify the base weights, and PEFT does not save their digest.
         *("base_model_name_or_path", "revision", "base_model_digest"),
     }
+)
+
+_LOAD_HINT = (
+    "Train from the global model: load it with "
+    "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
 )
 
 _logger = logging.getLogger(__name__)
@@ -149,8 +155,6 @@ def check_config(config: Mapping[str, Any], spec: AdapterSpec) -> None:
         if _get_compared_value(config, field, default) != _get_compared_value(expected, field, default)
     ]
     if differences:
-        raise InvalidInputError(
-            f"{'; '.join(differences)}. Train from the global model: load it with "
-            "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
-        )
+        is_fused = config.get("target_parameters") and has_expert_tensor(item.name for item in spec.tensors)
+        raise InvalidInputError(f"{'; '.join(differences)}. {EXPERT_HINT if is_fused else _LOAD_HINT}")
     _check_pattern_order(config.get("alpha_pattern"), expected.get("alpha_pattern"), spec)

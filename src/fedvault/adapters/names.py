@@ -6,6 +6,11 @@ from functools import lru_cache
 
 from fedvault.errors import InvalidInputError
 
+EXPERT_HINT = (
+    "Transformers 4 has a LoRA pair for each expert, and version 5 converts them into fused ones on load. "
+    "Use the major version of Transformers that created model 0, or create model 0 again"
+)
+
 _WRAPPER_SEGMENTS = frozenset({"_orig_mod", "_fsdp_wrapped_module", "_checkpoint_wrapped_module"})
 # An adapter name is a key of a torch ModuleDict, so it contains no dot.
 _ADAPTER_NAME_RULES = (
@@ -14,6 +19,11 @@ _ADAPTER_NAME_RULES = (
     (re.compile(r"(?<![^.])(lora_magnitude_vector)\.[^.]+(\.weight)?$"), r"\1"),
     (re.compile(r"(?<![^.])modules_to_save\.[^.]+\."), ""),
 )
+
+
+def has_expert_tensor(names: Iterable[str]) -> bool:
+    """Return whether a name is that of a single expert's tensor."""
+    return any(re.search(r"\.experts\.\d+\.", name) for name in names)
 
 
 @lru_cache(maxsize=8192)

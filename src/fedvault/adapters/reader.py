@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,7 +10,7 @@ import numpy as np
 
 from fedvault.adapters.config import check_config, check_initial_config, read_config
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory
-from fedvault.adapters.names import normalize_names
+from fedvault.adapters.names import EXPERT_HINT, has_expert_tensor, normalize_names
 from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.adapters.sources import TensorSource, open_tensor_file, wrap_tensors
 from fedvault.errors import InvalidInputError
@@ -67,10 +66,6 @@ def _check_not_empty(sources: Mapping[str, TensorSource]) -> None:
         )
 
 
-def _has_expert_tensor(names: Iterable[str]) -> bool:
-    return any(re.search(r"\.experts\.\d+\.", name) for name in names)
-
-
 def _check_names_and_shapes(sources: Mapping[str, TensorSource], spec: AdapterSpec) -> None:
     expected_names = {tensor.name for tensor in spec.tensors}
     missing, unexpected = expected_names - sources.keys(), sources.keys() - expected_names
@@ -81,11 +76,8 @@ def _check_names_and_shapes(sources: Mapping[str, TensorSource], spec: AdapterSp
             hint = "get_peft_model was called on a PeftModel, which reinitializes lora_A. Remove that call"
         elif not missing and any("embed" in name or "lm_head" in name for name in unexpected):
             hint = "PEFT saves the embeddings after resize_token_embeddings. Keep the agreed vocabulary"
-        elif missing and unexpected and _has_expert_tensor(missing) != _has_expert_tensor(unexpected):
-            hint = (
-                "Transformers 4 has a LoRA pair for each expert, and version 5 converts them into fused ones "
-                "on load. Use the major version of Transformers that created model 0, or create model 0 again"
-            )
+        elif missing and unexpected and has_expert_tensor(missing) != has_expert_tensor(unexpected):
+            hint = EXPERT_HINT
         else:
             hint = "Train with the target_modules and modules_to_save of the global model"
         raise InvalidInputError(f"{problems}, expected the spec's {len(spec.tensors)} tensors. {hint}")

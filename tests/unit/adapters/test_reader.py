@@ -305,3 +305,5 @@ def test_refusal_of_fused_experts_names_the_transformers_version():
     spec = AdapterSpec("float32", (TensorSpec(f"{module}.0.up_proj.lora_A.weight", (1,)),), "{}")
     with pytest.raises(InvalidInputError, match="Transformers 4 has a LoRA pair for each expert"):
         build_payload({f"{module}.lora_A.weight": np.zeros(1, np.float32)}, spec)
+    with pytest.raises(InvalidInputError, match="Transformers 4 has a LoRA pair for each expert"):
+        check_config({"target_parameters": ["gate_up_proj"]}, spec)
