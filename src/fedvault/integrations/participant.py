@@ -63,7 +63,7 @@ class Participant:
         self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
         self.start_tensors: Tensors = {}
-        self.deadline = Deadline(self._read_round_time)
+        self.deadline = Deadline(self._read_round_time, self._delay_request)
 
     def close(self) -> None:
         self._client.close()
@@ -145,6 +145,10 @@ class Participant:
         self._submit_pending_update(round_number)
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
+
+    def _delay_request(self, seconds: float) -> None:
+        time.sleep(seconds)
+        self._before_attempt()
 
     def _read_head(self, timeout: float) -> Head:
         return self._client.run(self._client.session.ledger.read_barrier(), timeout)
