@@ -7,7 +7,7 @@ from contextlib import ExitStack, contextmanager
 
 import numpy as np
 
-from fedvault import Client
+from fedvault import Client, RefusedError
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import create_spec
 from fedvault.adapters.writer import save_adapter
@@ -64,7 +64,12 @@ class Task:
             for name, values in parent.tensors.items()
         }
         for peer in self._peers:
-            peer.submit_update(update, parent.next_round, timeout=TIMEOUT)
+            try:
+                peer.submit_update(update, parent.next_round, timeout=TIMEOUT)
+            except RefusedError as error:
+                # A short deadline can pass once the first member and two peers have submitted.
+                if error.code not in ("round_closed", "task_finished"):
+                    raise
 
     def run_responding_peers(self):
         """In the background, complete each round in which the first member submits."""

@@ -14,7 +14,7 @@ from flwr.client.mod import fixedclipping_mod
 from flwr.clientapp import ClientApp
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
-from fedvault import InvalidInputError
+from fedvault import Client, InvalidInputError
 from fedvault.integrations.flower import run_flower_client
 from fedvault.integrations.peft import get_adapter_tensors, load_adapter_tensors
 from fedvault.integrations.transformers import FedvaultCallback
@@ -159,14 +159,22 @@ def test_script_that_cannot_follow_the_plan_is_refused(create_task, tmp_path):
 
 
 @pytest.mark.parametrize("plan", [{"steps": 10**6}, {}])
-def test_callback_submits_its_progress_at_the_deadline(create_task, tmp_path, plan):
-    """The round needs all 4 updates, so that the result does not depend on the host's speed."""
-    task = create_task(last_round=2, settings={"deadline_seconds": 2, "min_updates": 4}, **plan)
+def test_callback_submits_its_progress_when_little_time_is_left(create_task, tmp_path, monkeypatch, plan):
+    """The round stays open, so that the result does not depend on the host's speed."""
+    monkeypatch.setattr(Client, "get_time_left", lambda *arguments, **options: 30.0)
+    task = create_task(last_round=2, **plan)
     trainer, _ = create_trainer(task, tmp_path, delay_seconds=0.2)
     trainer.train_dataset *= 10**4
-    with task.run_leading_peers():
+    with task.run_responding_peers():
         trainer.train()
     assert len(task.get_models(MEMBER)) == 3
+
+
+def test_slow_callback_follows_the_validators_deadline(create_task, tmp_path):
+    task = create_task(steps=10**6, last_round=2, settings={"deadline_seconds": 4})
+    with task.run_leading_peers():
+        create_trainer(task, tmp_path, delay_seconds=0.2)[0].train()
+    assert task.client.get_model().is_final
 
 
 def test_callback_completes_its_steps_while_no_other_member_has_submitted(create_task, tmp_path):

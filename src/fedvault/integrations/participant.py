@@ -63,7 +63,7 @@ class Participant:
         self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
         self.start_tensors: Tensors = {}
-        self.deadline = Deadline(self._read_round_time, self._delay_request)
+        self.deadline = Deadline(self._read_round_time)
 
     def close(self) -> None:
         self._client.close()
@@ -146,22 +146,12 @@ class Participant:
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
 
-    def _delay_request(self, seconds: float) -> None:
-        time.sleep(seconds)
-        self._before_attempt()
-
     def _read_head(self, timeout: float) -> Head:
         return self._client.run(self._client.session.ledger.read_barrier(), timeout)
 
     def _read_round_time(self, round_number: int) -> RoundTime:
-        client = self._client
-        progress = client.get_progress(timeout=_POLL_TIMEOUT_SECONDS)
-        seconds_left = client.get_time_left(round_number, timeout=_POLL_TIMEOUT_SECONDS)
-        is_open = progress.round_number == round_number and progress.state == "open"
-        is_idle = is_open and progress.is_idle and progress.update_count < progress.min_updates
-        return RoundTime(
-            seconds_left, client.session.ledger.head.round_config.rounds.deadline_seconds, is_idle
-        )
+        seconds_left = self._client.get_time_left(round_number, timeout=_POLL_TIMEOUT_SECONDS)
+        return RoundTime(seconds_left, self._client.session.ledger.head.round_config.rounds.deadline_seconds)
 
     def _compute_start_tensors(self, model: Model) -> Tensors:
         """The result depends only on `model` and its own parent, which no rollback to `model` abandons.

@@ -5,36 +5,24 @@ import pytest
 from fedvault import UnavailableError
 from fedvault.integrations.deadlines import Deadline, RoundTime
 
-DEADLINE_SECONDS, GRACE_SECONDS = 600, 30
-
-
-def compute_close_time(required_updates_time):
-    if required_updates_time > DEADLINE_SECONDS:
-        return required_updates_time + DEADLINE_SECONDS
-    return max(DEADLINE_SECONDS, required_updates_time + GRACE_SECONDS)
+DEADLINE_SECONDS = 600
 
 
 class Round:
-    """A round that gets its required updates at `idle_end_time`, and a member that trains for it."""
+    """A round whose time counts down from `idle_end_time`, and a member that trains for it."""
 
     def __init__(self, idle_end_time=0):
-        self.now, self.idle_end_time, self.close_time = 0.0, idle_end_time, compute_close_time(idle_end_time)
-        self.is_reachable, self.read_count, self.sleep_seconds = True, 0, 0.0
-        self.deadline = Deadline(self.read_time, self.sleep, lambda: self.now)
+        self.now, self.close_time = 0.0, idle_end_time + DEADLINE_SECONDS
+        self.is_reachable, self.read_count = True, 0
+        self.deadline = Deadline(self.read_time, lambda: self.now)
         self.deadline.begin_round(1)
-
-    def sleep(self, seconds):
-        self.now += seconds
-        self.sleep_seconds += seconds
 
     def read_time(self, round_number):
         assert round_number == 1
         self.read_count += 1
         if not self.is_reachable:
             raise UnavailableError("no quorum")
-        is_idle = self.now < self.idle_end_time
-        close_time = compute_close_time(self.now) if is_idle else self.close_time
-        return RoundTime(max(0.0, close_time - self.now), DEADLINE_SECONDS, is_idle)
+        return RoundTime(min(max(0.0, self.close_time - self.now), DEADLINE_SECONDS), DEADLINE_SECONDS)
 
     def train_until(self, end_time, step_seconds=1.0):
         """Return whether the update became due."""
@@ -59,15 +47,14 @@ def test_update_is_due_in_time_and_not_much_earlier(step_seconds, submission_sec
 def test_round_that_stays_idle_does_not_interrupt_training(step_seconds):
     current = Round(idle_end_time=math.inf)
     assert not current.train_until(3000, step_seconds)
-    assert current.sleep_seconds <= 62 + 1.5 * step_seconds
 
 
-@pytest.mark.parametrize("step_seconds", [1, 45, 100])
+@pytest.mark.parametrize("step_seconds", [1, 45, 100, 500])
 def test_update_is_in_time_whenever_the_others_submit(step_seconds):
     for idle_end_time in range(0, 2 * DEADLINE_SECONDS, 7):
         current = Round(idle_end_time)
         assert current.train_until(3000, step_seconds)
-        assert current.now <= current.close_time - GRACE_SECONDS + 1
+        assert current.now <= current.close_time - 59
 
 
 def test_later_close_extends_the_training():
@@ -96,7 +83,7 @@ def test_training_continues_through_an_outage():
 
 @pytest.mark.parametrize(
     ("now", "idle_end_time", "expected"),
-    [(0, 0, 540), (300, math.inf, 240), (590, math.inf, 540), (590, 0, 0)],
+    [(0, 0, 540), (300, 0, 240), (590, math.inf, 540), (590, 0, 0)],
 )
 def test_time_for_uninterrupted_training(now, idle_end_time, expected):
     current = Round(idle_end_time)
