@@ -36,11 +36,10 @@ def check_progress_and_round_time(cluster):
     client, stages, start_time = cluster.get_client("member-00"), [], time.time()
     first = client.get_model()
     assert (first.plan, first.closed_at, first.is_final) == (FIRST_PLAN, None, False)
-    assert client.get_progress().is_idle
     submit_updates(cluster, cluster.members[:2])
     progress = client.get_progress()
     assert str(progress) == "round 1 has 2 of 3 updates; missing: member-02, member-03"
-    assert (progress.is_idle, progress.weight_share, progress.first_eligible_round) == (False, 0.5, 1)
+    assert (progress.weight_share, progress.first_eligible_round) == (0.5, 1)
     assert client.get_time_left(1) == DEADLINE_SECONDS
     assert f"Progress: {progress}" in read_text_output(cluster, "round", "show")
     with ThreadPoolExecutor() as executor, Client(client.home.directory, stages.append) as waiting_client:

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from fedvault.client.results import RoundProgress
 from fedvault.errors import RefusedError
-from fedvault.formats.config import compute_fault_limit, compute_quorum
+from fedvault.formats.config import compute_quorum
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.remote.ledger_client import Head, LedgerClient
@@ -41,7 +41,6 @@ def describe_progress(head: Head, member: str = "") -> RoundProgress:
         config.rounds.min_weight_share,
         sorted(find_missing_members(current, config, head.config)) if is_open else [],
         find_first_eligible_round(head, member),
-        is_open and len(senders) <= compute_fault_limit(len(config.trainers)),
         config.awaits_keys,
     )
 

@@ -134,7 +134,7 @@ class ModelSummary(_Result):
 
 @dataclass(frozen=True)
 class RoundProgress(_Result):
-    """The current round. `is_idle` holds while so few members have submitted that all of them may lie."""
+    """The current round, and what it is waiting for."""
 
     round_number: int
     state: str
@@ -144,7 +144,6 @@ class RoundProgress(_Result):
     min_weight_share: float
     missing_members: list[str]
     first_eligible_round: int | None
-    is_idle: bool
     awaits_keys: bool
 
     @property
