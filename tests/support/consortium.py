@@ -207,9 +207,9 @@ class Consortium:
         statement = Statement(blob, fingerprint, parent, spec_digest, generation, bytes(80))
         return self.create_update_record(snapshot, statement)
 
-    def create_revocation(self, snapshot, update):
+    def create_revocation(self, snapshot, update, reason="test"):
         statement = update.signed.statement
-        revocation = Revocation(statement.round_id, statement.member, statement.fingerprint, "test")
+        revocation = Revocation(statement.round_id, statement.member, statement.fingerprint, reason)
         key = snapshot.config.members_by_name[statement.member].submit_key
         return RevocationRecord(revocation, self.sign(key, Tag.REVOCATION, revocation))
 

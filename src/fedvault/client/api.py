@@ -50,7 +50,6 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 300.0
 TASK_VARIABLE = "FEDVAULT_TASK"
 MAX_NAME_BYTES = 96
-MAX_REASON_BYTES = 1000
 
 # On a thread of `call_async`: a future that is done once its caller no longer waits.
 _caller_exit: ContextVar[Future[None] | None] = ContextVar("caller_exit", default=None)
@@ -229,7 +228,7 @@ class Client:
         self, round_number: RoundNumber, reason: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Revocation:
         """Withdraw this member's update. After the round's close, this changes no model."""
-        check_text("reason", reason, MAX_REASON_BYTES)
+        check_text("reason", reason, submission.MAX_REASON_BYTES)
         return self.run(submission.revoke_update(self.session, round_number, reason), timeout)
 
     @check_arguments

@@ -17,8 +17,9 @@ from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.config import Endpoint, StorageNode, compute_quorum
-from fedvault.formats.encoding import Tag, encode
+from fedvault.formats.encoding import Tag, encode, shorten_text
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.records import Record, get_record_subject
 from fedvault.formats.round_records import EvidenceRecord, Revocation, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
@@ -26,7 +27,7 @@ from fedvault.formats.statements import SignedStatement, Statement, sign_stateme
 from fedvault.home.signing_log import read_reserved_fingerprint, release_round, reserve_round
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger import authorization
-from fedvault.ledger.retractions import find_revocation_index
+from fedvault.ledger.retractions import find_revocation_index, get_annulment_prefix
 from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
 from fedvault.remote.key_sharing import KeySharer
@@ -46,6 +47,7 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key, wrap_content_key
 
+MAX_REASON_BYTES = 1000
 UPLOAD_RETRY_SECONDS = 0.5
 # The refusal of a late update names its round, if that is among this many.
 LATE_ROUND_COUNT = 8
@@ -415,19 +417,32 @@ async def _revoke_certificate(session: Session, round_number: int, reason: str) 
     located = await find_certified(session.ledger, round_number, member)
     assert isinstance(located.proof.record, UpdateRecord)
     statement = located.proof.record.signed.statement
-    revocation = Revocation(statement.round_id, member, statement.fingerprint, reason)
-    head = await session.ledger.wait_for_head(located.proof.anchor.commit.header.height)
+    # One validator's head could precede an annulment.
+    head = await session.ledger.read_barrier()
     # The record of an earlier revocation may be a proposal's last approval, which by itself proves nothing.
     earlier = await fetch_revocations(session.ledger, head.state, located.proof.ledger_index)
-    if find_revocation_index(earlier, member, revocation.fingerprint) is not None:
+    if find_revocation_index(earlier, member, statement.fingerprint) is not None:
         entry = (await get_round_state(session.ledger, head, round_number)).find_update(member)
         if entry and entry.revoked_index is not None:
             return results.Revocation(round_number, member, entry.revoked_index)
+    annulled = ("annulment", statement.round_id, member)
+    annulments = [item for item in earlier if (item.kind, item.round_id, item.member) == annulled]
+    prefix = get_annulment_prefix(annulments[0].ledger_index) if annulments else ""
+    reason = shorten_text(prefix + reason, MAX_REASON_BYTES)
+    revocation = Revocation(statement.round_id, member, statement.fingerprint, reason)
+
+    def is_equivalent(submitted: Record, committed: Record) -> bool:
+        return (
+            isinstance(committed, RevocationRecord)
+            and get_record_subject(committed) == get_record_subject(submitted)
+            and committed.revocation.reason.startswith(prefix)
+        )
+
     while True:
         key = _load_revocation_key(session, head)
         signature = key.sign(Tag.REVOCATION, session.genesis.consortium_id, revocation)
         try:
-            proof = await session.ledger.submit_record(RevocationRecord(revocation, signature))
+            proof = await session.ledger.submit_record(RevocationRecord(revocation, signature), is_equivalent)
             return results.Revocation(round_number, member, proof.ledger_index)
         except RefusedError:
             # The key may have been rotated or disabled since `head`.

@@ -15,6 +15,11 @@ from fedvault.ledger.tables import Table, Tables, build_key
 MAX_CHAINED_REASON_BYTES = 200
 
 
+def get_annulment_prefix(ledger_index: int) -> str:
+    """Return how a revocation's reason begins after that annulment, so that no earlier record is valid."""
+    return f"after annulment {ledger_index}: "
+
+
 def _create_link(entry: RevocationEntry) -> RevocationLink:
     return RevocationLink(entry.ledger_index, compute_digest(Tag.REVOCATION_ENTRY, entry))
 

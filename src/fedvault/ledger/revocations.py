@@ -10,7 +10,7 @@ from fedvault.formats.governance import AnnulRevocation, EraseUpdate
 from fedvault.formats.round_ids import RoundId, build_round_id
 from fedvault.formats.round_records import Revocation, RevocationRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, RetractionKind, RoundState, UpdateEntry
-from fedvault.ledger.retractions import append_revocation
+from fedvault.ledger.retractions import append_revocation, get_annulment_prefix
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 
@@ -73,6 +73,12 @@ def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
     transition.check_signature(
         [member.submit_key, member.admin_key], Tag.REVOCATION, revocation, record.signature
     )
+    key = build_key(Table.UNIQUE, revocation.round_id, f"annulment/{member.name}")
+    index = transition.tables.get(key, int)
+    if index is not None and not revocation.reason.startswith(get_annulment_prefix(index)):
+        raise RefusedError(
+            f"the revocation was signed before the annulment at ledger index {index}", "replay"
+        )
     revoke_update(transition, revocation)
 
 
@@ -85,6 +91,8 @@ def annul_revocation(transition: Transition, change: AnnulRevocation, reason: st
     round_id = build_round_id(change.task, change.round_number)
     revocation = Revocation(round_id, change.member, change.fingerprint, reason)
     _extend_chain(transition, revocation, "annulment")
+    _mark_fingerprint(transition, revocation, is_revoked=False)
+    transition.put_unique(round_id, f"annulment/{change.member}")
     if (round_state := transition.find_round(round_id)) is None and not transition.has_history:
         return
     entry, subject = _get_update(round_state, revocation), f"the update of {change.member!r}"
@@ -96,7 +104,6 @@ def annul_revocation(transition: Transition, change: AnnulRevocation, reason: st
     if (blob := _find_blob(transition, round_id, change.member)) and blob.is_erased:
         raise RefusedError(f"{subject} in round {round_id} is erased, which is final", "erased")
     _put_revoked_index(transition, round_state, entry, None)
-    _mark_fingerprint(transition, revocation, is_revoked=False)
 
 
 def erase_update(transition: Transition, change: EraseUpdate, reason: str) -> None:
@@ -121,4 +128,4 @@ def erase_update(transition: Transition, change: EraseUpdate, reason: str) -> No
             raise RefusedError(f"the blob is not that of the update of {header.member!r}", "not_found")
         erased = replace(entry, holders=(), generations=(), former_holders=())
         transition.tables.put(build_key(Table.BLOB, header.round_id, header.member), erased)
-    transition.tables.put(build_key(Table.ERASURE, change.blob.shard_root), change.blob)
+    transition.tables.put(build_key(Table.ERASURE, header.round_id, header.member), change.blob)

@@ -18,7 +18,7 @@ class Table(Enum):
     CLOSE_TIME = b"C"  # round: Unix time in ms
     EVALUATION = b"E"  # round, member: EvaluationEntry
     AUDIT = b"a"  # round, ledger index: AuditEntry
-    ERASURE = b"d"  # shard root: Blob
+    ERASURE = b"d"  # round, member: Blob
     BLOB = b"b"  # round, member: BlobEntry
     CONFIG = b"c"  # digest: Config
     EVIDENCE = b"e"  # ledger index: EvidenceEntry

@@ -50,7 +50,6 @@ def _is_equivalent(submitted: Record, committed: Record) -> bool:
         fingerprints = {record.signed.statement.fingerprint for record in (submitted, committed)}
         return len(fingerprints) == 1 and get_record_subject(submitted) == get_record_subject(committed)
     is_unique = get_record_kind(submitted) in (
-        "revocation",
         "exclusion",
         "absence",
         "decision",

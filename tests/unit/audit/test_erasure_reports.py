@@ -12,6 +12,7 @@ from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RollBack
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.health import scan_blobs
+from fedvault.ledger.retractions import get_annulment_prefix
 from tests.support import independent_verifier
 from tests.support.bundles import AuditedConsortium, export_bundle, read_ledger_files, write_ledger_files
 from tests.support.governance import commit_changes, create_proposal
@@ -196,11 +197,25 @@ def test_annulled_revocation_marks_nothing_until_the_member_revokes_again(tmp_pa
     assert (revocation.member, revocation.before_close, revocation.reason) == (MEMBER, False, "test")
     commit_changes(consortium, consortium.ledger, create_annulment(updates[0]))
     assert verify_rounds(consortium, tmp_path / "annulled", 1).rounds[0].revoked == []
-    consortium.revoke(updates[0])
-    ledger_index = consortium.head.state.record_count - 1
+    ledger_index = consortium.head.state.record_count
+    reason = get_annulment_prefix(ledger_index - 1)
+    consortium.commit(consortium.ledger, consortium.create_revocation(consortium.head, updates[0], reason))
     consortium.finish_round()
     report = verify_rounds(consortium, tmp_path / "again", 1, 2)
     assert [item.ledger_index for item in report.rounds[0].revoked] == [ledger_index]
+
+
+def test_annulled_revocation_cannot_be_replayed():
+    consortium = create_consortium()
+    updates = [consortium.submit(member_index) for member_index in range(4)]
+    consortium.finish_round()
+    revocations = [consortium.create_revocation(consortium.head, updates[0])]
+    for _ in range(2):
+        consortium.commit(consortium.ledger, revocations[-1])
+        commit_changes(consortium, consortium.ledger, create_annulment(updates[0]))
+        assert {get_outcome(consortium.ledger, record) for record in revocations} == {"replay"}
+        reason = get_annulment_prefix(consortium.head.state.record_count - 1) + "test"
+        revocations.append(consortium.create_revocation(consortium.head, updates[0], reason))
 
 
 def test_only_a_revocation_after_the_close_of_a_stored_update_is_annulled():

@@ -108,7 +108,7 @@ class Challenger:
         self.suspects = {
             node_id: entry
             for node_id, entry in self.suspects.items()
-            if node_id in candidates and not (entry and entry.blob.shard_root in node.replica.erased_roots)
+            if node_id in candidates and not (entry and entry.blob in node.replica.erased_blobs)
         }
         probes = dict([secrets.choice(list(self.suspects.items()))]) if self.suspects else {}
         # A suspect gets other blobs too, because validators ignore one that nobody can repair.

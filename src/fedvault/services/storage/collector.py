@@ -111,9 +111,19 @@ class Collector:
         node.counters["collected_shards"] += 1
         self._database.delete_unassigned(key)
 
-    async def _erase_shard(self, key: ShardKey) -> None:
-        # A file that cannot be deleted must not stay first in the queue.
+    async def _is_erased(self, key: ShardKey) -> bool:
+        """Lying holders can certify a blob with another's shard root, so the file's own header decides."""
+        node = self._node
+        if all(key.shard_root != blob.shard_root for blob in node.replica.erased_blobs):
+            return False
+        # A file that cannot be read or deleted must not stay first in the queue.
         self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS)
+        try:
+            return (await asyncio.to_thread(node.files.read_metadata, key))[1] in node.replica.erased_blobs
+        except DamagedShardError:
+            return True
+
+    async def _erase_shard(self, key: ShardKey) -> None:
         await asyncio.to_thread(self._node.files.erase_file, key)
         logger.info("erased %s", key.file_name)
         self._node.counters["erased_shards"] += 1
@@ -122,12 +132,12 @@ class Collector:
     async def _purge_erased_copies(self) -> None:
         """It runs between two passes, so that no move to the trash is in progress."""
         node = self._node
-        if len(node.replica.erased_roots) > self._purged_erasure_count:
-            shard_roots = frozenset(node.replica.erased_roots)
+        if (erasure_count := len(node.replica.erased_blobs)) > self._purged_erasure_count:
+            shard_roots = frozenset(blob.shard_root for blob in node.replica.erased_blobs)
             await asyncio.to_thread(node.files.erase_trash, shard_roots)
             await node.quota.purge_trash(TRASH_SECONDS)
             node.cache.repeated_reads.trim(0)
-            self._purged_erasure_count = len(shard_roots)
+            self._purged_erasure_count = erasure_count
 
     async def _apply_verdict(self, key: ShardKey, entry: BlobEntry | None, verdict: Verdict) -> None:
         if verdict is Verdict.KEEP:
@@ -176,7 +186,7 @@ class Collector:
                 if key not in node.incoming:
                     self._database.delete_unassigned(key)
                 continue
-            if key.shard_root in node.replica.erased_roots:
+            if await self._is_erased(key):
                 await self._erase_shard(key)
                 continue
             verdict = decide_collection(key, node.node_id, entry, config, round_numbers[key.task])

@@ -74,7 +74,7 @@ class Reads:
 
     async def _get_shard_key(self, blob: Blob, shard_index: int) -> ShardKey:
         header = blob.header
-        if blob.shard_root in self._node.replica.erased_roots:
+        if blob in self._node.replica.erased_blobs:
             raise RefusedError(f"a proposal has erased {describe_blob(header)}", "erased")
         key = self._find_shard(blob, shard_index)
         if key is None and header.is_model:

@@ -11,7 +11,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, format_round_id
 from fedvault.formats.state import BlobEntry, FinishedTask, State
 from fedvault.ledger import proofs
 from fedvault.ledger.executor import apply_block
@@ -63,7 +63,7 @@ class LedgerReplica(ChainHead):
         self._set_head(proofs.create_genesis_head(genesis))
         self._finished_tasks: dict[str, FinishedTask] = {}
         # Only a committed block adds one, so no peer's claim deletes a shard.
-        self.erased_roots: set[bytes] = set()
+        self.erased_blobs: set[Blob] = set()
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)
         self.node_id = self._find_node_id(self.config)
@@ -83,7 +83,7 @@ class LedgerReplica(ChainHead):
             self._add_finished_tasks(
                 decode(row, FinishedTask) for row in self.database.list_properties("task/")
             )
-            self.erased_roots = {decode(row, bytes) for row in self.database.list_properties("erased/")}
+            self.erased_blobs = {decode(row, Blob) for row in self.database.list_properties("erased/")}
             if is_own := owner == (self.genesis.consortium_id, self._node_name):
                 self._set_head(
                     create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
@@ -120,7 +120,7 @@ class LedgerReplica(ChainHead):
         if blocks[0].header.parent != self.header.compute_digest():
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
         head, node_id = self.for_task(DEFAULT_TASK), self.node_id
-        finished_tasks, erased_roots = [], []
+        finished_tasks, erased_blobs = [], []
         with self.database.open_transaction():
             for block in blocks:
                 transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
@@ -132,7 +132,7 @@ class LedgerReplica(ChainHead):
                         self._record_entry(head.config, node_id, decode(value, BlobEntry))
                     elif key.startswith(Table.ERASURE.value):
                         self._record_erasure(blob := decode(value, Blob))
-                        erased_roots.append(blob.shard_root)
+                        erased_blobs.append(blob)
                     elif key.startswith(Table.TASK.value):
                         finished_tasks.append(finished := decode(value, FinishedTask))
                         self.database.put_property(f"task/{finished.config.task.name}", finished)
@@ -148,7 +148,7 @@ class LedgerReplica(ChainHead):
                 self.database.put_property("configs", head.list_configs())
         self._set_head(head)
         self._add_finished_tasks(finished_tasks)
-        self.erased_roots.update(erased_roots)
+        self.erased_blobs.update(erased_blobs)
         self.node_id = node_id
 
     def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:
@@ -169,12 +169,12 @@ class LedgerReplica(ChainHead):
         database.put_unassigned_entry(entry)
 
     def _record_erasure(self, blob: Blob) -> None:
-        """Give the blob's files to the collector. The root is kept, because a backup may bring them back."""
-        database = self.database
-        database.put_property(f"erased/{blob.shard_root.hex()}", blob.shard_root)
-        if assignment := database.find_assignment(get_position(blob.header)):
+        """Give the blob's files to the collector. The blob is kept, because a backup may bring them back."""
+        database, header = self.database, blob.header
+        database.put_property(f"erased/{format_round_id(header.round_id)}/{header.member}", blob)
+        if assignment := database.find_assignment(get_position(header)):
             database.delete_assignment(assignment.position)
-            database.add_unassigned(assignment.key, compute_file_size(blob.header), None, 0)
+            database.add_unassigned(assignment.key, compute_file_size(header), None, 0)
         database.expedite_unassigned(blob)
 
     def is_file_present(self, assignment: Assignment) -> bool:
