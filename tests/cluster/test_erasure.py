@@ -5,8 +5,9 @@ import shutil
 import pytest
 
 from fedvault import RefusedError
+from fedvault.local_cluster.synthetic import generate_update
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.storage import (
@@ -121,3 +122,17 @@ def test_update_that_was_certified_twice_is_erased_from_both_rounds_once_they_en
     with pytest.raises(RefusedError, match="was revoked"):
         cluster.get_client(SENDER).submit_update(first.updates[SENDER], first.number + 2, timeout=TIMEOUT)
     assert len(cluster.run_round().manifest.inputs) == 4
+
+
+def test_update_of_a_finished_task_is_erased(cluster):
+    execute_proposal(cluster, "--create-task", "other", "--model", SMALL_MODEL)
+    client = cluster.get_client(SENDER, "other")
+    parent = client.get_model(timeout=TIMEOUT)
+    client.submit_update(generate_update(parent.spec, parent.tensors, 9, 1), 1, timeout=TIMEOUT)
+    root = get_shard_root(cluster, 1, SENDER, "other")
+    execute_proposal(cluster, "--finish-task", "other")
+    assert list_shard_copies(cluster, root)
+    execute_proposal(cluster, "--task", "other", "--erase", 1, SENDER)
+    wait_until(lambda: not list_shard_copies(cluster, root))
+    with pytest.raises(RefusedError, match="has erased"):
+        client.get_update(1, SENDER)

@@ -51,7 +51,9 @@ def test_replay_and_bundle_report_the_revocation_and_the_rollback(incident, tmp_
         verify_new_export(cluster, tmp_path / "bundle", "export", "--round", 1),
     ):
         (item,) = report["rounds"]
-        assert item["revoked"] == [{"member": POISONER, "ledger_index": ledger_index, "before_close": False}]
+        assert item["revoked"] == [
+            {"member": POISONER, "ledger_index": ledger_index, "before_close": False, "reason": "test"}
+        ]
         assert item["rolled_back_index"] == ledger_index
         assert "revoked" in text.splitlines()[-1] and "rolled back" in text.splitlines()[-1]
 

@@ -71,8 +71,8 @@ def list_shard_files(cluster, name, directory="shards"):
     return sorted((cluster.get_data_directory(name) / directory).rglob("*.shard"))
 
 
-def get_shard_root(cluster, round_number, member):
-    client = cluster.get_client()
+def get_shard_root(cluster, round_number, member, task="default"):
+    client = cluster.get_client(task=task)
     return client.run(locate_blob(client.session.ledger, round_number, member), TIMEOUT)[
         1
     ].blob.shard_root.hex()
