@@ -41,7 +41,7 @@ def run_before_call(cluster, monkeypatch):
 
 
 def run_before_commit(run_before_call, client, command, record_type):
-    def is_selected(record):
+    def is_selected(record, *_):
         return isinstance(record, record_type)
 
     return run_before_call(client.home.name, command, client.session.ledger, "submit_record", is_selected)
