@@ -1,9 +1,13 @@
 """Rounds with more aggregators than one committee, and with aggregators of several machines."""
 
+import pytest
+
 from fedvault.aggregation.partitions import plan_partitions
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import write_sliced_layout
+from tests.support.faulty_aggregators import shorten_absence_delays, stay_silent, stop_computing
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
+from tests.support.faulty_servers import run_faulty, spawn_faulty
 
 
 def test_rounds_finish_with_f_members_down_that_are_a_whole_committee(create_cluster, tmp_path):
@@ -29,6 +33,32 @@ def test_rounds_finish_with_f_members_down_that_are_a_whole_committee(create_clu
     assert current.auditor.list_evidence() == []
 
 
+@pytest.fixture(scope="module")
+def six_aggregators(create_module_cluster):
+    """The payload has one slice, so one aggregator is outside the only committee."""
+    aggregation = {"aggregators": "members"}
+    cluster = create_module_cluster(
+        6, storage_nodes=1, aggregation=aggregation, rounds=MANUAL_CLOSE, start=False
+    )
+    for role in ("validator", "aggregator"):
+        spawn_faulty(cluster, shorten_absence_delays, cluster.list_names(role), [])
+    cluster.start()
+    return cluster
+
+
+@pytest.mark.parametrize("behavior", [stay_silent, stop_computing])
+def test_aggregators_that_answer_probes_and_do_no_work_are_replaced(six_aggregators, behavior):
+    cluster = six_aggregators
+    (partition,) = plan_partitions(cluster.genesis, cluster.genesis.config)
+    idle_members = sorted(partition.organizations)[:3]
+    with run_faulty(cluster, behavior, [f"{member}-aggregator" for member in idle_members]):
+        current = ControlledRound(cluster)
+        current.finish()
+    records = [item for item in current.auditor.list_records() if item.round_number == current.number]
+    assert {item.member for item in records if item.kind == "absence"} & set(idle_members)
+    assert current.auditor.list_evidence() == []
+
+
 def test_model_is_independent_of_machines_and_link_rates(create_cluster, tmp_path):
     members = [
         {"name": f"member-{index:02}", "aggregator_machines": machine_count, "link_mbit": link_mbit}
@@ -36,8 +66,10 @@ def test_model_is_independent_of_machines_and_link_rates(create_cluster, tmp_pat
     ]
     aggregation = {"aggregators": [member["name"] for member in members[:3]]}
     layout = write_sliced_layout(tmp_path, 19)
-    cluster = create_cluster(members, layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE)
-    first = ControlledRound(cluster)
+    first_cluster, cluster = (
+        create_cluster(members, layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE) for _ in range(2)
+    )
+    first = ControlledRound(first_cluster)
     first.scale_update("member-03", 100)
     expected = first.finish()
     execute_proposal(

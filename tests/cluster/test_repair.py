@@ -2,11 +2,13 @@
 
 import threading
 from collections import Counter
+from functools import partial
 
 import pytest
 
 from fedvault.ledger.placement import rank_nodes
-from tests.cluster.harness import wait_until
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.storage import (
     SMALL_CODE,
@@ -111,11 +113,20 @@ def test_lost_nodes_that_return_are_the_last_source(create_store):
     assert read_fingerprints(cluster, [1]) == expected
 
 
+def has_failed_probe(cluster, name):
+    return any(f"{name} failed a probe" in cluster.read_log(other) for other in cluster.list_names("storage"))
+
+
 def test_only_a_long_silence_is_declared_lost(create_store):
-    cluster = create_store(round_count=1, lost_after_seconds=10)
+    """The threshold drops only after the short outage, so the duration of a restart does not matter."""
+    cluster = create_store(round_count=1, lost_after_seconds=TIMEOUT)
     silent, restarted = locate_shards(cluster, 1)[:2]
-    cluster.kill(silent)
-    cluster.restart(restarted)
+    cluster.kill(silent, restarted)
+    for name in (silent, restarted):
+        wait_until(partial(has_failed_probe, cluster, name))
+    cluster.start(restarted)
+    assert {node.state for node in get_storage_status(cluster).nodes} == {"active"}
+    execute_proposal(cluster, "--set", "lost_after_seconds", 10)
     status = wait_for_full_redundancy(cluster)
     assert [node.name for node in status.nodes if node.state != "active"] == [silent]
     assert "node_loss" in [record.kind for record in cluster.get_client().list_records()]

@@ -19,11 +19,12 @@ from fedvault.formats.model_requests import PullModelShard
 from fedvault.formats.state import RoundState
 from fedvault.formats.statements import MemberSignature
 from fedvault.remote.shard_reader import ShardReader
-from fedvault.services.aggregator import round_runner, slice_store
+from fedvault.services.aggregator import absences, round_runner, slice_store
 from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.workspace import ModelSlice, Workspace
+from fedvault.services.validator import absences as validator_absences
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 
@@ -164,6 +165,18 @@ def stay_silent():
     """Answer every probe as ready, and report nothing."""
     _skip_jobs(jobs.SubmitRecord, jobs.CertifyModel)
     _forge_reports(lambda *arguments: None)
+
+
+def shorten_absence_delays():
+    """For a correct aggregator or validator."""
+    absences.START_DELAY_SECONDS, absences.IDLE_CHECK_COUNT = 0.0, 1
+    validator_absences.IDLE_TIMEOUT_SECONDS = 1.0
+
+
+def stop_computing():
+    """Measure and sign the decision, and compute nothing, as with a hung worker."""
+    _skip_jobs(jobs.ComputePartition)
+    _forge_reports(lambda _, report, sign: replace(report, signed_manifest=None))
 
 
 def stop_after_measuring():

@@ -1,10 +1,12 @@
-"""Reporting aggregators that are down, so that the validators extend their committees."""
+"""Reporting aggregators that are down or idle, so that the validators extend their committees."""
 
 import asyncio
 import logging
+from collections import deque
+from collections.abc import Mapping
 from contextlib import aclosing, suppress
 
-from fedvault.coordination.probes import select_probed_aggregator
+from fedvault.coordination.probes import select_idle_aggregator, select_probed_aggregator
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import Tag
@@ -16,8 +18,13 @@ from fedvault.remote.aggregator_probes import PROBE_TIMEOUT_SECONDS, is_aggregat
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import open_task_group
 from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.round_runner import RoundRunner
 
 CHECK_INTERVAL_SECONDS = 1.0
+# A peer that is down just after this process has started is probably starting too. Other peers report it.
+START_DELAY_SECONDS = 30.0
+# In a healthy round, a peer's report can follow the own one by some seconds.
+IDLE_CHECK_COUNT = 10
 REPORT_TIMEOUT_SECONDS = 5 * PROBE_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -51,7 +58,7 @@ async def _report_absence(context: AggregatorContext, head: Head, name: str) -> 
     with suppress(FedvaultError, TimeoutError):
         async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
             if votes := await _collect_votes(context, head, name):
-                logger.warning("the aggregator of %s is down in round %s", name, head.state.round.round_id)
+                logger.warning("the aggregator of %s is absent in round %s", name, head.state.round.round_id)
                 await context.ledger.submit_record(AbsenceRecord(head.state.round.round_id, name, votes))
 
 
@@ -64,13 +71,19 @@ async def _check_neighbors(context: AggregatorContext, head: Head) -> None:
                 reports.create_task(_report_absence(context, head, name))
 
 
-async def report_absences(context: AggregatorContext) -> None:
-    """Run until cancelled. Only a round that stays closed causes probes."""
-    closed_round = None
+async def report_absences(context: AggregatorContext, runners: Mapping[int, RoundRunner]) -> None:
+    """Run until cancelled. Only a round that stays closed causes probes and reports."""
+    await asyncio.sleep(START_DELAY_SECONDS)
+    closed_round, idle_names = None, deque[str | None](maxlen=IDLE_CHECK_COUNT)
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        head = context.ledger.head
+        head, idle_name = context.ledger.head, None
         round_state = head.state.round
         if closed_round == round_state.number:
             await _check_neighbors(context, head)
+            if runner := runners.get(round_state.number):
+                idle_name = select_idle_aggregator(runner.coordinator.view, runner.coordinator.board)
+        idle_names.append(idle_name)
+        if idle_name and idle_names.count(idle_name) == IDLE_CHECK_COUNT:
+            await _report_absence(context, head, idle_name)
         closed_round = round_state.number if round_state.phase == "closed" else None

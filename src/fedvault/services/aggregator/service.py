@@ -110,7 +110,7 @@ class AggregatorService:
         async with open_task_group() as tasks:
             background = [
                 tasks.create_task(maintain_group_keys(service.context, service.wait_for_change)),
-                tasks.create_task(report_absences(service.context)),
+                tasks.create_task(report_absences(service.context, service.runners)),
             ]
             await service.run()
             for task in background:

@@ -30,9 +30,9 @@ class TaskService:
     def __init__(self, context: AggregatorContext) -> None:
         self.context = context
         # The current round and the one before it, whose model members may still be reading.
-        self._runners: dict[int, RoundRunner] = {}
+        self.runners: dict[int, RoundRunner] = {}
         self._progress = ConditionWaiters()
-        self._models = ModelServer(context, self._runners, self._progress)
+        self._models = ModelServer(context, self.runners, self._progress)
 
     def handle_request(self, peer: Identity, peer_key: bytes, request: RoundRequest) -> object:
         match request:
@@ -43,12 +43,12 @@ class TaskService:
             case ReadModelShard():
                 return self._models.read_shard(peer_key, request)
             case AnnounceUpdate(statement) if (peer.role, peer.name) == ("member", statement.member):
-                if runner := self._runners.get(self.context.ledger.head.state.round.number):
+                if runner := self.runners.get(self.context.ledger.head.state.round.number):
                     runner.add_announcement(request)
             case _ if peer.role != "aggregator":
                 raise RefusedError(f"{peer.name} is not an aggregator")
-            case RoundReport() if request.round_number in self._runners:
-                self._runners[request.round_number].add_report(peer.organization, request)
+            case RoundReport() if request.round_number in self.runners:
+                self.runners[request.round_number].add_report(peer.organization, request)
         return None
 
     async def wait_for_change(self, head: Head | None = None) -> None:
@@ -70,10 +70,10 @@ class TaskService:
         if head.state.is_finished:
             return None
         round_number = head.state.round.number
-        for number in sorted(self._runners)[:-1]:
-            del self._runners[number]
-        known_slices = next((runner.list_published_slices() for runner in self._runners.values()), {})
-        runner = self._runners[round_number] = RoundRunner(self.context, head, known_slices, self._progress)
+        for number in sorted(self.runners)[:-1]:
+            del self.runners[number]
+        known_slices = next((runner.list_published_slices() for runner in self.runners.values()), {})
+        runner = self.runners[round_number] = RoundRunner(self.context, head, known_slices, self._progress)
         async with open_task_group() as tasks:
             task = tasks.create_task(runner.run())
             while head.state.round.number == round_number:
