@@ -18,6 +18,7 @@ from fedvault.consensus.settings import (
 )
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import encode
+from fedvault.formats.governance import ApprovalRecord, ProposalRecord
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.records import Record, compute_record_digest, get_record_subject
 from fedvault.formats.repair import RelocationRecord
@@ -221,6 +222,9 @@ class RecordPool:
             entry.is_submitted |= is_submitted
             return entry
         byte_count = len(encode(record))
+        if isinstance(record, ProposalRecord | ApprovalRecord):
+            # A kilobyte can decompress to a megabyte, which then takes the time and the memory.
+            byte_count += record.proposal.spec_bytes
         # The validator's own records are bounded by the others' quotas, and evidence must never be dropped.
         if sender != context.own_key:
             try:

@@ -54,10 +54,14 @@ class Definition:
 
 
 class TaskDefinition(Struct, Definition, frozen=True, dict=True):
-    """`compressed_spec` is the zlib stream of the encoded spec, which every approval and config repeats."""
+    """A new task's spec and model 0, which every approval and config repeats.
+
+    `compressed_spec` is the zlib stream of the encoded spec. `spec_bytes`, its size, bounds its cost.
+    """
 
     compressed_spec: Annotated[bytes, Meta(max_length=MAX_COMPRESSED_SPEC_BYTES)]
     model_fingerprint: Digest
+    spec_bytes: Annotated[int, Meta(ge=0, le=MAX_SPEC_BYTES)]
 
     @classmethod
     def from_spec(cls, spec: AdapterSpec, model_fingerprint: bytes) -> "TaskDefinition":
@@ -67,18 +71,18 @@ class TaskDefinition(Struct, Definition, frozen=True, dict=True):
                 f"the spec of the {len(spec.tensors)} tensors has {len(encoded)} bytes, or {len(compressed)} "
                 f"compressed; expected at most {MAX_SPEC_BYTES} and {MAX_COMPRESSED_SPEC_BYTES}"
             )
-        return cls(compressed, model_fingerprint)
+        return cls(compressed, model_fingerprint, len(encoded))
 
     @cached_property
     def spec(self) -> AdapterSpec:
         """Raises InvalidInputError for a malformed definition, which the ledger never admits."""
         stream = zlib.decompressobj()
         try:
-            encoded = stream.decompress(self.compressed_spec, MAX_SPEC_BYTES + 1)
+            encoded = stream.decompress(self.compressed_spec, self.spec_bytes + 1)
         except zlib.error as error:
             raise InvalidInputError(f"compressed_spec is malformed: {error}") from error
-        if len(encoded) > MAX_SPEC_BYTES or not stream.eof or stream.unused_data:
-            raise InvalidInputError(f"compressed_spec is not one stream of at most {MAX_SPEC_BYTES} bytes")
+        if len(encoded) != self.spec_bytes or not stream.eof or stream.unused_data:
+            raise InvalidInputError(f"compressed_spec is not one stream of spec_bytes={self.spec_bytes}")
         return decode(encoded, AdapterSpec)
 
     @cached_property

@@ -315,6 +315,12 @@ class Proposal(Struct, frozen=True):
     reason: Text
     changes: Annotated[tuple[Change, ...], Meta(min_length=1, max_length=MAX_CHANGE_COUNT)]
 
+    @property
+    def spec_bytes(self) -> int:
+        """The size of the new tasks' specs once they are decompressed."""
+        definitions = (item.config.task.definition for item in self.changes if isinstance(item, CreateTask))
+        return sum(item.spec_bytes for item in definitions if item)
+
     def compute_digest(self) -> bytes:
         return compute_digest(Tag.PROPOSAL, self)
 

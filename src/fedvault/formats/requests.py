@@ -307,7 +307,7 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
     """To a storage node. Reply: the hash table if `include_table`, else empty bytes; the body has the chunks.
 
     `services.storage.access` says who may read which blob. An update is also served before it is certified,
-    and a model only afterwards.
+    and a model only afterwards. Reads that an aggregator sends for another have a read limit of their own.
     """
 
     blob: Blob
@@ -315,6 +315,7 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
     first_stripe: Unsigned
     stripe_count: Unsigned
     include_table: bool
+    is_forwarded: bool = False
 
 
 class AnnounceUpdate(Struct, frozen=True, tag="announce_update"):

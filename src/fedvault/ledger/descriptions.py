@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Blob
-from fedvault.formats.config import Member, TaskConfig, TaskParticipant
+from fedvault.formats.config import Member, RoundParameters, TaskConfig, TaskParticipant
 from fedvault.formats.plans import format_plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
@@ -82,10 +82,25 @@ def _describe_new_task(config: TaskConfig) -> list[str]:
     return lines + _describe_participants(config.task.participants or ())
 
 
+def _describe_assignments(values: dict[str, Any]) -> str:
+    return "set " + ", ".join(f"{name} = {value}" for name, value in values.items() if value is not None)
+
+
+def _describe_task_parameters(change: formats.SetTaskParameters) -> list[str]:
+    """Only some parameters belong to the task. An approver must not take the others for such."""
+    task_fields = {*TaskConfig.__struct_fields__, *RoundParameters.__struct_fields__}
+    groups: dict[str, dict[str, Any]] = {}
+    for name, value in flatten_parameters(asdict(change.parameters)).items():
+        if value is not None:
+            scope = describe_task(change.task) if name in task_fields else " for the whole consortium"
+            groups.setdefault(scope, {})[name] = value
+    return [_describe_assignments(values) + scope for scope, values in groups.items()] or ["set nothing"]
+
+
 def describe_change(change: formats.Change) -> list[str]:
     """Return a summary, followed by any details."""
     summary, *details = _describe_change(change)
-    names_task = isinstance(change, formats.SetTaskState | formats.Exposure)
+    names_task = isinstance(change, formats.SetTaskState | formats.SetTaskParameters | formats.Exposure)
     return [summary + ("" if names_task else describe_task(getattr(change, "task", DEFAULT_TASK))), *details]
 
 
@@ -93,8 +108,8 @@ def _describe_change(change: formats.Change) -> list[str]:
     match change:
         case formats.CreateTask(config):
             return _describe_new_task(config)
-        case formats.SetTaskParameters(_, parameters):
-            return _describe_change(parameters)
+        case formats.SetTaskParameters():
+            return _describe_task_parameters(change)
         case formats.SetTaskState(task, task_state):
             return [f"{_STATE_VERBS[task_state]} the task {task}"]
         case formats.SetPlan(_, entries):
@@ -140,10 +155,7 @@ def _describe_change(change: formats.Change) -> list[str]:
         case formats.SetWeight(name, weight):
             return [f"set the weight of {name} to {weight}"]
         case formats.SetParameters():
-            values = flatten_parameters(asdict(change))
-            return [
-                "set " + ", ".join(f"{name} = {value}" for name, value in values.items() if value is not None)
-            ]
+            return [_describe_assignments(flatten_parameters(asdict(change)))]
         case formats.EditOrganization(name, edits):
             return [f"on behalf of {name}", *map(describe_edit, edits)]
         case formats.RotateGroupKey(group):

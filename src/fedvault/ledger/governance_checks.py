@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Aggregator, Member
+from fedvault.formats.definitions import MAX_SPEC_BYTES
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, encode
 from fedvault.formats.signatures import SigningKey, is_signature_valid
 from fedvault.ledger.governance_changes import Organization
@@ -80,6 +81,10 @@ def _check_admitted_names(organization: Organization) -> None:
 def check_proposal(proposal: formats.Proposal) -> None:
     if (byte_count := len(encode(proposal))) > MAX_PROPOSAL_BYTES:
         raise InvalidInputError(f"the proposal has {byte_count} bytes, expected at most {MAX_PROPOSAL_BYTES}")
+    if proposal.spec_bytes > MAX_SPEC_BYTES:
+        raise InvalidInputError(
+            f"the specs have {proposal.spec_bytes} bytes, expected at most {MAX_SPEC_BYTES}"
+        )
     edit_count = 0
     for change in proposal.changes:
         match change:

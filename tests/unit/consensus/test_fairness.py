@@ -10,6 +10,7 @@ from fedvault.consensus.messages import PendingRecords
 from fedvault.formats.encoding import encode
 from fedvault.formats.governance import RollBack, SetWeight
 from fedvault.formats.round_records import Revocation, RevocationRecord, UpdateRecord
+from fedvault.formats.spec import TensorSpec
 from tests.support import governance
 from tests.support.consortium import create_digest, get_key
 from tests.support.replica_harness import ReplicaHarness
@@ -128,6 +129,15 @@ def test_few_variants_of_one_update_are_checked_and_forwarded(harness):
     submit_records(harness, "member-01", harness.create_update(2))
     forwarded = {record for message in harness.get_sent(PendingRecords) for record in message.records}
     assert sum(isinstance(record, UpdateRecord) for record in forwarded) == settings.MAX_PENDING_VARIANTS + 1
+
+
+def test_compressed_spec_counts_with_its_whole_size(harness):
+    spec = replace(governance.TASK_SPEC, tensors=(TensorSpec("", ()),) * 200_000)
+    creation = governance.build_task_creation(harness.ledger.head, "new", spec=spec)
+    records = create_proposals(harness, "member-01", 2, creation)
+    assert len(encode(records[0])) < 2000
+    submit_records(harness, "member-01", *records)
+    assert get_refusal_codes(harness) == ["invalid_input", "unavailable"]
 
 
 def test_invalid_records_throttle_only_their_organization_until_the_refill(harness):

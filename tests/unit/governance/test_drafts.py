@@ -188,6 +188,13 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.SetTaskParameters("b", formats.SetParameters(rule="mean")): [
             "set rule = mean in the task 'b'"
         ],
+        formats.SetTaskParameters("b", formats.SetParameters(min_updates=3, member_cap=9)): [
+            "set min_updates = 3 in the task 'b'",
+            "set member_cap = 9 for the whole consortium",
+        ],
+        formats.SetTaskParameters("b", formats.SetParameters(code=Code(1, 1))): [
+            "set data_shards = 1, parity_shards = 1 for the whole consortium"
+        ],
         formats.SetTaskState("b", "paused"): ["pause the task b"],
         formats.SetParticipants("b", (TaskParticipant("north", 2),), ("south",)): [
             "change the participants, which read the models in the task 'b'",

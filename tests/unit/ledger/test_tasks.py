@@ -200,6 +200,13 @@ def test_100_finished_tasks_leave_the_config_and_the_state_as_they_were():
     assert (scenario.config, replace(scenario.state, record_count=state.record_count)) == (config, state)
 
 
+def test_specs_of_one_proposal_share_their_size_limit(scenario):
+    spec = replace(TASK_SPEC, adapter_config=" " * 600_000)
+    changes = [build_task_creation(scenario.ledger.head, name, spec=spec) for name in ("first", "second")]
+    assert get_outcome(scenario.ledger, scenario.create_proposal(changes[0])) == "valid"
+    scenario.assert_refused(scenario.create_proposal(*changes), InvalidInputError)
+
+
 def test_task_count_is_limited(scenario):
     changes = [
         build_task_creation(scenario.ledger.head, f"task-{index}") for index in range(MAX_TASK_COUNT - 1)
@@ -218,15 +225,18 @@ def test_task_count_is_limited(scenario):
         {"participants": (TaskParticipant("auditor-0", 1),) * 3},
         {"participants": (TaskParticipant(MEMBER, 1),) * 3},
         *(
-            {"definition": TaskDefinition(data, bytes(32))}
-            for data in (
-                b"no stream",
-                zlib.compress(encode(TASK_SPEC)) + b"\0",
-                zlib.compress(bytes(2**24)),
-                zlib.compress(encode(replace(TASK_SPEC, tensors=()))),
-                zlib.compress(encode(replace(TASK_SPEC, tensors=TASK_SPEC.tensors * 2))),
-                zlib.compress(encode(replace(TASK_SPEC, tensors=(TensorSpec("a", (2**20, 2**20)),)))),
+            {"definition": TaskDefinition(data, bytes(32), len(encode(TASK_SPEC)) + size_error)}
+            for data, size_error in (
+                (b"no stream", 0),
+                (zlib.compress(encode(TASK_SPEC)) + b"\0", 0),
+                (zlib.compress(bytes(2**24)), 0),
+                (zlib.compress(encode(TASK_SPEC)), -1),
+                (zlib.compress(encode(TASK_SPEC)), 1),
             )
+        ),
+        *(
+            {"definition": TaskDefinition.from_spec(replace(TASK_SPEC, tensors=tensors), bytes(32))}
+            for tensors in ((), TASK_SPEC.tensors * 2, (TensorSpec("a", (2**20, 2**20)),))
         ),
     ],
 )

@@ -43,9 +43,9 @@ class StoredShard:
         contents[offset] ^= 1
         self.path.write_bytes(contents)
 
-    def read(self, role="auditor"):
+    def read(self, role="auditor", is_forwarded=False):
         peer = next(peer for peer in self.node.genesis.config.identities.values() if peer.role == role)
-        reply = asyncio.run(self.reads.read_shard(peer, ReadShard(self.blob, 0, 0, 2, False)))
+        reply = asyncio.run(self.reads.read_shard(peer, ReadShard(self.blob, 0, 0, 2, False, is_forwarded)))
         if reply.on_sent:
             reply.on_sent()
         assert reply.body == self.data
@@ -90,6 +90,16 @@ def test_repeated_reads_of_the_current_model_lose_the_priority_of_the_round(tmp_
         stored.read("member")
     stored.read("auditor")
     assert len(waits) == 2
+
+
+def test_reads_that_an_aggregator_forwards_leave_the_priority_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedvault.services.read_limits.PERIOD_SECONDS", float("inf"))
+    stored = StoredShard(tmp_path, CURRENT_ROUND)
+    waits = record_waits(stored.node)
+    for _ in range(MAX_READS_PER_PERIOD + 1):
+        stored.read("aggregator", is_forwarded=True)
+    stored.read("aggregator")
+    assert len(waits) == 1
 
 
 def test_limit_is_for_one_organization_subject_and_period():

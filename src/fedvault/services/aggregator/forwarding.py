@@ -4,6 +4,8 @@ import asyncio
 from collections import defaultdict
 from typing import Self
 
+from msgspec.structs import replace
+
 from fedvault.adapters.payload import allocate_buffer
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.aggregator_requests import ForwardShard
@@ -34,7 +36,8 @@ class ShardForwarder:
         )
 
     async def forward(self, sender: str, message: ForwardShard) -> Reply:
-        nodes, request = self._context.ledger.head.config.nodes.values(), message.request
+        nodes = self._context.ledger.head.config.nodes.values()
+        request = replace(message.request, is_forwarded=True)
         task = request.blob.header.task
         if sender not in self._context.ledger.head.config.for_task(task).active_aggregators:
             raise RefusedError(f"{sender} is not an aggregator of the task {task!r}")

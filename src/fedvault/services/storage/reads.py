@@ -137,13 +137,15 @@ class Reads:
             return Reply(image.table.hashes if request.include_table else b"", image.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
         is_needed = peer.role == "aggregator" or (blob.header.is_model and peer.role != "storage")
+        # A lying aggregator could otherwise use up a correct one's limit.
+        subject = key, request.is_forwarded
         is_round_traffic = (
             is_needed
             and is_in_use(blob, node.replica.state)
-            and self._limiter.is_within_limit(peer.organization, key, geometry.shard_bytes)
+            and self._limiter.is_within_limit(peer.organization, subject, geometry.shard_bytes)
         )
         if stripes and is_round_traffic:
-            self._limiter.record_read(peer.organization, key, end - start)
+            self._limiter.record_read(peer.organization, subject, end - start)
             if peer.role == "aggregator":
                 node.pacer.record_aggregator_read(blob.header.length, end - start)
             else:
