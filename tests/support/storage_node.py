@@ -13,14 +13,15 @@ from tests.support.consortium import create_genesis
 CURRENT_ROUND = 5
 
 
-def create_node(directory):
-    """Return node 0 of 4 members, in the open CURRENT_ROUND. It starts no background task."""
+def create_node(directory, round_number=CURRENT_ROUND):
+    """Return node 0 of 4 members, in that open round, or at the genesis. It starts no background task."""
     genesis = create_genesis(4)
     files = ShardFiles(directory, genesis.consortium_id, BufferPool(0))
     replica = LedgerReplica(
         genesis, genesis.config.nodes[0].name, AssignmentDatabase(":memory:"), files.get_size
     )
-    replica.state = replace(
-        replica.state, round=replace(replica.state.round, round_id=CURRENT_ROUND, phase="open")
-    )
+    if round_number:
+        replica.state = replace(
+            replica.state, round=replace(replica.state.round, round_id=round_number, phase="open")
+        )
     return NodeContext("member-00", SigningKey(bytes(32)), replica, files, lambda step: step.close())

@@ -37,10 +37,10 @@ class DiskQuota:
         self._replica, self._files = replica, files
         self.trash_bytes = 0
 
-    @property
-    def max_file_bytes(self) -> int:
-        """The size of the largest shard file under the current code."""
-        length = max(item.max_payload_length for item in self._replica.list_definitions())
+    def compute_max_file_bytes(self, purpose: Purpose) -> int:
+        """Return the size of the largest shard file under the current code. Repair outlasts a task."""
+        definitions = self._replica.list_definitions(includes_finished=purpose == "repair")
+        length = max(item.max_payload_length for item in definitions)
         shape = PayloadShape(0, length // 4, 4)
         return compute_file_size(BlobHeader(0, MODEL_MEMBER, shape, self._replica.config.storage.code))
 
@@ -65,7 +65,7 @@ class DiskQuota:
 
     def has_capacity(self, size: int, purpose: Purpose) -> bool:
         used_bytes, free_bytes = self.get_usage()
-        reserve = 0.0 if purpose == "model" else MODEL_RESERVE_SHARDS * self.max_file_bytes
+        reserve = 0.0 if purpose == "model" else MODEL_RESERVE_SHARDS * self.compute_max_file_bytes("model")
         if purpose == "update":
             reserve += self._get_reserve_fraction() * (used_bytes + free_bytes)
         return size + reserve <= free_bytes

@@ -108,8 +108,11 @@ class LedgerReplica(ChainHead):
         """Return every task, also the finished ones."""
         return [*self.config.task_names, *self._finished_tasks]
 
-    def list_definitions(self) -> list[Definition]:
-        return [self.genesis.get_definition(config) for config in self.config.list_tasks()]
+    def list_definitions(self, *, includes_finished: bool) -> list[Definition]:
+        tasks = [config.task for config in self.config.list_tasks()]
+        if includes_finished:
+            tasks += (item.config.task for item in self._finished_tasks.values())
+        return [task.definition or self.genesis for task in tasks]
 
     def _find_node_id(self, config: Config) -> int | None:
         nodes = config.nodes.values()

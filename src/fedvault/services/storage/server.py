@@ -177,7 +177,7 @@ class StorageServer:
             shard_count=database.get_totals().assigned_count,
             used_bytes=used_bytes,
             free_bytes=free_bytes,
-            is_full=not node.quota.has_capacity(node.quota.max_file_bytes, "update"),
+            is_full=not node.quota.has_capacity(node.quota.compute_max_file_bytes("update"), "update"),
             damaged_count=database.count_damaged(),
             damaged=tuple(
                 storage.BlobName(*item) for item in database.list_damaged(storage.MAX_LISTED_SHARDS)

@@ -133,7 +133,8 @@ class Uploads:
         if (
             len(sizes) > MAX_UNCERTIFIED_SHARDS_PER_MEMBER
             if purpose == "update"
-            else sum(sizes.values()) > MAX_UNCOMMITTED_SHARDS_PER_MEMBER * self._node.quota.max_file_bytes
+            else sum(sizes.values())
+            > MAX_UNCOMMITTED_SHARDS_PER_MEMBER * self._node.quota.compute_max_file_bytes(purpose)
         ):
             message = f"{account} already has {len(sizes) - 1} shards here that the ledger has not assigned"
             raise UnavailableError(message, "no_capacity")
