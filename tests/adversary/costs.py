@@ -1,4 +1,23 @@
-"""The disk and memory that one member can make one server spend, computed from the limits."""
+"""The disk and memory that one member can make one server spend, computed from the limits.
+
+The rows of the table in docs/limits.md consist of:
+
+- Ledger: every budget, and the honest records that it provokes. 90% is configs, which its 128 nodes grow to
+  95 kB each.
+- Ledger for relocations: 5 moves off its nodes for each of the day's blobs, each in its own block. Not
+  counted: up to 32 for each slot where the caps leave no other member one.
+- Disk for its updates: 1 certified and 4 uncertified shards a round.
+- Disk for models: only as an aggregator: all 14 shards of each attested model, of which 13 are collected.
+- Disk for repaired shards: 256 shards at a time, of moves that are due and that it may commit.
+- Memory for connections: 64 MiB of messages and one reply more, 256 connections of 0.7 MiB, and 4096 calls of
+  10 KiB.
+- Memory for decoding: briefly, 32 times those 64 MiB.
+- Memory for pending records: 32 times 176 MiB: 24 MiB in its own quotas, and 4 MiB of valid records through
+  each other validator.
+- Memory for its blocks: 32 times 6 buffered blocks, and the certificates of 4 messages of the next epoch.
+- Memory for shards: 36 uploads, 32 disk reads and 1 shard that is rebuilt for it.
+- Memory for relayed reads: only as an aggregator: 16 reads of 8 MiB, with their authentication tags.
+"""
 
 import re
 from pathlib import Path

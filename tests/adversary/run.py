@@ -1,4 +1,20 @@
-"""One run: a local cluster with a lying member, cycles of honest work, and the checks after each cycle."""
+"""One run: a local cluster with a lying member, cycles of honest work, and the checks after each cycle.
+
+One of 5 members, an aggregator, sends every record, request and consensus message that a server decodes. Each
+starts as a valid or observed value, gets up to 3 mutations, mostly to values from the live ledger, and is
+then signed. For each pending record of another party, the member sends a valid mutation of it, and its own
+records with the values that it discloses. As the leader it puts those competitors first, and omits others'
+background records. Every address in a message is one of the cluster's own loopback ports.
+
+With the strategy `sweep`, the member sends no random messages. Honest parties hold each record until the
+member has enumerated its competitors, and has committed one that invalidates the held record, if a new kind
+exists. The product must pass both strategies, and a sweep must find each planted bug in one cycle.
+
+In each cycle the honest members run rounds, lose and repair a node, add an auditor, and remove the liar as
+aggregator. The report counts each type's outcomes: `accepted` is any reply without an error, also to a
+duplicate, and `committed` counts the liar's new records. The seed fixes the random choices but not the
+timing.
+"""
 
 import json
 import secrets

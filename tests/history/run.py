@@ -1,4 +1,13 @@
-"""A whole run on one machine: load, phases of faults, recovery after each phase, and the final reads."""
+"""A whole run on one machine: load, phases of faults, recovery after each phase, and the final reads.
+
+One process for each member, and one for an auditor, records every call with its start, end and result. The
+members submit, retry, revoke, conflict and read, and a tenth of them is slow. After each phase, the run
+requires a new round and full redundancy. At the end it kills 4 more storage nodes, reads the ledger and every
+blob, verifies a bundle of all rounds, and scans the disks.
+
+As many lying members as the threshold tolerates are aggregators. The default update has five slices, but is
+too small for relays, which need a float32 layout of 11 MB or more.
+"""
 
 import json
 import math

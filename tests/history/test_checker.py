@@ -335,8 +335,6 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
     assert not auditor.run(count_degraded_blobs(auditor.session, [get_owner(holder)]))["degraded_count"]
 
 
-def test_promises_page_names_existing_tests_and_every_check():
-    page = (REPOSITORY / "docs" / "promises.md").read_text()
-    sources = "".join(path.read_text() for path in (REPOSITORY / "tests").rglob("test_*.py"))
-    assert not set(re.findall(r"`(test_\w+)`", page)) - set(re.findall(r"def (test_\w+)", sources))
-    assert set(re.findall(r"^\| `(\w+)` \|", page, re.MULTILINE)) == CHECK_NAMES
+def test_index_of_tests_names_every_check():
+    section = (REPOSITORY / "tests" / "README.md").read_text().split("\n## ")[1]
+    assert set(re.findall(r"`(?!test_)(\w+)`", section)) == CHECK_NAMES

@@ -1,4 +1,22 @@
-"""Runs a scenario: faults first, then a bounded time in which the validators must make progress."""
+"""Runs a scenario: faults first, then a bounded time in which the validators must make progress.
+
+Faults last 1.5 to 8 simulated seconds, and each seed enables a random subset of them. Then the network heals
+and every correct validator runs. Byzantine validators go on, unless damaged disks leave no quorum without
+them. At most f disks are damaged at once, and Byzantine validators and undetected old disks together number
+at most f. Maintenance tasks and version 1 ledgers occur in every second block of 10,000 seeds, from 10,000
+on.
+
+The simulation differs from a real validator in these ways:
+
+- A hash stands in for Ed25519, and messages are passed as objects. One seed in 100 uses real signatures and
+  encoding.
+- The vote log and the ledger store are in memory, with atomic writes. tests/unit/consensus covers torn and
+  corrupt files.
+- `services.validator` is modelled, not run: who may connect, the restart under a new key, and the bootstrap
+  fetch. A change to those rules needs the same change in network.py, node.py or bootstrap.py.
+- The workload has no exclusion, rollback or node loss records, and no honest shared secret. Key generations
+  have placeholder ciphertexts. test_postponement.py postpones every background record like a relocation.
+"""
 
 import heapq
 import random

@@ -1,4 +1,4 @@
-"""Named failures of comparable systems. docs/simulation.md maps each one to its test."""
+"""Named failures of comparable systems. tests/README.md maps each one to its test."""
 
 import gc
 import sys

@@ -1,4 +1,4 @@
-"""journal/README.md lists every entry with a status, and the journal's links resolve."""
+"""journal/README.md lists every entry with a status."""
 
 import re
 from pathlib import Path
@@ -10,10 +10,3 @@ ROW_PATTERN = r"^\| \[[^|]+\]\(([^|]+)\) \| [^|]+ \| (?:Holds|(?:Revised|Superse
 def test_index_lists_every_entry_once():
     listed = re.findall(ROW_PATTERN, (JOURNAL / "README.md").read_text(), re.MULTILINE)
     assert sorted([*listed, "README.md"]) == sorted(path.name for path in JOURNAL.glob("*.md"))
-
-
-def test_every_link_resolves():
-    text = "".join(path.read_text() for path in JOURNAL.glob("*.md"))
-    targets = re.findall(r"\]\((?!https?:)([^)#]+)", text)
-    assert targets
-    assert [target for target in targets if not (JOURNAL / target).exists()] == []

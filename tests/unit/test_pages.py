@@ -1,4 +1,4 @@
-"""docs/limits.md has the values in the code, and docs/testing.md names only tests that exist."""
+"""docs/limits.md has the values in the code, and tests/README.md names only tests that exist."""
 
 import pkgutil
 import re
@@ -19,16 +19,15 @@ def test_documented_limits_have_their_values():
     rows = re.findall(r"^\|[^|]+\| ([\d.]+) ?(\w*) \|.* `([\w.]+)` \|$", page, re.MULTILINE)
     assert len(rows) == page.count("` |\n")
     for number, unit, name in rows:
-        prefix = "fedvault.network.limits.DEFAULT_LIMITS" if name.startswith(".") else "fedvault."
-        assert pkgutil.resolve_name(prefix + name) == float(number) * UNITS[unit], name
+        assert pkgutil.resolve_name(f"fedvault.{name}") == float(number) * UNITS[unit], name
 
 
 def test_documented_tests_exist():
-    page = (REPOSITORY / "docs" / "testing.md").read_text()
+    page = (REPOSITORY / "tests" / "README.md").read_text()
     sources = "".join(path.read_text() for path in (REPOSITORY / "tests").rglob("test_*.py"))
-    assert not set(re.findall(r"`(test_\w+)`", page)) - set(re.findall(r"def (test_\w+)", sources))
-    for name in re.findall(r"`(test_\w+\.py)`", page):
-        assert (REPOSITORY / "tests" / "cluster" / name).exists()
+    assert not set(re.findall(r"[`:](test_\w+)`", page)) - set(re.findall(r"def (test_\w+)", sources))
+    for name in re.findall(r"`([\w/]+\.py)", page):
+        assert (REPOSITORY / "tests" / name).exists(), name
 
 
 def test_each_runbook_stands_in_one_place_and_has_a_test():

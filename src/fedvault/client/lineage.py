@@ -2,6 +2,11 @@
 
 An adapter does not name its parent. The home's training log decides where it can. The tensors decide only the
 rest, because new training from the restored model can resemble an abandoned one.
+
+An update is always refused if it was first submitted on an abandoned model, or if the home last read one and
+has not read the latest model since the rollback. The distances decide if the adapter's file is older than
+that read, if the home's last read is an abandoned model again, or if it has read no model. That can refuse a
+new update too, as when another copy of the home read the model; naming the parent then submits it.
 """
 
 import math

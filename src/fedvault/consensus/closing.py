@@ -1,4 +1,10 @@
-"""A validator's close votes for each task's open round, and the close records that quorums of them form."""
+"""A validator's close votes for each task's open round, and the close records that quorums of them form.
+
+A close record carries q votes, each with its signer's Unix time. A validator signs once every update and
+revocation that it accepted by the cutoff is committed or invalid. The complete vote waits only for
+revocations, because the ledger checks the updates. A validator that restarts counts the deadline from its
+restart.
+"""
 
 from collections import deque
 from functools import lru_cache, partial

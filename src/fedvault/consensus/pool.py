@@ -1,4 +1,16 @@
-"""Pending records: valid after the committed head, and kept until a commit includes or invalidates them."""
+"""Pending records: valid after the committed head, and kept until a commit includes or invalidates them.
+
+A submission is answered when its record or an equivalent one commits, or when a commit makes it invalid. A
+background record that has become invalid is refused once no valid one is ahead of it. A record that must wait
+for the upgrade to version 2 or for new group keys is refused with `unavailable`, and starts no view timer.
+
+A block has the round's records first, including new group keys, then background records, then the close.
+Background records are relocations, governance, shared secrets, restarts, and revocations and evidence from
+before the previous round. The first of their queue enters the block whatever its size.
+
+Two certification requests of one member for one round, with different fingerprints, yield an evidence record.
+The answer `conflict` follows only after evidence for that round and member is committed.
+"""
 
 from collections.abc import Sequence
 from contextlib import suppress

@@ -1,4 +1,24 @@
-"""Decides when a validator that has just started may vote. docs/consensus.md gives the reasons."""
+"""Decides when a validator that has just started may vote. Until then it answers no client.
+
+- With an intact vote log, it sends a fresh nonce, waits for q - 1 replies from validators that have logs, and
+  catches up to their highest certificate.
+- With an old log it does the same, and discards the log if a reply has a vote of its own that the log lacks.
+  An old log that goes undetected counts as one of the f faults until a restart record with the nonce commits.
+- With a missing or corrupt log, it waits for the finalization of a view u whose chain has its restart record.
+  It cannot have voted above u, so it creates a log that permits votes only there.
+- With a missing, old or corrupt ledger database, it fetches and verifies the chain, at least up to the last
+  commit that its log records.
+
+Restart records have the budget RESTARTS. The nonce ends with a sequence number, so that the uncommitted
+records of earlier starts together take at most one. With none left, a validator without a log waits for the
+next period, or for a rotation of its key.
+
+After the loss of more than f logs, the remaining validators are no quorum. In the operators' recovery, each
+validator without a log waits for a reply from every validator that is not absent, adopts the highest
+certificate and creates a log. A finalized block survives if one of its q finalizers kept its log and is
+present and honest, or if any present validator has committed it. With q or more logs lost, a surviving log
+may also name a notarized block that nobody has any more.
+"""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,33 @@
-"""The Simplex rules for one epoch. docs/consensus.md numbers them and lists the deviations from the paper."""
+"""The rules of Simplex (Chan and Pass, 2023) for one epoch.
+
+A vote signs (epoch, view, header digest). q equal votes form a notarization, nullification or finalization.
+
+1. The leader of view v proposes a block on a notarized parent, with every view in between nullified.
+2. A validator votes `notarize` for at most one block in v, after it has checked those certificates and every
+   record.
+3. On a notarization it enters v + 1 and votes `finalize`, unless it has voted `nullify` in v.
+4. It votes `nullify` on timeout, on f + 1 `nullify` votes, for an invalid proposal or for a leader that is
+   down, unless it has voted `finalize` in v. On a nullification it enters v + 1.
+5. A finalization commits the block and its ancestors.
+6. A vote, with the block and certificates that justify it, is durable before it is sent or counted. With each
+   heartbeat a validator repeats its open votes and reports its epoch, view and height. It fetches what it
+   lacks.
+7. The view timer runs only while a record is pending, a proposal is open or a notarized block is not
+   finalized, so an idle ledger makes no blocks. A leader proposes an empty block only if its parent's
+   finalization is late.
+8. A block that changes the validator keys ends its epoch. Its descendants there are empty, serve only as its
+   commit proof and never enter the chain. The next epoch starts at view 1. A validator outside the set does
+   not vote.
+
+The paper has one validator set, fixed timeouts and no restarts. Rules 6 to 8, and every cause in rule 4 but
+the timeout, are additions. A certificate for any later view moves a validator past that view at once.
+
+The leader of view v is validator `v * s mod n`, where s is the first number from `round(0.382 n)` that is
+coprime to n, so neighbors in the member list do not lead consecutive views. A killed leader costs one
+nullified view. A paused one costs the view timeout, or 1.4 times that for a background record. A faulty
+validator adds at most one empty block in each view that it leads, and cannot make an idle ledger enter a
+further view.
+"""
 
 from collections.abc import Callable, Iterable
 from typing import TypeAlias

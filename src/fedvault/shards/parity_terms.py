@@ -3,6 +3,11 @@
 Any `data_shards + 1` chunks of a stripe, a *group*, satisfy one linear equation, and so do their images under
 a common linear map. Each holder returns its term of that equation plus one mask for each other holder of the
 group. Both holders of a pair add the same mask, so the terms sum to zero, and any fewer of them look random.
+
+A node fails if it is in no group that passes, while another group does. Every group is checked, or a sample
+if there are more than 512. So up to `parity_shards - 1` holders without chunks are found; with more, no group
+passes. If another member is in all of the node's groups, the node must also fail for a blob in which that
+member is not. journal/165-parity-checks.md has the cases that the check cannot resolve.
 """
 
 from collections.abc import Iterable, Sequence

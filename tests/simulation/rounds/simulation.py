@@ -1,4 +1,18 @@
-"""Runs a scenario: every round must end in bounded time, and every member must get each model."""
+"""Runs a scenario: every round must end in bounded time, and every member must get each model.
+
+A run has round 0 and one or two more rounds. The bound is 150 s plus three downloads of all updates on the
+slowest link. A small seed takes about a second, and a 60 MB seed a minute or more, so pytest runs only small
+ones. If a decided round loses an input that fewer than 3 correct machines of a committee have, the members
+roll it back.
+
+`coordination`, the Scheduler, ModelRoutes and the ledger's rules are production code. Their drivers, the
+links, holders, relays and members are simulated, and the validators are one chain that never halts. A change
+to a driver in `services` or `remote` needs the same change here.
+
+No payload is hashed, encrypted or coded, and a reader always detects a corrupt reply. Senders upload without
+the scheduler. Reads of the parent model, forwarding between aggregators, permits and message encoding are
+left to the cluster tests and the history checker.
+"""
 
 import math
 import random

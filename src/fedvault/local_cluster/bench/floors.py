@@ -1,4 +1,8 @@
-"""The least times that a network allows a round, if computation and disks cost nothing (journal/149)."""
+"""The least times that a network allows a round, if computation and disks cost nothing (journal/149).
+
+Close-to-model is the model's transfer on the slowest link, plus an estimate of 6 longest round trips. A burst
+adds 3 more, and the updates' transfer if the aggregators share it ideally.
+"""
 
 from collections.abc import Mapping
 from itertools import chain

@@ -1,6 +1,10 @@
 """Garbage collection: files that the ledger will never assign to this node go to the trash.
 
 A receipt is only a claim, so a copy of a certified shard stays until its holder has proved that it has it.
+
+A file of an ended round is deleted once the validators confirm that its blob was never certified, or once the
+holder answers a challenge of the whole shard. Readers do not use spare copies. A shard of another consortium
+is never deleted.
 """
 
 import asyncio

@@ -1,4 +1,9 @@
-"""A validator's data directory: the ledger database, the vote log and the operators' recovery order."""
+"""A validator's data directory: the ledger database, the vote log and the operators' recovery order.
+
+`ledger.sqlite` has the committed chain and the history tables, with a CRC-32 on every row. `votes.log` is
+rewritten without committed views when it is full. A damaged file is kept as `corrupt-ledger.sqlite` or
+`votes.discarded`, and later ones get a number. A file that cannot be read is kept and stops the process.
+"""
 
 import logging
 from collections.abc import Iterable
