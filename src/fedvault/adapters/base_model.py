@@ -61,6 +61,8 @@ def find_checkpoint(name: str | os.PathLike[str], revision: str | None = None) -
 
 
 def describe_missing_checkpoint(name: object) -> str:
+    if not name:
+        return "the base model has no name"
     return (
         f"the base model {str(name)!r} has no {_WEIGHTS_FILE} or {_INDEX_FILE}, "
         "as a directory or in the Hugging Face cache"

@@ -106,6 +106,12 @@ task_option = click.option(
 )
 
 
+# For a command about every task. FEDVAULT_TASK does not apply, so that it hides nothing from an auditor.
+task_filter_option = click.option(
+    "--task", metavar="NAME", help="Only this task's rounds. Default: every task."
+)
+
+
 def get_selected_task() -> str:
     """Return --task, or `default` in a command that has no such option."""
     return str(click.get_current_context().meta.get(_TASK_KEY, "default"))

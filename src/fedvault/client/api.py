@@ -207,13 +207,18 @@ class Client:
         self.run(session.pause_repairs(round_number), timeout)
         spec = session.definition.spec
         buffer, parents = session.buffers.allocate(session.definition.update_length), list[bytes]()
-        if isinstance(parent, results.Model):
-            parents = [bytes.fromhex(parent.fingerprint)]
-        elif parent is not None:
-            model_spec = replace(spec, dtype="float32")
-            model = build_payload(parent, model_spec, output=buffer)
-            parents = [compute_fingerprint(model), *submission.list_version_1_fingerprints(genesis, model)]
-        payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
+        try:
+            if isinstance(parent, results.Model):
+                parents = [bytes.fromhex(parent.fingerprint)]
+            elif parent is not None:
+                model = build_payload(parent, replace(spec, dtype="float32"), output=buffer)
+                parents = [
+                    compute_fingerprint(model),
+                    *submission.list_version_1_fingerprints(genesis, model),
+                ]
+            payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
         origin = Origin(parent is not None, read_modification_time(adapter), reference)
 
         async def submit() -> results.Certificate:

@@ -100,7 +100,7 @@ class Session:
             )
 
     def prefault_buffers(self) -> None:
-        """Map the pages of a submission's payload and shards. Call it on a thread of its own."""
+        """Map the pages of a submission's payload and shards. Call it on a thread, after `open_task`."""
         length, code = self.definition.update_length, self.ledger.head.round_config.storage.code
         geometry = Geometry(BlobHeader(0, self.home.name, self.definition.update_shape, code))
         for size in (length, geometry.shard_count * geometry.shard_bytes):

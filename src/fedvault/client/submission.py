@@ -12,6 +12,7 @@ from fedvault.client import results
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
 from fedvault.client.lineage import Origin, check_lineage, check_near_copies
 from fedvault.client.session import Session
+from fedvault.client.tasks import describe_task_selection
 from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -401,7 +402,8 @@ async def find_round_of_parent(session: Session, payload: memoryview, parents: S
         if parent and parent.fingerprint in parents:
             cause = f"round {number}, which started from model {parent.round_number}, has closed"
             break
-    raise RefusedError(f"{cause}; train on the latest model, for round {current.number}", "round_closed")
+    advice = f"train on the latest model, for round {current.number}{describe_task_selection(head)}"
+    raise RefusedError(f"{cause}; {advice}", "round_closed")
 
 
 def _load_revocation_key(session: Session, head: Head) -> SigningKey:

@@ -35,6 +35,15 @@ class TaskSummary:
         }
 
 
+def describe_task_selection(head: Head) -> str:
+    """Return the end of an error that the choice of a wrong task can cause; empty if there is no other."""
+    if others := [name for name in head.config.task_names if name != head.state.task]:
+        return (
+            f". The selected task is {head.state.task!r}; --task or FEDVAULT_TASK selects {', '.join(others)}"
+        )
+    return ""
+
+
 async def list_task_heads(ledger: LedgerClient, head: Head) -> list[Head]:
     """Return `head` with each task selected, also each finished one, by name. It must select `default`."""
     heads, first_name = head.list_tasks(), ""

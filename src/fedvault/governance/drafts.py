@@ -11,6 +11,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import MEMBER_ROLES, Config, Group, Member
+from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
@@ -70,7 +71,8 @@ def _resolve_parameter_name(spelling: str, names: Collection[str]) -> str:
     table, _, key = name.partition(".")
     if name not in names and table in ConsortiumSettings.__struct_fields__ and key:
         name = _PARAMETERS_BY_SETTING.get(name, key)
-    return match_key(name, [*names, "plan.hyperparameters.NAME"])
+    plan_keys = (f"plan.{field}" for field in Plan.__struct_fields__ if field != "hyperparameters")
+    return match_key(name, dict.fromkeys([*names, *plan_keys, "plan.hyperparameters.NAME"]))
 
 
 def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> formats.SetParameters:

@@ -33,11 +33,21 @@ from fedvault.governance.key_history import check_auditor_removal
 from fedvault.governance.own_keys import load_admin_key
 from fedvault.governance.task_drafts import NewTask
 from fedvault.ledger.approvals import Approvals, Tally, count_approvals
+from fedvault.ledger.descriptions import describe_change
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.remote.ledger_client import Head, LedgerClient
 
 DEFAULT_LIFETIME_SECONDS = 14 * 86_400
+
+
+def _convert_bytes(value: object) -> object:
+    """Return `value` with its fingerprints and keys in hex, as in every other result."""
+    if isinstance(value, dict):
+        return {name: _convert_bytes(item) for name, item in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_convert_bytes, value))
+    return value.hex() if isinstance(value, bytes) else value
 
 
 @dataclass(frozen=True)
@@ -70,7 +80,8 @@ class ProposalStatus:
             "proposer": proposal.proposer,
             "reason": proposal.reason,
             "expiry_round": proposal.expiry_round,
-            "changes": msgspec.to_builtins(proposal.changes),
+            "changes": _convert_bytes(msgspec.to_builtins(proposal.changes, builtin_types=[bytes])),
+            "descriptions": list(map(describe_change, proposal.changes)),
             "approvers": self.approvers,
             "threshold": self.threshold,
             "trainer_approvers": trainers and trainers.approvers,

@@ -53,8 +53,14 @@ def detect_quorum_loss(observation: Observation) -> Iterator[Finding]:
     failed = [probe for probe in probes if probe.state != "ready"]
     details = f"; not {_list_names(failed)}" if failed else ""
     if not observation.has_quorum:
-        message = f"{len(probes) - len(failed)} validators are ready, expected {compute_quorum(len(probes))}"
+        ready_count, quorum = len(probes) - len(failed), compute_quorum(len(probes))
+        message = f"{ready_count} validators are ready, expected {quorum}"
         fix = "Check this machine's route to the validators, then ask their operators to start them"
+        if ready_count >= quorum:
+            message = (
+                f"{ready_count} validators claim to be ready, but {quorum} do not confirm the ledger in time"
+            )
+            fix = "Ask their operators to check their logs, their load and the routes between them"
         yield Condition.NO_QUORUM.create_finding(None, f"no quorum: {message}{details}", fix)
         return
     # A validator can answer probes and still not vote, which only the member's own validator sees.

@@ -127,10 +127,14 @@ class Keyring:
             is_parent = parent is not None and parent.round_number == round_number
             entitled = list_entitled_readers(head.config, head.round_config, key_id, is_parent)
             if self._load_secrets().keys().isdisjoint(reader.key for reader in entitled):
-                raise RefusedError(
-                    f"{self._home.name!r} may not read {group}{describe_task(ledger.task)}: "
-                    f"it lacks generation {generation} of their key"
+                name, config = self._home.name, head.config
+                is_outside_task = name in config.all_trainers and name not in config.trainers
+                cause = (
+                    "is not a participant"
+                    if is_outside_task
+                    else f"lacks generation {generation} of their key"
                 )
+                raise RefusedError(f"{name!r} may not read {group}{describe_task(ledger.task)}: it {cause}")
             set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
             head = await ledger.wait_for_head(head.header.height + 1)
         return secret

@@ -29,8 +29,8 @@ _EXPECTED_FORMS = (
     'expected a form like 2027-03-03, "3 March 2027 14:00" or "2027-03-03 2:30 pm Europe/Berlin"'
 )
 
-# Text for `parse_date`, a Unix time, or a datetime with a time zone.
-Date: TypeAlias = str | float | datetime
+# Text for `parse_date`, a Unix time, a datetime with a time zone, or a day in UTC.
+Date: TypeAlias = str | float | datetime | date
 
 
 class Period(NamedTuple):
@@ -132,6 +132,8 @@ def convert_date(value: Date, now: float) -> Period:
                 f"the datetime {value} has no time zone, expected one such as datetime.UTC"
             )
         value = value.timestamp()
+    elif isinstance(value, date):
+        return parse_date(value.isoformat(), now)
     if not 0 <= value < MAX_UNIX_TIME:
         raise InvalidInputError(f"{value} is not a Unix time in seconds, expected 0 to {MAX_UNIX_TIME}")
     return Period(value, value)

@@ -19,6 +19,7 @@ from fedvault.cli.options import (
     get_selected_task,
     offline_options,
     round_options,
+    task_filter_option,
 )
 from fedvault.cli.output import format_records, print_progress, print_result, show_progress
 from fedvault.errors import RefusedError, UnavailableError
@@ -135,7 +136,7 @@ def replay(
 
 
 @audit.command(epilog=format_examples("audit watch --home ~/auditor", "audit watch --once --first-round 400"))
-@click.option("--task", metavar="NAME", help="Default: every task.")
+@task_filter_option
 @click.option("--first-round", type=ROUND_NUMBER, metavar="N", default=0, help="Skip the earlier rounds.")
 @click.option("--once", is_flag=True, help="Stop after the rounds that have ended.")
 @_workers_option
@@ -145,7 +146,8 @@ def watch(
 ) -> int:
     """Replay each round as it ends, and sign the result on the ledger. A mismatch alerts every member.
 
-    After --once or a given --timeout, it exits with 1 if it disputed a round, or with 4 if one is incomplete.
+    It ends only with --once or a given --timeout; the default timeout bounds each read. It then exits with 1
+    if it disputed a round, or with 4 if one is incomplete.
     """
     from fedvault.audit.online.watch import Watcher
     from fedvault.formats.round_ids import build_round_id
@@ -164,11 +166,14 @@ def watch(
 
 
 @audit.command(epilog=format_examples("audit disputes --home ~/north"))
+@task_filter_option
 @client_options()
-def disputes(home: Path, timeout: float) -> None:
-    """List the auditors' open disputes, in every task."""
-    with open_client(home) as client:
-        entries = [entry.to_json() for entry in client.list_disputes(timeout=timeout)]
+def disputes(task: str | None, home: Path, timeout: float) -> None:
+    """List the auditors' open disputes."""
+    with open_client(home, task=task) as client:
+        entries = [
+            item.to_json() for item in client.list_disputes(timeout=timeout) if task in (None, item.task)
+        ]
     columns = ["task", "auditor", "first_round", "last_round", "detail"]
     print_result(entries, format_records(entries, columns) if entries else "No dispute is open")
 

@@ -2,27 +2,35 @@
 
 import math
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.date_options import at_option, period_options
+from fedvault.cli.date_options import BEFORE_FIRST_CLOSE_WARNING, at_option, period_options
 from fedvault.cli.options import (
     ROUND_NUMBER,
     client_options,
     format_examples,
     get_explicit_timeout,
     round_options,
+    task_filter_option,
 )
-from fedvault.cli.output import format_records, format_table, is_json_mode, print_record_pages, print_result
+from fedvault.cli.output import (
+    format_records,
+    format_table,
+    is_json_mode,
+    print_progress,
+    print_record_pages,
+    print_result,
+)
 from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
     from fedvault.client.api import Client
-    from fedvault.client.results import Round, RoundProgress
+    from fedvault.client.results import LogEntry, Round, RoundProgress
 
 SHORT_DIGEST_LENGTH = 16
 LOG_PAGE_SIZE = 20_000
@@ -93,6 +101,8 @@ def show_round(round_number: int | None, at: float | None, home: Path, timeout: 
 
         result = client.get_round(round_number, at=at, timeout=timeout)
         progress = describe_progress(client.session.ledger.head, client.home.name)
+    if at is not None and result.round_number <= 1:
+        print_progress(BEFORE_FIRST_CLOSE_WARNING)
     print_result(result.to_json(), _format_round(result, progress))
 
 
@@ -116,8 +126,17 @@ def ledger() -> None:
     """Inspect the ledger."""
 
 
+def _convert_log_entry(entry: "LogEntry") -> dict[str, object]:
+    columns = {} if is_json_mode() else {"task": entry.task, "details": "; ".join(entry.details)}
+    return entry.to_json() | columns
+
+
 def _iterate_log_pages(
-    client: "Client", validator: str | None, indexes: range, kinds: Collection[str], timeout: float
+    client: "Client",
+    validator: str | None,
+    indexes: range,
+    is_selected: "Callable[[LogEntry], bool]",
+    timeout: float,
 ) -> Iterator[list[dict[str, object]]]:
     """An explicit --timeout bounds all pages together, and the default bounds each."""
     deadline, is_empty = time.monotonic() + (get_explicit_timeout() or math.inf), True
@@ -125,11 +144,9 @@ def _iterate_log_pages(
         remaining = round(max(min(timeout, deadline - time.monotonic()), 0.0), 3)
         limit = min(LOG_PAGE_SIZE, indexes.stop - index)
         records = client.list_records(validator, first_index=index, limit=limit, timeout=remaining)
-        if page := [record.to_json() for record in records if record.kind in kinds or not kinds]:
+        if page := [_convert_log_entry(record) for record in records if is_selected(record)]:
             is_empty = False
-            yield (
-                page if is_json_mode() else [item | {"details": "; ".join(item["details"])} for item in page]
-            )
+            yield page
         if len(records) < limit:
             break
     if is_empty:
@@ -147,12 +164,14 @@ def _iterate_log_pages(
 @click.option("--validator", metavar="MEMBER", help="List the prefix that this member's validator has.")
 @click.option("--from-index", type=click.IntRange(0, 2**53), default=0, help="Skip the earlier records.")
 @click.option("--kind", "kinds", metavar="KIND", multiple=True, help="Only this kind, such as edit or audit.")
+@task_filter_option
 @period_options
 @client_options(300)
 def show_log(
     validator: str | None,
     from_index: int,
     kinds: tuple[str, ...],
+    task: str | None,
     since: float | None,
     until: float | None,
     home: Path,
@@ -168,11 +187,15 @@ def show_log(
     kinds = tuple(kind.lower() for kind in kinds)
     if unknown := set(kinds).difference(RECORD_KINDS):
         raise click.UsageError(f"--kind is {min(unknown)!r}, expected one of {', '.join(RECORD_KINDS)}")
-    with open_client(home) as client:
+
+    def is_selected(entry: "LogEntry") -> bool:
+        return (not kinds or entry.kind in kinds) and task in (None, entry.task)
+
+    with open_client(home, task=task) as client:
         indexes = range(2**53)
         if (since, until) != (None, None):
             indexes = client.run(select_records(client.session.ledger, since, until), timeout)
         pages = _iterate_log_pages(
-            client, validator, range(max(from_index, indexes.start), indexes.stop), kinds, timeout
+            client, validator, range(max(from_index, indexes.start), indexes.stop), is_selected, timeout
         )
         print_record_pages(pages, ["index", "kind", "task", "round", "member", "digest", "details"])

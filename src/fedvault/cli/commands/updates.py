@@ -60,6 +60,7 @@ def submit(
     if (round_number is None) == (parent is None):
         raise click.UsageError("expected exactly one of --round and --parent")
     with open_client(home) as client:
+        client.run(client.session.open_task(), timeout)
         # This thread meanwhile imports numpy and reads the adapter: 0.1 s less at 60 MB (journal/97).
         threading.Thread(target=client.session.prefault_buffers).start()
         certificate = client.submit_update(

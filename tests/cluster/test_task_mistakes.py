@@ -1,0 +1,77 @@
+"""What the commands say about a wrong, foreign or finished task."""
+
+from datetime import date
+
+import pytest
+
+from fedvault import RefusedError
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.test_tasks import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, create_task
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    cluster = create_module_cluster()
+    create_task(cluster, "second", *PARTICIPANT_OPTIONS)
+    create_task(cluster, "finished")
+    execute_proposal(cluster, "--finish-task", "finished")
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("task", "expected_code"),
+    [("unknown", "not_found"), ("finished", "task_finished"), ("second", "unauthorized")],
+)
+def test_submit_prints_no_traceback_for_a_task_that_the_cached_head_lacks(cluster, task, expected_code):
+    (cluster.get_home(OUTSIDER) / "cache" / "head").unlink(missing_ok=True)
+    arguments = "submit", OTHER_MODEL, "--round", 1, "--task", task
+    assert cluster.run_cli(*arguments, home=OUTSIDER, expected_status=3)["error"] == expected_code
+
+
+def test_refusal_of_another_tasks_adapter_or_parent_names_the_selected_task(cluster):
+    expected = "The selected task is 'default'; --task or FEDVAULT_TASK selects second"
+    parent = cluster.get_client("member-00", "second").get_model(timeout=TIMEOUT)
+    client = cluster.get_client("member-00")
+    with pytest.raises(RefusedError, match=expected):
+        client.submit_update(client.get_model().tensors, parent=parent)
+    cluster.run_cli("round", "show", home="member-00")
+    error = cluster.run_cli("submit", OTHER_MODEL, "--round", 1, home="member-00", expected_status=2)
+    assert error["message"].endswith(expected)
+
+
+def test_refused_reader_learns_that_it_is_no_participant(cluster):
+    with pytest.raises(RefusedError, match="in the task 'second': it is not a participant"):
+        cluster.get_client(OUTSIDER, "second").get_model()
+
+
+def test_log_and_disputes_select_a_task(cluster):
+    records = cluster.run_cli("ledger", "log")
+    expected = [record for record in records if record.get("task") == "second"]
+    assert "model" in [record["kind"] for record in expected]
+    assert cluster.run_cli("ledger", "log", "--task", "second") == expected
+    table = run_cli("ledger", "log", "--kind", "model", "--home", cluster.get_home(OUTSIDER)).stdout
+    assert {line.split()[2] for line in table.splitlines()[1:]} == {"default", "second", "finished"}
+    assert cluster.run_cli("audit", "disputes", "--task", "second") == []
+    for command in (("ledger", "log"), ("audit", "disputes")):
+        assert cluster.run_cli(*command, "--task", "unknown", expected_status=3)["error"] == "not_found"
+
+
+def test_proposal_has_hex_fingerprints_and_descriptions(cluster):
+    fingerprint = cluster.get_client().get_model(0).fingerprint
+    proposal = cluster.run_cli("model", "tag", "initial", "--round", 0, home="member-00")
+    assert proposal["changes"][0]["fingerprint"] == fingerprint
+    assert proposal["descriptions"] == [[f"permanently tag model 0, {fingerprint}, as initial"]]
+
+
+def test_unknown_parameter_lists_the_entries_of_the_plan(cluster):
+    arguments = "governance", "propose", "--set", "learning_rate", 0.1, "--reason", "test"
+    message = cluster.run_cli(*arguments, home="member-00", expected_status=2)["message"]
+    assert message.endswith("plan.steps, plan.last_round, plan.momentum, plan.hyperparameters.NAME")
+
+
+def test_date_before_the_first_close_gets_a_warning(cluster, tmp_path):
+    assert cluster.get_client().get_model(at=date(2020, 1, 1)).round_number == 0
+    for command in (("model", "get", "--output", tmp_path), ("round", "show")):
+        result = run_cli(*command, "--at", "2020-01-01", "--home", cluster.get_home(OUTSIDER))
+        assert "may have started after --at" in result.stderr
