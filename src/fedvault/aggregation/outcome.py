@@ -23,7 +23,10 @@ class Assessment:
 
 @dataclass(frozen=True, slots=True)
 class Outcome:
-    """`multipliers` are by member and include the clip factors. Without `has_model`, there is no model."""
+    """The inputs and exclusions of a round, and how the inputs enter its model.
+
+    `multipliers` are by member and include the clip factors. Without `has_model`, there is no model.
+    """
 
     round_state: RoundState
     round_config: Config

@@ -60,7 +60,9 @@ class Retractions(Struct, frozen=True):
 
 
 class BundleProof(Struct, frozen=True):
-    """`history_path` leads from the last block to `anchor`, which has every epoch proof since genesis.
+    """The contents of a bundle's proof file.
+
+    `history_path` leads from the last block to `anchor`, which has every epoch proof since genesis.
 
     The blocks of kind "rounds" end with the end of a round of `task`. Those of kind "ledger" run from genesis
     to the anchor, and the bundle has no payloads.

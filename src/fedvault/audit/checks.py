@@ -28,7 +28,10 @@ class Check(IntEnum):
 
 
 class CheckError(IntegrityError):
-    """`check` failed. Every earlier check passed, at least for the round that the message names."""
+    """The failure of one numbered check of an audit.
+
+    `check` failed. Every earlier check passed, at least for the round that the message names.
+    """
 
     def __init__(self, check: Check, detail: str) -> None:
         super().__init__(f"check {check.value} ({check.label}) failed: {detail}")

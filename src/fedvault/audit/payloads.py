@@ -48,7 +48,9 @@ class PayloadFile:
 
 @dataclass(frozen=True, slots=True)
 class Computation:
-    """`inputs` enter the model with `multipliers`; `measured_only` are updates that are claimed invalid.
+    """The arithmetic to run on one round's payload files.
+
+    `inputs` enter the model with `multipliers`; `measured_only` are updates that are claimed invalid.
 
     `divisor` is None for the trimmed mean. Without `has_model`, the inputs too are only measured.
     """

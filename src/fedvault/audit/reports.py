@@ -26,7 +26,10 @@ class AnchorReport(msgspec.Struct, frozen=True):
 
 
 class InputReport(msgspec.Struct, frozen=True):
-    """`norm` is None for an erased update. `reference` is the sender's own text."""
+    """The report on one input of a model.
+
+    `norm` is None for an erased update. `reference` is the sender's own text.
+    """
 
     member: str
     fingerprint: str
@@ -37,7 +40,9 @@ class InputReport(msgspec.Struct, frozen=True):
 
 
 class ExclusionReport(msgspec.Struct, frozen=True):
-    """An "attested" exclusion rests on the aggregators' signatures: a bundle cannot reproduce it.
+    """The report on one excluded update.
+
+    An "attested" exclusion rests on the aggregators' signatures: a bundle cannot reproduce it.
 
     Only a replay finds that an update which was excluded as unreadable is "readable" now.
     """
@@ -76,7 +81,9 @@ class EventReport(msgspec.Struct, frozen=True):
 
 
 class RoundReport(msgspec.Struct, frozen=True):
-    """`fingerprint` is that of the certified model, or None if the round has no model.
+    """The result of the audit of one round.
+
+    `fingerprint` is that of the certified model, or None if the round has no model.
 
     The model has been recomputed unless `outcome` is "erased_input". `events` committed during the round.
     """
@@ -97,7 +104,9 @@ class RoundReport(msgspec.Struct, frozen=True):
 
 
 class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="rounds"):
-    """`round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead.
+    """The result of the audit of consecutive rounds.
+
+    `round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead.
 
     `matches` is None if an erasure kept a model from being recomputed.
     """
@@ -111,7 +120,10 @@ class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 
 
 class LedgerReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="ledger"):
-    """`record_counts` is by record kind, and `ended_round_count` is that of the task `default`."""
+    """The result of the audit of a ledger export.
+
+    `record_counts` is by record kind, and `ended_round_count` is that of the task `default`.
+    """
 
     matches: bool = True
     block_count: int
@@ -123,7 +135,10 @@ class LedgerReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 
 
 class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="record"):
-    """With `signed_by_genesis_key`, the member's signatures hold even if the whole quorum lied."""
+    """The result of the audit of a record file.
+
+    With `signed_by_genesis_key`, the member's signatures hold even if the whole quorum lied.
+    """
 
     matches: bool = True
     record_kind: str
@@ -142,7 +157,10 @@ class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 
 
 class ImpactReport(msgspec.Struct, frozen=True):
-    """`rounds` have the models that descend from the update, in increasing order."""
+    """The effect of one update on later models.
+
+    `rounds` have the models that descend from the update, in increasing order.
+    """
 
     round: int
     member: str
@@ -152,7 +170,10 @@ class ImpactReport(msgspec.Struct, frozen=True):
 
 
 class SignatureReport(msgspec.Struct, frozen=True, omit_defaults=True):
-    """`key` is the submit key that signed, or None if it was not in force after any of the blocks read."""
+    """One record that a member's submit key signed.
+
+    `key` is the submit key that signed, or None if it was not in force after any of the blocks read.
+    """
 
     ledger_index: int
     kind: str

@@ -60,7 +60,10 @@ class Recomputation:
 
 
 class BundleMeasurer:
-    """Verifies the fingerprints of the payloads in the bundle `directory`, and computes on them."""
+    """The arithmetic of an offline verification.
+
+    Verifies the fingerprints of the payloads in the bundle `directory`, and computes on them.
+    """
 
     def __init__(self, definition: Definition, directory: Path, workers: Workers) -> None:
         self._definition, self._directory, self._workers = definition, directory, workers

@@ -191,7 +191,10 @@ class Exclusion:
 
 @dataclass(frozen=True)
 class Manifest(_Result):
-    """`fingerprint` is None if the round had too few usable inputs for a model."""
+    """The list of a model's inputs and exclusions.
+
+    `fingerprint` is None if the round had too few usable inputs for a model.
+    """
 
     round_number: int
     fingerprint: str | None

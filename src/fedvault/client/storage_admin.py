@@ -32,7 +32,10 @@ SCRUB_RETRY_SECONDS = 0.5
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
-    """The counts are None for a node that did not report. `suspected_by` nodes saw it fail a probe."""
+    """The health of one storage node.
+
+    The counts are None for a node that did not report. `suspected_by` nodes saw it fail a probe.
+    """
 
     name: str
     member: str
@@ -49,7 +52,9 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 class RepairStatus(msgspec.Struct, frozen=True):
-    """Pending shards are damaged, or on a lost or draining node. A node that is only down causes none.
+    """The progress of repair on all nodes.
+
+    Pending shards are damaged, or on a lost or draining node. A node that is only down causes none.
 
     `blocked_shard_count` of them have no active node to move to within the caps.
     """
@@ -68,7 +73,10 @@ class InvalidBlob(msgspec.Struct, frozen=True, order=True, omit_defaults=True):
 
 
 class StorageStatus(msgspec.Struct, frozen=True):
-    """`degraded_count` includes `unreadable_count`. `invalid_blobs` contradict their own shard root."""
+    """The health of the whole store.
+
+    `degraded_count` includes `unreadable_count`. `invalid_blobs` contradict their own shard root.
+    """
 
     blob_count: int
     degraded_count: int
@@ -96,7 +104,10 @@ class ScrubResult(msgspec.Struct, frozen=True):
 
 
 class NodeStateResult(msgspec.Struct, frozen=True):
-    """`ledger_index` is None if the node already had the state."""
+    """The result of a change of a storage node's state.
+
+    `ledger_index` is None if the node already had the state.
+    """
 
     node: str
     state: NodeState

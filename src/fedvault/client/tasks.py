@@ -12,7 +12,10 @@ from fedvault.remote.ledger_client import LedgerClient
 
 @dataclass(frozen=True)
 class TaskSummary:
-    """`round_number` is the current round, or a finished task's last. `participants` are the active ones."""
+    """A task as `task list` shows it.
+
+    `round_number` is the current round, or a finished task's last. `participants` are the active ones.
+    """
 
     name: str
     state: str

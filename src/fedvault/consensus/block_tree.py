@@ -25,7 +25,9 @@ class BlockNode:
 
 
 class BlockTree:
-    """`view` is one above the highest certified view. A finalization also serves as a notarization.
+    """The certificates and uncommitted blocks of one epoch.
+
+    `view` is one above the highest certified view. A finalization also serves as a notarization.
 
     A lookup that lacks a block or a certificate notes it in `missing_digests` or `missing_view`.
     """

@@ -29,7 +29,9 @@ def _find_missing_after(task: str, snapshot: Snapshot) -> set[str]:
 
 
 class RoundCloser:
-    """A round has two independent cutoffs and votes: one for the deadline, and one with `is_complete`.
+    """A validator's close votes for one task's open round, and the tally of all such votes.
+
+    A round has two independent cutoffs and votes: one for the deadline, and one with `is_complete`.
 
     The ledger accepts the second kind only once every member has a certificate. A validator may therefore
     sign it as soon as a valid proposal gets there, and the close record can be in the very next block.

@@ -15,7 +15,10 @@ from fedvault.ledger.executor import Snapshot
 
 @dataclass(frozen=True, slots=True)
 class Send:
-    """`recipients` are validator keys, never the replica's own."""
+    """The effect that sends a message to other validators.
+
+    `recipients` are validator keys, never the replica's own.
+    """
 
     recipients: tuple[bytes, ...]
     message: Message

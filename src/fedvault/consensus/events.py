@@ -10,7 +10,7 @@ from fedvault.formats.records import Record
 
 @dataclass(frozen=True, slots=True)
 class MessageReceived:
-    """`sender` is the authenticated public key of another validator."""
+    """The arrival of a consensus message. `sender` is the authenticated public key of another validator."""
 
     sender: bytes
     message: Message

@@ -28,7 +28,9 @@ class Slowdown:
 
 
 class FailureDetector:
-    """A peer is down from a lost connection, a missed proposal or vote, or a long silence until its next
+    """A validator's record of which peers are down.
+
+    A peer is down from a lost connection, a missed proposal or vote, or a long silence until its next
     message. One that reports that it does not vote is down until it reports otherwise or sends a vote.
     """
 
@@ -90,7 +92,9 @@ class FailureDetector:
 
 
 class ViewTimeout:
-    """Doubles on evidence that it was too short, and decays while views finish well within it.
+    """The adaptive timeout of a view.
+
+    Doubles on evidence that it was too short, and decays while views finish well within it.
 
     A leader that never proposes is no such evidence, so f paused leaders in a row cost f minimum timeouts.
     """

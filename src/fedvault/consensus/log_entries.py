@@ -24,7 +24,10 @@ class CertificateEntry(Struct, frozen=True, tag=3):
 
 
 class FloorEntry(Struct, frozen=True, tag=4):
-    """The validator never again votes at or below (`epoch`, `view`), so the log may forget those votes."""
+    """A vote log entry that sets a lower bound on future votes.
+
+    The validator never again votes at or below (`epoch`, `view`), so the log may forget those votes.
+    """
 
     epoch: Unsigned
     view: Unsigned

@@ -48,14 +48,20 @@ Certificates: TypeAlias = Annotated[
 
 
 class BlockProposal(Struct, frozen=True, tag=3):
-    """From the leader of the block's view, with the certificates of the parent and the views in between."""
+    """A message that proposes a block.
+
+    From the leader of the block's view, with the certificates of the parent and the views in between.
+    """
 
     block: Block
     certificates: Certificates
 
 
 class Heartbeat(Struct, frozen=True, tag=4):
-    """`height` is committed; `notarized_view` is the highest view with a notarization or finalization."""
+    """A validator's periodic report of its progress.
+
+    `height` is committed; `notarized_view` is the highest view with a notarization or finalization.
+    """
 
     epoch: Unsigned
     view: Unsigned
@@ -66,7 +72,9 @@ class Heartbeat(Struct, frozen=True, tag=4):
 
 
 class SyncRequest(Struct, frozen=True, tag=5):
-    """Asks for the committed blocks above `height`, the blocks `digests`, and recent certificates.
+    """A lagging validator's request for what it lacks.
+
+    Asks for the committed blocks above `height`, the blocks `digests`, and recent certificates.
 
     `proof_epoch` is the epoch of the sender's verifier. `missing_view` also asks for the certificates from
     that view downward.

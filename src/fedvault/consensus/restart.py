@@ -37,7 +37,10 @@ RESERVED_RESTARTS = 32
 
 
 class RestartProtocol:
-    """`offline_members` is None except in the operators' recovery; see Replica."""
+    """The steps between a validator's start and its first vote.
+
+    `offline_members` is None except in the operators' recovery; see Replica.
+    """
 
     def __init__(
         self,

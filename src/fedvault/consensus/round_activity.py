@@ -4,7 +4,9 @@ from fedvault.consensus.settings import MAX_POSTPONEMENT_MS, POSTPONEMENT_CYCLE_
 
 
 class RoundActivity:
-    """A round is active until ROUND_IDLE_MS after one of its records was accepted or committed.
+    """A validator's record of whether a round is advancing.
+
+    A round is active until ROUND_IDLE_MS after one of its records was accepted or committed.
 
     Uninterrupted activity postpones relocations only for the first MAX_POSTPONEMENT_MS of each cycle.
     """

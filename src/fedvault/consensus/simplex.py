@@ -50,7 +50,10 @@ CandidateSource: TypeAlias = Callable[[set[bytes]], list[Record]]
 
 
 class Simplex:
-    """The `receive_*` methods only store what is valid; the `apply_*` methods then act on the whole batch."""
+    """A validator's state under the Simplex rules in one epoch.
+
+    The `receive_*` methods only store what is valid; the `apply_*` methods then act on the whole batch.
+    """
 
     def __init__(self, context: ReplicaContext, voter: Voter) -> None:
         self._context, self._voter, self._validators = context, voter, context.validators

@@ -28,7 +28,9 @@ def _is_ahead(peer: Heartbeat, own: Heartbeat) -> bool:
 
 
 class Synchronizer:
-    """Asks one peer at a time, in rotation, so a silent or lying peer costs one retry interval.
+    """A replica's requests for missing blocks and certificates, and its replies to such requests.
+
+    Asks one peer at a time, in rotation, so a silent or lying peer costs one retry interval.
 
     What is missing is usually in flight, so the first request waits a moment.
     """

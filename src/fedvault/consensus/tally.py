@@ -19,7 +19,10 @@ class _Ballot:
 
 
 class VoteTally:
-    """Keeps each validator's first valid vote of each kind in each view."""
+    """The votes of one epoch, counted toward certificates.
+
+    Keeps each validator's first valid vote of each kind in each view.
+    """
 
     def __init__(self, context: ReplicaContext) -> None:
         self._context = context

@@ -13,7 +13,10 @@ PERIOD_TIMEOUT_MS = 20 * 60_000
 
 
 class TickVoter:
-    """Votes are repeated with each heartbeat, so one for a later period is simply dropped."""
+    """A validator's vote to end a period, and the tally of all such votes.
+
+    Votes are repeated with each heartbeat, so one for a later period is simply dropped.
+    """
 
     def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
         self._context, self._pool = context, pool

@@ -24,7 +24,10 @@ _EXCLUDED_KINDS = {
 
 
 class Voter:
-    """`log_entries` is None without a log. The restart rules set `is_enabled`."""
+    """The signer of a replica's votes, which logs each one first.
+
+    `log_entries` is None without a log. The restart rules set `is_enabled`.
+    """
 
     def __init__(self, context: ReplicaContext, log_entries: Sequence[LogEntry] | None) -> None:
         self._context = context

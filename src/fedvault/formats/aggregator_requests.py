@@ -66,7 +66,10 @@ class RoundReport(RoundScoped, frozen=True, tag="round_report"):
 
 
 class ForwardShard(Struct, frozen=True, tag="forward_shard"):
-    """Send `request` to the storage node with `holder_key`, which the sender cannot reach. Same reply."""
+    """A request that another aggregator reads a shard for the sender.
+
+    Send `request` to the storage node with `holder_key`, which the sender cannot reach. Same reply.
+    """
 
     holder_key: PublicKey
     request: ReadShard

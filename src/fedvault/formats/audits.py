@@ -24,7 +24,10 @@ class Audit(RoundScoped, frozen=True):
 
 
 class AuditRecord(Struct, frozen=True, tag="audit"):
-    """`signature` is the AUDIT signature of `audit` by the auditor's client key."""
+    """The record of an auditor's result for one round.
+
+    `signature` is the AUDIT signature of `audit` by the auditor's client key.
+    """
 
     audit: Audit
     signature: Signature
@@ -58,6 +61,9 @@ class Dispute(Struct, frozen=True):
 
 
 class AuditsQuery(RoundScoped, frozen=True, tag="audits"):
-    """Answer: the AuditEntry values of `round_count` rounds from this one, by round and ledger index."""
+    """A query for the auditors' results.
+
+    Answer: the AuditEntry values of `round_count` rounds from this one, by round and ledger index.
+    """
 
     round_count: Annotated[int, Meta(ge=1, le=MAX_QUERIED_ROUNDS)]

@@ -88,7 +88,10 @@ class BlobHeader(RoundScoped, frozen=True):
 
 
 class Blob(Struct, frozen=True):
-    """`shard_root` commits to the consortium, `header` and the hash of every chunk."""
+    """The identity of an encrypted and erasure-coded payload.
+
+    `shard_root` commits to the consortium, `header` and the hash of every chunk.
+    """
 
     header: BlobHeader
     shard_root: Digest
@@ -106,7 +109,10 @@ def list_holders(receipts: Iterable[Receipt]) -> tuple[int, ...]:
 
 
 class ReceiptClaim(Struct, frozen=True):
-    """`generation` is 0 for an upload, and grows with each relocation of the shard."""
+    """The value that a storage node signs in a receipt.
+
+    `generation` is 0 for an upload, and grows with each relocation of the shard.
+    """
 
     blob: Blob
     shard_index: Unsigned

@@ -15,7 +15,9 @@ MerklePath: TypeAlias = Annotated[tuple[Digest, ...], Meta(max_length=64)]
 
 
 class Header(Struct, frozen=True):
-    """`first_index` is the ledger index of the first record; `history_root` covers all earlier headers.
+    """A block's header, which commits to its records and to the state after them.
+
+    `first_index` is the ledger index of the first record; `history_root` covers all earlier headers.
 
     A block that ends its epoch has `next_validators`, the VALIDATORS digest of the new keys. Its descendants
     in the old epoch are trailers: they are empty, only prove its commit, and never enter the chain.
@@ -55,7 +57,10 @@ class QuorumCertificate(Struct, frozen=True):
 
 
 class CommitProof(Struct, frozen=True):
-    """`finalization` is for the last of `trailers`, or for `header` if there is none; None for genesis."""
+    """The proof that a block is committed.
+
+    `finalization` is for the last of `trailers`, or for `header` if there is none; None for genesis.
+    """
 
     header: Header
     finalization: QuorumCertificate | None
@@ -77,7 +82,10 @@ class Anchor(Struct, frozen=True):
 
 
 class RecordProof(Struct, frozen=True):
-    """`record_path` leads from the record to `header`, and `history_path` from there to the anchor."""
+    """The proof that a record is committed.
+
+    `record_path` leads from the record to `header`, and `history_path` from there to the anchor.
+    """
 
     record: Record
     ledger_index: Unsigned

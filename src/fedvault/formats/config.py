@@ -64,7 +64,9 @@ class Endpoint(Document, frozen=True):
 
 
 class StorageNode(Document, frozen=True):
-    """`node_id` is never reused. Only an active node takes new shards.
+    """A storage node's entry in the config.
+
+    `node_id` is never reused. Only an active node takes new shards.
 
     `reinstatement_count` counts its returns to `active`. Each one voids the pending moves of its shards.
     """
@@ -191,7 +193,10 @@ class RoundParameters(Document, frozen=True):
 
 
 class StorageParameters(Document, frozen=True):
-    """`member_cap` and `region_cap` bound the shards of one blob at one member and in one region."""
+    """The erasure code and the rules for placing and repairing shards.
+
+    `member_cap` and `region_cap` bound the shards of one blob at one member and in one region.
+    """
 
     code: Code
     member_cap: Positive
@@ -229,7 +234,10 @@ class TaskConfig(Document, frozen=True):
 
 
 class TaskSet(Document, frozen=True):
-    """`others` is sorted by name. `former_readers` no longer read the updates of one such task."""
+    """The tasks of a config: the selected one and the other unfinished ones.
+
+    `others` is sorted by name. `former_readers` no longer read the updates of one such task.
+    """
 
     selected: Task = Task()
     others: tuple[TaskConfig, ...] = ()

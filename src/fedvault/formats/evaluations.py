@@ -38,7 +38,10 @@ class Evaluation(RoundScoped, frozen=True):
 
 
 class EvaluationRecord(Struct, frozen=True, tag="evaluation"):
-    """`signature` is the EVALUATION signature of the member's submit key."""
+    """The record of a member's evaluation of a model.
+
+    `signature` is the EVALUATION signature of the member's submit key.
+    """
 
     evaluation: Evaluation
     signature: Signature

@@ -11,7 +11,10 @@ from fedvault.formats.spec import AdapterSpec
 
 
 class Genesis(Document, Definition, frozen=True, dict=True):
-    """`update_length` is the byte length of a payload that matches `spec`. `version` is the file format's."""
+    """The founding document of a consortium, whose digest is its id.
+
+    `update_length` is the byte length of a payload that matches `spec`. `version` is the file format's.
+    """
 
     version: Literal[1, 2]
     name: Text

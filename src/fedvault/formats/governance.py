@@ -42,7 +42,9 @@ MAX_CHANGE_COUNT = 128
 
 
 class SetKey(Document, frozen=True, tag="set_key"):
-    """`key_name` is the name of the key's file in a home. A `public_key` of None disables the submit key.
+    """An edit that replaces one of an organization's keys.
+
+    `key_name` is the name of the key's file in a home. A `public_key` of None disables the submit key.
 
     `proof`, here and in the other edits, is the new signing key's KEY_POSSESSION signature of
     (organization, key name). A proposal needs none.
@@ -54,14 +56,20 @@ class SetKey(Document, frozen=True, tag="set_key"):
 
 
 class SetAddress(Document, frozen=True, tag="set_address"):
-    """`process` is "validator", "storage-N", "aggregator" or, for its machine N, "aggregator-N"."""
+    """An edit that moves one of a member's servers.
+
+    `process` is "validator", "storage-N", "aggregator" or, for its machine N, "aggregator-N".
+    """
 
     process: Name
     address: Text
 
 
 class AddStorageNode(Document, frozen=True, tag="add_storage_node"):
-    """Adds the process "storage-`node_index`". The ledger assigns its node id."""
+    """An edit that gives a member another storage node.
+
+    Adds the process "storage-`node_index`". The ledger assigns its node id.
+    """
 
     node_index: Annotated[int, Meta(ge=0, le=9999)]
     endpoint: Endpoint
@@ -69,14 +77,20 @@ class AddStorageNode(Document, frozen=True, tag="add_storage_node"):
 
 
 class RegisterAggregator(Document, frozen=True, tag="register_aggregator"):
-    """Makes the member eligible for SetAggregators."""
+    """An edit that registers an aggregator's keys and address.
+
+    Makes the member eligible for SetAggregators.
+    """
 
     aggregator: Aggregator
     proof: Signature | None = None
 
 
 class RegisterValidator(Document, frozen=True, tag="register_validator"):
-    """Makes a member that has no validator eligible for that role."""
+    """An edit that registers a validator's key and address.
+
+    Makes a member that has no validator eligible for that role.
+    """
 
     endpoint: Endpoint
     proof: Signature | None = None
@@ -87,7 +101,7 @@ Edits: TypeAlias = Annotated[tuple[Edit, ...], Meta(min_length=1, max_length=MAX
 
 
 class AddMember(Document, frozen=True, tag="add_member"):
-    """The ledger assigns the node ids."""
+    """A change that admits a member. The ledger assigns the node ids."""
 
     member: Member
 
@@ -97,21 +111,30 @@ class AddAuditor(Document, frozen=True, tag="add_auditor"):
 
 
 class SetState(Document, frozen=True, tag="set_state"):
-    """Suspends, reinstates or removes a member or an auditor. Removal is final."""
+    """A change of an organization's state.
+
+    Suspends, reinstates or removes a member or an auditor. Removal is final.
+    """
 
     organization: Name
     state: Literal["active", "suspended", "removed"]
 
 
 class SetAggregators(Document, frozen=True, tag="set_aggregators"):
-    """Names stay relative to the list in force, so that concurrent proposals do not undo each other."""
+    """A change that adds or removes aggregators.
+
+    Names stay relative to the list in force, so that concurrent proposals do not undo each other.
+    """
 
     added: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
     removed: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
 
 
 class SetRoles(Document, frozen=True, tag="set_roles"):
-    """Like SetAggregators, it is relative to the roles in force. Removing `storage` drains the nodes."""
+    """A change that adds or removes roles of a member.
+
+    Like SetAggregators, it is relative to the roles in force. Removing `storage` drains the nodes.
+    """
 
     member: Name
     added: MemberRoles = ()
@@ -119,13 +142,19 @@ class SetRoles(Document, frozen=True, tag="set_roles"):
 
 
 class ReplaceAggregators(Document, frozen=True, tag="replace_aggregators"):
-    """Appoints exactly `names`. None sets `Config.members_aggregate`, and any other value clears it."""
+    """A change that replaces all aggregators.
+
+    Appoints exactly `names`. None sets `Config.members_aggregate`, and any other value clears it.
+    """
 
     names: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)] | None
 
 
 class SetAggregatorMachines(Document, frozen=True, tag="set_aggregator_machines"):
-    """Keeps the first `kept_count` machines, or all for None, and appends one for each address in `added`."""
+    """A change of the machines of a member's aggregator.
+
+    Keeps the first `kept_count` machines, or all for None, and appends one for each address in `added`.
+    """
 
     member: Name
     kept_count: Positive | None = None
@@ -138,20 +167,29 @@ class SetLinkRate(Document, frozen=True, tag="set_link_rate"):
 
 
 class CreateTask(Document, frozen=True, tag="create_task"):
-    """`config` has no group keys. Round 0 publishes model 0, once the aggregators have made them."""
+    """A change that starts a task.
+
+    `config` has no group keys. Round 0 publishes model 0, once the aggregators have made them.
+    """
 
     config: TaskConfig
 
 
 class SetTaskState(Document, frozen=True, tag="set_task_state"):
-    """Pauses, resumes or finishes a task. Finishing is final, and ends a round that has no decision."""
+    """A change of a task's state.
+
+    Pauses, resumes or finishes a task. Finishing is final, and ends a round that has no decision.
+    """
 
     task: TaskName
     state: TaskStatus
 
 
 class SetParticipants(Document, frozen=True, tag="set_participants"):
-    """Like SetAggregators, it is relative to the list in force."""
+    """A change that adds or removes participants of a task.
+
+    Like SetAggregators, it is relative to the list in force.
+    """
 
     task: TaskName
     added: Annotated[tuple[TaskParticipant, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
@@ -159,7 +197,10 @@ class SetParticipants(Document, frozen=True, tag="set_participants"):
 
 
 class SetPlan(Document, frozen=True, tag="set_plan"):
-    """Sets the named entries of the task's plan, and keeps the others. None deletes an entry."""
+    """A change of a task's training plan.
+
+    Sets the named entries of the task's plan, and keeps the others. None deletes an entry.
+    """
 
     task: TaskName
     entries: Annotated[tuple[tuple[Name, PlanValue | None], ...], Meta(max_length=2 * MAX_ENTRY_COUNT)]
@@ -177,7 +218,10 @@ class SetWeight(Document, frozen=True, tag="set_weight"):
 
 
 class SetParameters(Document, frozen=True, tag="set_parameters"):
-    """A field that is not None replaces the same field of Config, RoundParameters or StorageParameters."""
+    """A change of the consortium's parameters.
+
+    A field that is not None replaces the same field of Config, RoundParameters or StorageParameters.
+    """
 
     aggregator_threshold: Positive | None = None
     governance_threshold: Positive | None = None
@@ -196,7 +240,7 @@ class SetParameters(Document, frozen=True, tag="set_parameters"):
 
 
 class SetTaskParameters(Document, frozen=True, tag="set_task_parameters"):
-    """Applies `parameters` with `task` selected, in place of `default`."""
+    """A change of one task's parameters. Applies `parameters` with `task` selected, in place of `default`."""
 
     task: TaskName
     parameters: SetParameters
@@ -222,7 +266,10 @@ class RevokeUpdate(Document, frozen=True, tag="revoke_update"):
 
 
 class AnnulRevocation(Document, frozen=True, tag="annul_revocation"):
-    """Undoes a revocation that followed its round's close, such as one made with a stolen submit key."""
+    """A change that cancels a revocation.
+
+    Undoes a revocation that followed its round's close, such as one made with a stolen submit key.
+    """
 
     round_number: Unsigned
     member: Name
@@ -231,7 +278,10 @@ class AnnulRevocation(Document, frozen=True, tag="annul_revocation"):
 
 
 class EraseUpdate(Document, frozen=True, tag="erase_update"):
-    """Revokes an update, and makes every node delete its shards. `blob` names the files without history."""
+    """A change that erases an update.
+
+    Revokes an update, and makes every node delete its shards. `blob` names the files without history.
+    """
 
     blob: Blob
     fingerprint: Digest
@@ -242,7 +292,10 @@ class DismissDispute(Document, frozen=True, tag="dismiss_dispute"):
 
 
 class RollBack(Document, frozen=True, tag="roll_back"):
-    """Ends the current round without a model, and opens the next on the model of `round_number`."""
+    """A change that returns a task to an earlier model.
+
+    Ends the current round without a model, and opens the next on the model of `round_number`.
+    """
 
     round_number: Unsigned
     fingerprint: Digest
@@ -250,7 +303,9 @@ class RollBack(Document, frozen=True, tag="roll_back"):
 
 
 class TagModel(Document, frozen=True, tag="tag_model"):
-    """Gives the model of `round_number` a permanent `name`, which has the syntax of a task's.
+    """A change that tags a model.
+
+    Gives the model of `round_number` a permanent `name`, which has the syntax of a task's.
 
     With `requires_audit`, an auditor must have confirmed the round, and no open dispute may affect it.
     """
@@ -307,7 +362,10 @@ Change: TypeAlias = (
 
 
 class Proposal(Struct, frozen=True):
-    """`changes` take effect together or not at all. The proposal expires in the period `expiry_round`."""
+    """A list of changes that the members vote on.
+
+    `changes` take effect together or not at all. The proposal expires in the period `expiry_round`.
+    """
 
     proposer: Name
     nonce: Digest
@@ -326,7 +384,10 @@ class Proposal(Struct, frozen=True):
 
 
 class ProposalRecord(Struct, frozen=True, tag="proposal"):
-    """Also the proposer's approval. `signature` is its admin key's PROPOSAL signature of `proposal`."""
+    """The record that opens a proposal.
+
+    Also the proposer's approval. `signature` is its admin key's PROPOSAL signature of `proposal`.
+    """
 
     proposal: Proposal
     signature: Signature
@@ -337,7 +398,9 @@ class ProposalRecord(Struct, frozen=True, tag="proposal"):
 
 
 class ApprovalRecord(Struct, frozen=True, tag="approval"):
-    """`signature` is the admin key's APPROVAL signature of `proposal`.
+    """The record of one member's approval of a proposal.
+
+    `signature` is the admin key's APPROVAL signature of `proposal`.
 
     The record repeats the proposal, so that the state needs only its digest.
     """
@@ -348,7 +411,10 @@ class ApprovalRecord(Struct, frozen=True, tag="approval"):
 
 
 class WithdrawalRecord(Struct, frozen=True, tag="withdrawal"):
-    """`signature` is the WITHDRAWAL signature of `proposal_digest` by the proposer's admin key."""
+    """The record that withdraws an open proposal.
+
+    `signature` is the WITHDRAWAL signature of `proposal_digest` by the proposer's admin key.
+    """
 
     proposal_digest: Digest
     member: Name
@@ -356,7 +422,9 @@ class WithdrawalRecord(Struct, frozen=True, tag="withdrawal"):
 
 
 class EditRecord(Struct, frozen=True, tag="edit"):
-    """The admin key of `member`, a member or an auditor, signs (member, sequence, edits) with tag EDIT.
+    """The record of an organization's changes to its own keys and servers.
+
+    The admin key of `member`, a member or an auditor, signs (member, sequence, edits) with tag EDIT.
 
     `sequence` is the organization's value before the record.
     """

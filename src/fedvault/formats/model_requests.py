@@ -15,7 +15,9 @@ PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=8192)]
 
 
 class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
-    """From a member that may propose, to an aggregator: a part of a new task's model 0. Reply: None.
+    """A request to keep a part of a proposed model 0.
+
+    From a member that may propose, to an aggregator: a part of a new task's model 0. Reply: None.
 
     The aggregator keeps it while the proposal is open, or a task's round 0 needs it.
     """
@@ -27,13 +29,19 @@ class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
 
 
 class ReadInitialModel(RoundScoped, frozen=True, tag="read_initial_model"):
-    """Between the aggregators of a task in its round 0. Reply: None; the body has that part of model 0."""
+    """A request for a part of a task's model 0.
+
+    Between the aggregators of a task in its round 0. Reply: None; the body has that part of model 0.
+    """
 
     part_index: PartIndex
 
 
 class GetModelTable(RoundScoped, frozen=True, tag="get_model_table"):
-    """To an aggregator of the first committee. Reply: ModelTable, once the threshold has signed it."""
+    """A request for a new model's manifest and hash table.
+
+    To an aggregator of the first committee. Reply: ModelTable, once the threshold has signed it.
+    """
 
 
 class ModelTable(Struct, frozen=True):
@@ -44,13 +52,18 @@ class ModelTable(Struct, frozen=True):
 
 
 class ReadModelSlice(RoundScoped, frozen=True, tag="read_model_slice"):
-    """To a relay or an aggregator. Reply: None; the body has the slice's data chunks."""
+    """A request for one slice of a new model.
+
+    To a relay or an aggregator. Reply: None; the body has the slice's data chunks.
+    """
 
     slice_index: Unsigned
 
 
 class PullModelShard(Struct, frozen=True, tag="pull_model_shard"):
-    """From an aggregator to a storage node. Reply: Receipt, once it has read the shard and made it durable.
+    """A request that a storage node fetches and stores a shard of a new model.
+
+    From an aggregator to a storage node. Reply: Receipt, once it has read the shard and made it durable.
 
     `permit` is the sender's SHARD_PERMIT signature of (round id, shard_index, the node's public key).
     """
@@ -61,7 +74,10 @@ class PullModelShard(Struct, frozen=True, tag="pull_model_shard"):
 
 
 class ReadModelShard(RoundScoped, frozen=True, tag="read_model_shard"):
-    """From a storage node to an aggregator. Reply: None; the body has the shard's chunks of those slices."""
+    """A request for a part of a new model's shard.
+
+    From a storage node to an aggregator. Reply: None; the body has the shard's chunks of those slices.
+    """
 
     shard_index: Unsigned
     first_slice: Unsigned

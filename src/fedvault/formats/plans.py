@@ -30,7 +30,9 @@ _Count: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 
 
 class Plan(msgspec.Struct, frozen=True):
-    """`steps` are each member's optimizer steps in a round. The task finishes when `last_round` ends.
+    """A task's instructions for local training.
+
+    `steps` are each member's optimizer steps in a round. The task finishes when `last_round` ends.
 
     With `momentum` m, members start from p + m (p - previous p), where p is the global model.
     """

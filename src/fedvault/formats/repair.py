@@ -16,7 +16,10 @@ NodeState: TypeAlias = Literal["active", "draining", "lost"]
 
 
 class NodeStateChange(Struct, frozen=True):
-    """`sequence` is the owner's `Member.sequence` before the change."""
+    """An owner's change of a storage node's state.
+
+    `sequence` is the owner's `Member.sequence` before the change.
+    """
 
     node_id: Unsigned
     state: NodeState
@@ -24,7 +27,10 @@ class NodeStateChange(Struct, frozen=True):
 
 
 class NodeStateRecord(Struct, frozen=True, tag="node_state"):
-    """`signature` is the NODE_STATE signature of `change` by the owner's admin key."""
+    """The record with which an owner changes a storage node's state.
+
+    `signature` is the NODE_STATE signature of `change` by the owner's admin key.
+    """
 
     change: NodeStateChange
     signature: Signature
@@ -43,14 +49,17 @@ class LossClaim(Struct, frozen=True):
 
 
 class NodeLossRecord(Struct, frozen=True, tag="node_loss"):
-    """`votes` are a validator quorum's NODE_LOSS signatures of `claim`."""
+    """The record with which the validators declare a storage node lost.
+
+    `votes` are a validator quorum's NODE_LOSS signatures of `claim`.
+    """
 
     claim: LossClaim
     votes: ValidatorSignatures
 
 
 class Move(Struct, frozen=True):
-    """`receipt` signs the shard's next generation."""
+    """The move of one shard to a new holder. `receipt` signs the shard's next generation."""
 
     shard_index: Unsigned
     receipt: Receipt
@@ -60,14 +69,20 @@ Moves: TypeAlias = Annotated[tuple[Move, ...], Meta(min_length=1, max_length=MAX
 
 
 class Relocation(Struct, frozen=True):
-    """`entry` is the blob before `moves`, so a node without history can derive the blob after them."""
+    """The moves of one blob's shards.
+
+    `entry` is the blob before `moves`, so a node without history can derive the blob after them.
+    """
 
     entry: BlobEntry
     moves: Moves
 
 
 class RelocationRecord(Struct, frozen=True, tag="shard_relocation"):
-    """`signature` is the RELOCATION signature of `relocations` by the storage node `repairer_id`."""
+    """The record with which a repairer commits moves of shards.
+
+    `signature` is the RELOCATION signature of `relocations` by the storage node `repairer_id`.
+    """
 
     relocations: Annotated[tuple[Relocation, ...], Meta(min_length=1, max_length=MAX_RECORD_MOVES)]
     repairer_id: Unsigned

@@ -28,7 +28,9 @@ WaitTime: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
 
 
 class GetStatus(Struct, frozen=True, tag="get_status"):
-    """To any server, also while it recovers. Reply: Status, which has `disk_fault` only on `checks_disk`.
+    """A request for a server's state.
+
+    To any server, also while it recovers. Reply: Status, which has `disk_fault` only on `checks_disk`.
 
     A validator describes the round of `task`.
     """
@@ -55,13 +57,18 @@ class Status(Struct, frozen=True):
 
 
 class ProbeOwnServers(Struct, frozen=True, tag="probe_own_servers"):
-    """To a validator. Reply: the names of the servers of the caller's organization that do not answer it."""
+    """A request that a validator probes the caller's servers.
+
+    To a validator. Reply: the names of the servers of the caller's organization that do not answer it.
+    """
 
     timeout_ms: WaitTime
 
 
 class GetHead(Struct, frozen=True, tag="get_head"):
-    """Reply: HeadProof, once the committed head has `min_height` and `min_round`; else None.
+    """A long poll for a validator's committed head.
+
+    Reply: HeadProof, once the committed head has `min_height` and `min_round`; else None.
 
     With `decided_round`, that round must also have a decision or have ended. Both rounds are those of `task`,
     which must have been created by `min_height`. Once it has finished, no round is waited for.
@@ -87,7 +94,9 @@ class HeadProof(Struct, frozen=True):
 
 
 class ReadBarrier(Struct, frozen=True, tag="read_barrier"):
-    """Reply: HeadProof, once the validator has committed a block at or above the highest view for which it
+    """A request for a head that is not stale.
+
+    Reply: HeadProof, once the validator has committed a block at or above the highest view for which it
     held a notarization or finalization when the request arrived. The highest of q replies is therefore at
     least as new as anything committed before the request.
     """
@@ -96,13 +105,15 @@ class ReadBarrier(Struct, frozen=True, tag="read_barrier"):
 
 
 class GetConfig(Struct, frozen=True, tag="get_config"):
-    """Reply: Config, or None."""
+    """A request for a config by its digest. Reply: Config, or None."""
 
     digest: Digest
 
 
 class SubmitRecord(Struct, frozen=True, tag="submit_record"):
-    """Reply: RecordProof, once `record` or an equivalent one is committed; an error once it is invalid.
+    """A request to commit a record.
+
+    Reply: RecordProof, once `record` or an equivalent one is committed; an error once it is invalid.
 
     The validator first waits until it has `min_height`. `conflict` is returned only once the evidence is
     committed. The record stays pending if the caller disconnects.
@@ -114,7 +125,9 @@ class SubmitRecord(Struct, frozen=True, tag="submit_record"):
 
 
 class ReserveRound(Struct, frozen=True, tag="reserve_round"):
-    """From a member. Reply: whether no other fingerprint has reserved the open round for its submit key.
+    """A request to reserve the open round for one fingerprint.
+
+    From a member. Reply: whether no other fingerprint has reserved the open round for its submit key.
 
     The validator first waits until it has `min_height`.
     """
@@ -124,7 +137,10 @@ class ReserveRound(Struct, frozen=True, tag="reserve_round"):
 
 
 class ReportAbsence(RoundScoped, frozen=True, tag="report_absence"):
-    """From an aggregator. Reply: AbsenceVote if the validator's own probe of `member` fails; or None."""
+    """A report to a validator that an aggregator is absent.
+
+    From an aggregator. Reply: AbsenceVote if the validator's own probe of `member` fails; or None.
+    """
 
     member: Name
 
@@ -135,7 +151,10 @@ class AbsenceVote(Struct, frozen=True):
 
 
 class FindRecord(RoundScoped, frozen=True, tag="find_record"):
-    """Reply: LocatedRecord of the update or, for MODEL_MEMBER, of the round's last record; or None."""
+    """A request for the record of a round's update or model.
+
+    Reply: LocatedRecord of the update or, for MODEL_MEMBER, of the round's last record; or None.
+    """
 
     member: Name
     epoch: Unsigned
@@ -143,21 +162,27 @@ class FindRecord(RoundScoped, frozen=True, tag="find_record"):
 
 
 class LocatedRecord(Struct, frozen=True):
-    """`holders` are the blob's current holders. They are a hint: the shard root verifies what they send."""
+    """A record's proof, with the holders of its blob.
+
+    `holders` are the blob's current holders. They are a hint: the shard root verifies what they send.
+    """
 
     proof: RecordProof
     holders: Annotated[tuple[Unsigned, ...], Meta(max_length=64)]
 
 
 class GetRecord(Struct, frozen=True, tag="get_record"):
-    """Reply: RecordProof, or None."""
+    """A request for a record by its ledger index. Reply: RecordProof, or None."""
 
     ledger_index: Unsigned
     epoch: Unsigned
 
 
 class GetBlocks(Struct, frozen=True, tag="get_blocks"):
-    """Reply: a BlockBatch from `first_height` with about `max_bytes`, not past `last_height`; or None."""
+    """A request for consecutive committed blocks.
+
+    Reply: a BlockBatch from `first_height` with about `max_bytes`, not past `last_height`; or None.
+    """
 
     first_height: Annotated[int, Meta(ge=1, le=2**53)]
     epoch: Unsigned
@@ -167,11 +192,17 @@ class GetBlocks(Struct, frozen=True, tag="get_blocks"):
 
 
 class GetOpeningState(RoundScoped, frozen=True, tag="get_opening_state"):
-    """Reply: the State after the block that opened the round, which that block's header proves; or None."""
+    """A request for the state at a round's opening.
+
+    Reply: the State after the block that opened the round, which that block's header proves; or None.
+    """
 
 
 class GetAncestorProof(Struct, frozen=True, tag="get_ancestor_proof"):
-    """Reply: the AncestorProof of the block at `height`, or None."""
+    """A request for the proof that an earlier block is in the head's history.
+
+    Reply: the AncestorProof of the block at `height`, or None.
+    """
 
     height: Unsigned
     epoch: Unsigned
@@ -185,37 +216,52 @@ class AncestorProof(Struct, frozen=True):
 
 
 class GetRevocations(Struct, frozen=True, tag="get_revocations"):
-    """Reply: a page of the RevocationEntry values from `link` back to `first_index`, newest first."""
+    """A request for a part of the chain of revocations.
+
+    Reply: a page of the RevocationEntry values from `link` back to `first_index`, newest first.
+    """
 
     link: RevocationLink
     first_index: Unsigned
 
 
 class RoundQuery(RoundScoped, frozen=True, tag="round"):
-    """Answer: the RoundState of an ended round, with its later revocations; or None."""
+    """A query for an ended round.
+
+    Answer: the RoundState of an ended round, with its later revocations; or None.
+    """
 
 
 class BlobQuery(RoundScoped, frozen=True, tag="blob"):
-    """Answer: the BlobEntry, or None."""
+    """A query for a certified blob and its holders. Answer: the BlobEntry, or None."""
 
     member: Name
 
 
 class EvidenceQuery(Struct, frozen=True, tag="evidence"):
-    """Answer: the next page of EvidenceEntry values from `first_index`, in commit order."""
+    """A query for committed evidence.
+
+    Answer: the next page of EvidenceEntry values from `first_index`, in commit order.
+    """
 
     first_index: Unsigned
 
 
 class FingerprintQuery(Struct, frozen=True, tag="fingerprint"):
-    """Answer: the FingerprintEntry of the member's latest update with that fingerprint, or None."""
+    """A query for a member's earlier use of a fingerprint.
+
+    Answer: the FingerprintEntry of the member's latest update with that fingerprint, or None.
+    """
 
     member: Name
     fingerprint: Digest
 
 
 class ProposalQuery(Struct, frozen=True, tag="proposal"):
-    """Answer: the ledger index of the record that executed the proposal, or None."""
+    """A query for the execution of a proposal.
+
+    Answer: the ledger index of the record that executed the proposal, or None.
+    """
 
     digest: Digest
 
@@ -227,28 +273,40 @@ class RoundRangeQuery(RoundScoped, frozen=True):
 
 
 class ModelsQuery(RoundRangeQuery, frozen=True, tag="models"):
-    """Answer: the ModelEntry of each round that has a model."""
+    """A query for certified models. Answer: the ModelEntry of each round that has a model."""
 
 
 class EvaluationsQuery(RoundRangeQuery, frozen=True, tag="evaluations"):
-    """Answer: (EvaluationEntry values by round and member, the number of rounds that this page covers)."""
+    """A query for the members' evaluations.
+
+    Answer: (EvaluationEntry values by round and member, the number of rounds that this page covers).
+    """
 
 
 class TagsQuery(Struct, frozen=True, tag="tags"):
-    """Answer: up to TAG_PAGE_SIZE TagEntry values of all tasks from `first_index`, in commit order."""
+    """A query for the tags of models.
+
+    Answer: up to TAG_PAGE_SIZE TagEntry values of all tasks from `first_index`, in commit order.
+    """
 
     first_index: Unsigned
 
 
 class GroupKeyQuery(Struct, frozen=True, tag="group_key"):
-    """Answer: a page of GroupKey values from `first` up to `last_generation`, with the shared secrets."""
+    """A query for generations of a group key.
+
+    Answer: a page of GroupKey values from `first` up to `last_generation`, with the shared secrets.
+    """
 
     first: KeyId
     last_generation: Unsigned
 
 
 class FinishedTasksQuery(Struct, frozen=True, tag="finished_tasks"):
-    """Answer: up to `limit` FinishedTask values, by name in lower case, from `first_name` on."""
+    """A query for finished tasks.
+
+    Answer: up to `limit` FinishedTask values, by name in lower case, from `first_name` on.
+    """
 
     first_name: Name
     limit: Annotated[int, Meta(ge=1, le=MAX_FINISHED_TASK_PAGE)] = MAX_FINISHED_TASK_PAGE
@@ -293,7 +351,9 @@ LedgerRead: TypeAlias = (
 
 
 class StoreShard(Struct, frozen=True, tag="store_shard"):
-    """To a storage node, with the shard as body. Reply: Receipt of generation 0, once the shard is durable.
+    """A request to store a shard of an update.
+
+    To a storage node, with the shard as body. Reply: Receipt of generation 0, once the shard is durable.
 
     `authorization` names the blob, and `table` is its hash table. A repeated request succeeds.
     """
@@ -304,7 +364,9 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
 
 
 class ReadShard(Struct, frozen=True, tag="read_shard"):
-    """To a storage node. Reply: the hash table if `include_table`, else empty bytes; the body has the chunks.
+    """A request for stripes of a shard.
+
+    To a storage node. Reply: the hash table if `include_table`, else empty bytes; the body has the chunks.
 
     `services.storage.access` says who may read which blob. An update is also served before it is certified,
     and a model only afterwards. Reads that an aggregator sends for another have a read limit of their own.
@@ -319,7 +381,9 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
 
 
 class AnnounceUpdate(Struct, frozen=True, tag="announce_update"):
-    """From the sender to an aggregator, without a reply: the nodes to which it has sent shards so far.
+    """A notification that an update is being uploaded.
+
+    From the sender to an aggregator, without a reply: the nodes to which it has sent shards so far.
 
     It is a hint to start reading. The update counts only if the ledger certifies this very statement.
     The first announcement has the blob's hash `table`, which saves the aggregator a round trip.

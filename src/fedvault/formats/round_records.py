@@ -39,14 +39,19 @@ class Revocation(RoundScoped, frozen=True):
 
 
 class RevocationRecord(Struct, frozen=True, tag="revocation"):
-    """`signature` is the REVOCATION signature of the sender's submit key or admin key."""
+    """The record with which a member withdraws its update.
+
+    `signature` is the REVOCATION signature of the sender's submit key or admin key.
+    """
 
     revocation: Revocation
     signature: Signature
 
 
 class CloseRecord(RoundScoped, frozen=True, tag="close"):
-    """`votes` are a quorum's CLOSE signatures of (epoch, round_id, is_complete).
+    """The record that closes a round and fixes its input set.
+
+    `votes` are a quorum's CLOSE signatures of (epoch, round_id, is_complete).
 
     With `is_complete`, the record is valid only once every member has a certificate.
     """
@@ -147,7 +152,10 @@ class PartitionEvidenceRecord(Struct, frozen=True, tag="partition_evidence"):
 
 
 class TickRecord(Struct, frozen=True, tag="tick"):
-    """Ends `period` after a timeout. `votes` are a quorum's TICK signatures of (epoch, period)."""
+    """The record that ends a period without a round.
+
+    Ends `period` after a timeout. `votes` are a quorum's TICK signatures of (epoch, period).
+    """
 
     period: Unsigned
     votes: ValidatorSignatures

@@ -22,7 +22,9 @@ class TensorSpec(Struct, frozen=True):
 
 
 class AdapterSpec(Struct, frozen=True):
-    """`tensors` is sorted by name. `adapter_config` is the JSON text of model 0's adapter_config.json.
+    """The tensor names, shapes, dtype and PEFT config that every update of a task must have.
+
+    `tensors` is sorted by name. `adapter_config` is the JSON text of model 0's adapter_config.json.
 
     If the base model is pinned, that text also has the field `base_model_digest`.
     """

@@ -29,7 +29,9 @@ class UpdateEntry(Struct, frozen=True):
 
 
 class RoundState(RoundScoped, frozen=True):
-    """`config_digest` names the config in force when the round opened, in the block at `open_height`.
+    """A round's phase, parent and certified updates.
+
+    `config_digest` names the config in force when the round opened, in the block at `open_height`.
 
     `updates` is in commit order. `unreadable_members` lists the exclusion records, sorted. Round 0 starts
     closed and has no parent. A finished task's current round has "ended" without an `end_index`.

@@ -95,7 +95,10 @@ class Exclusion(Struct, frozen=True):
 
 
 class StoredModel(Struct, frozen=True):
-    """The content key derives from generation `key_generation` of the `models` secret."""
+    """The fingerprint and the blob of a round's model.
+
+    The content key derives from generation `key_generation` of the `models` secret.
+    """
 
     fingerprint: Digest
     blob: Blob
@@ -142,7 +145,10 @@ MemberSignatures: TypeAlias = Annotated[tuple[MemberSignature, ...], Meta(max_le
 
 
 class AttestedManifest(Struct, frozen=True, tag="manifest"):
-    """`attestations` are aggregators' ATTESTATION signatures of `manifest`, sorted by member."""
+    """A manifest with the aggregators' signatures.
+
+    `attestations` are aggregators' ATTESTATION signatures of `manifest`, sorted by member.
+    """
 
     manifest: Manifest
     attestations: MemberSignatures
@@ -155,7 +161,10 @@ class PublishedManifest(AttestedManifest, frozen=True, tag="published_manifest")
 
 
 class ValidatorSignatures(Struct, frozen=True):
-    """`signers` are strictly increasing validator indexes, one for each of `signatures`."""
+    """Several validators' signatures of one value.
+
+    `signers` are strictly increasing validator indexes, one for each of `signatures`.
+    """
 
     signers: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_MEMBER_COUNT)]
     signatures: Annotated[tuple[Signature, ...], Meta(max_length=MAX_MEMBER_COUNT)]

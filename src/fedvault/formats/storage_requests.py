@@ -16,7 +16,9 @@ MAX_PARITY_GROUPS = 512
 
 
 class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
-    """From a repairer to a new holder, with the shard as body. Reply: Receipt of `claim`, once durable.
+    """A request to store a rebuilt or copied shard.
+
+    From a repairer to a new holder, with the shard as body. Reply: Receipt of `claim`, once durable.
 
     The new holder first waits until it has `min_height`, and checks that the move is due.
     """
@@ -37,21 +39,29 @@ class DamageReport(Struct, frozen=True):
 
 
 class RebuildShard(Struct, frozen=True, tag="rebuild_shard"):
-    """From the holder of a damaged shard to a repairer. Reply: the hash table; the body has that shard."""
+    """A request to rebuild a damaged shard.
+
+    From the holder of a damaged shard to a repairer. Reply: the hash table; the body has that shard.
+    """
 
     blob: Blob
     report: DamageReport
 
 
 class ReadForRebuild(Struct, frozen=True, tag="read_for_rebuild"):
-    """From the repairer that `report` names to another holder. Same reply as for `request`."""
+    """A request for a shard from which a damaged one is rebuilt.
+
+    From the repairer that `report` names to another holder. Same reply as for `request`.
+    """
 
     request: ReadShard
     report: DamageReport
 
 
 class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
-    """From a validator or a storage node. Reply: ChallengeAnswer, once the holder has verified the stripes
+    """A request that a holder proves that it has stripes of a shard.
+
+    From a validator or a storage node. Reply: ChallengeAnswer, once the holder has verified the stripes
     on its disk. The reply has no ciphertext, which the challenger's organization might be able to decrypt.
     """
 
@@ -70,7 +80,9 @@ class ChallengeAnswer(Struct, frozen=True):
 
 
 class ChallengeParity(Struct, frozen=True, tag="challenge_parity"):
-    """From a validator or a storage node to a holder. Reply: ParityTerms, one for each of `groups`.
+    """A request for a holder's terms of a parity check.
+
+    From a validator or a storage node to a holder. Reply: ParityTerms, one for each of `groups`.
 
     A group's bytes are `data_shards + 1` distinct shard indexes, of which one is the holder's.
     """
@@ -94,7 +106,9 @@ class BlobName(RoundScoped, frozen=True):
 
 
 class GetNodeReport(Struct, frozen=True, tag="get_node_report"):
-    """To a storage node. Reply: NodeReport, once the node has `min_height`.
+    """A request for a storage node's health.
+
+    To a storage node. Reply: NodeReport, once the node has `min_height`.
 
     A node that has just started first waits a few seconds for its inventory.
     """
@@ -103,7 +117,9 @@ class GetNodeReport(Struct, frozen=True, tag="get_node_report"):
 
 
 class NodeReport(Struct, frozen=True):
-    """`damaged` lists blobs whose shard on this node is missing or corrupt; it may be fewer than
+    """A storage node's report of its own health.
+
+    `damaged` lists blobs whose shard on this node is missing or corrupt; it may be fewer than
     `damaged_count`. `repair_rate` is in shard bytes restored per second. `suspected_nodes` failed this
     node's latest challenge.
     """
@@ -120,7 +136,9 @@ class NodeReport(Struct, frozen=True):
 
 
 class RunScrub(Struct, frozen=True, tag="run_scrub"):
-    """To a storage node. Without `scrub_id` it starts a full pass. Reply: ScrubReport, once the pass and its
+    """A request to verify all of a node's shards now.
+
+    To a storage node. Without `scrub_id` it starts a full pass. Reply: ScrubReport, once the pass and its
     repairs have ended or after `wait_ms`.
     """
 
@@ -155,7 +173,9 @@ StorageRequest: TypeAlias = (
 
 
 class ReportNode(Struct, frozen=True, tag="report_node"):
-    """To a validator: the node is silent or, with `blob`, failed a challenge for its shard of that blob.
+    """A report that a storage node is at fault.
+
+    To a validator: the node is silent or, with `blob`, failed a challenge for its shard of that blob.
 
     The validator probes the node itself. Reply: LossVote once its own probes have failed for
     `lost_after_seconds`; until then None.
@@ -171,7 +191,9 @@ class LossVote(Struct, frozen=True):
 
 
 class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):
-    """To a validator. Reply: the HealthPage of the next blobs from `first`, once it has `min_height`.
+    """A request to count degraded blobs.
+
+    To a validator. Reply: the HealthPage of the next blobs from `first`, once it has `min_height`.
 
     A shard counts as missing if its holder is lost or in `unavailable_nodes`, or `damaged` pairs that holder
     with the blob.
@@ -184,7 +206,9 @@ class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):
 
 
 class HealthPage(Struct, frozen=True):
-    """`degraded_count` includes `unreadable_count`. Pending shards are those that repair restores or moves:
+    """The counts of one page of a scan of the blobs.
+
+    `degraded_count` includes `unreadable_count`. Pending shards are those that repair restores or moves:
     the damaged ones, and those on lost or draining nodes. Blocked shards are pending, but the caps leave
     them no active node, so their blobs count as degraded. `next` is None on the last page.
     """

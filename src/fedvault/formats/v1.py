@@ -12,7 +12,9 @@ from fedvault.formats.state import RevocationLink, RollbackEntry
 
 
 class GroupKeyRecord(Struct, frozen=True, tag="group_key"):
-    """The signer generated or unwrapped `key`, the next generation, and signs it with tag GROUP_KEY.
+    """Version 1's record that proposes or confirms a generation of a group key.
+
+    The signer generated or unwrapped `key`, the next generation, and signs it with tag GROUP_KEY.
 
     `signer_key` is an aggregator's key or an auditor's client key.
     """
@@ -31,7 +33,10 @@ class Share(Struct, frozen=True):
 
 
 class ShareRecord(Struct, frozen=True, tag="key_share"):
-    """`signer_key`, a client key or an aggregator's key, signs `shares` with tag KEY_SHARE."""
+    """Version 1's record that gives group secrets to new readers.
+
+    `signer_key`, a client key or an aggregator's key, signs `shares` with tag KEY_SHARE.
+    """
 
     shares: Annotated[tuple[Share, ...], Meta(min_length=1, max_length=1000)]
     signer_key: PublicKey
@@ -39,7 +44,9 @@ class ShareRecord(Struct, frozen=True, tag="key_share"):
 
 
 class ShareRejectionRecord(Struct, frozen=True, tag="key_share_rejection"):
-    """A reader deletes a wrapped secret of its own that does not unwrap, so that another can replace it.
+    """Version 1's record that rejects a shared secret.
+
+    A reader deletes a wrapped secret of its own that does not unwrap, so that another can replace it.
 
     `signer_key`, the reader's client key or aggregator key, signs `share` with tag KEY_SHARE_REJECTION.
     """

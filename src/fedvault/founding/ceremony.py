@@ -39,7 +39,10 @@ T = TypeVar("T")
 
 
 class Approval(Document, frozen=True):
-    """`signature` is the member's entry for `GenesisFile.approvals`."""
+    """One member's signature of a proposed genesis.
+
+    `signature` is the member's entry for `GenesisFile.approvals`.
+    """
 
     consortium_id: Digest
     member: Name

@@ -36,7 +36,10 @@ from fedvault.shards.keys import KEY_BYTES
 
 @dataclass(frozen=True)
 class KeyStatus:
-    """`public_key` is the ledger's, in hex, or None while the key is disabled."""
+    """One of an organization's keys, as `keys list` shows it.
+
+    `public_key` is the ledger's, in hex, or None while the key is disabled.
+    """
 
     name: str
     public_key: str | None

@@ -52,7 +52,9 @@ def _convert_bytes(value: object) -> object:
 
 @dataclass(frozen=True)
 class ProposalStatus:
-    """`closed` means withdrawn or expired. `approvals` has approvers only while the proposal is open.
+    """A proposal with its state and approvals.
+
+    `closed` means withdrawn or expired. `approvals` has approvers only while the proposal is open.
 
     `due_groups` are the group keys that await rotation, once the proposal is executed.
     """

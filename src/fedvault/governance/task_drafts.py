@@ -15,7 +15,7 @@ from fedvault.shards.fingerprints import compute_fingerprint
 
 @dataclass(frozen=True)
 class NewTask:
-    """`payload` is model 0."""
+    """The inputs of a proposal that creates a task. `payload` is model 0."""
 
     name: str
     spec: AdapterSpec

@@ -58,7 +58,9 @@ def derive_public_key(key_name: str, secret: bytes) -> bytes:
 
 
 class Home:
-    """`NAME.key` in `key_directory` has a list of secrets; the last is the current one.
+    """A directory with one organization's identity, keys and genesis file.
+
+    `NAME.key` in `key_directory` has a list of secrets; the last is the current one.
 
     Key names: admin, submit, client, decryption, validator, storage-N, aggregator, aggregator-decryption.
     A machine needs only the keys of what it runs.

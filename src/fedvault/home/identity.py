@@ -37,7 +37,9 @@ MAX_REGION_LENGTH = 96
 
 
 class PublicFile(Document, frozen=True):
-    """Exactly one of `member` and `auditor` is set. The genesis replaces its weight, link rate and node ids.
+    """The public keys and addresses that an organization publishes in order to join.
+
+    Exactly one of `member` and `auditor` is set. The genesis replaces its weight, link rate and node ids.
 
     `proofs` maps the name of each signing key to that key's POSSESSION signature of the organization, so
     nobody can register a key that it does not hold, or change an address in transit.

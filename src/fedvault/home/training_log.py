@@ -12,7 +12,10 @@ _LAST_MODEL_NAME = "last-model"
 
 
 class TrainingLog:
-    """Small files in a home, written without a sync. A missing or damaged one reads as unknown."""
+    """A home's record of the models that it has read and the updates that it has attempted.
+
+    Small files in a home, written without a sync. A missing or damaged one reads as unknown.
+    """
 
     def __init__(self, home: Home, task: str = DEFAULT_TASK) -> None:
         suffix = "" if task == DEFAULT_TASK else f"-{task}"

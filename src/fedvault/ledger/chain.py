@@ -29,7 +29,10 @@ from fedvault.ledger.v1.upgrade import check_upgraded
 
 
 class Checkpoint(Struct, frozen=True):
-    """`commit` proves the head or, during catch-up, one of its descendants."""
+    """The stored head of the committed chain, with its proof.
+
+    `commit` proves the head or, during catch-up, one of its descendants.
+    """
 
     height: int
     state: State

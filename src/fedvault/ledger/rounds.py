@@ -25,7 +25,10 @@ from fedvault.ledger.transition import DuplicateRecordError, Transition
 
 
 class ConflictError(RefusedError):
-    """The member has another certified update in this round, at `ledger_index`."""
+    """The refusal of a member's second update for one round.
+
+    The member has another certified update in this round, at `ledger_index`.
+    """
 
     def __init__(self, member: str, round_id: RoundId, ledger_index: int) -> None:
         super().__init__(f"{member!r} already has another certified update in round {round_id}", "conflict")

@@ -22,7 +22,10 @@ from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
 
 class DuplicateRecordError(FedvaultError):
-    """The record at `ledger_index` already has the same effect, so the submission has succeeded."""
+    """The refusal of a record that is equivalent to a committed one.
+
+    The record at `ledger_index` already has the same effect, so the submission has succeeded.
+    """
 
     def __init__(self, ledger_index: int) -> None:
         super().__init__(f"an equivalent record is at ledger index {ledger_index}")

@@ -20,7 +20,10 @@ _FLOCK = struct.Struct("hhqqi4x")
 
 
 class Process(Document, frozen=True):
-    """`address` is where the process listens. Without `autostart`, it starts only when it is named."""
+    """One server of a local cluster.
+
+    `address` is where the process listens. Without `autostart`, it starts only when it is named.
+    """
 
     name: str
     role: Literal["validator", "storage", "aggregator"]
@@ -41,7 +44,10 @@ class ClusterFile(Document, frozen=True):
 
 
 class ClusterDirectory:
-    """Homes are in members/ and auditors/; each process has data/NAME/, logs/NAME.log and run/NAME.lock."""
+    """The directory of a local cluster.
+
+    Homes are in members/ and auditors/; each process has data/NAME/, logs/NAME.log and run/NAME.lock.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory.absolute()

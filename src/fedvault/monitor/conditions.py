@@ -12,7 +12,10 @@ MAX_LISTED_NAMES = 5
 
 @dataclass(frozen=True, slots=True)
 class Finding:
-    """`condition` is None for a check that only `doctor` makes. `subject` is a server, task or member."""
+    """One result of a check, with its fix.
+
+    `condition` is None for a check that only `doctor` makes. `subject` is a server, task or member.
+    """
 
     check: str
     level: Level
@@ -23,7 +26,10 @@ class Finding:
 
 
 class Condition(Enum):
-    """`check` groups the conditions in `doctor`. An alert fires once one has held for `delay_minutes`."""
+    """A problem that `doctor`, the alerts and the status page report.
+
+    `check` groups the conditions in `doctor`. An alert fires once one has held for `delay_minutes`.
+    """
 
     ACCESS_REFUSED = "membership", "error", 2, "The validators refuse this home's key"
     NO_QUORUM = "ledger", "error", 2, "No quorum of validators answers"

@@ -47,7 +47,10 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
 
 @dataclass(frozen=True, slots=True)
 class Assessment:
-    """`problems` has the most severe first. `unknown` maps each such condition to the cause."""
+    """The problems that the detectors found in one observation.
+
+    `problems` has the most severe first. `unknown` maps each such condition to the cause.
+    """
 
     problems: list[Finding]
     unknown: dict[Condition, str]

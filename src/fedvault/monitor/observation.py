@@ -42,7 +42,9 @@ class RoundSummary:
 
 @dataclass(frozen=True, slots=True)
 class TaskObservation:
-    """`head` selects the task. `ended_rounds` are the latest ones, newest first.
+    """One task's current round and recent history.
+
+    `head` selects the task. `ended_rounds` are the latest ones, newest first.
 
     `remaining_seconds` is the validators' median time until the open round is due to close.
     """
@@ -62,7 +64,10 @@ class TaskObservation:
 
 @dataclass(frozen=True, slots=True)
 class BlobCount:
-    """`is_outdated` if a node has changed since the count at the Unix time `time`."""
+    """The latest count of healthy and degraded blobs.
+
+    `is_outdated` if a node has changed since the count at the Unix time `time`.
+    """
 
     status: StorageStatus
     time: float
@@ -79,7 +84,9 @@ class Baseline:
 
 @dataclass(frozen=True, slots=True)
 class Observation:
-    """Without `has_quorum`, `head` is only the newest that is known, and may be the genesis.
+    """What the monitor knows of the consortium at one time.
+
+    Without `has_quorum`, `head` is only the newest that is known, and may be the genesis.
 
     `confirmed_time` is when a quorum last answered this home. `probes` has every server that should run, and
     `lost_probes` the member's own lost nodes. `unreachable` names its servers that others cannot reach.

@@ -67,7 +67,9 @@ def _compute_remaining_seconds(head: Head, probes: Sequence[Probe]) -> float | N
 
 
 class Observer:
-    """Belongs to the event loop of `session`, which selects the task `default`.
+    """The collector of observations from the ledger and the servers.
+
+    Belongs to the event loop of `session`, which selects the task `default`.
 
     An observation takes at most 2 `step_timeout` and 1 `count_timeout`.
     The defaults fit Prometheus's scrape timeout of 10 s.

@@ -14,7 +14,10 @@ RETRY_SECONDS = 5.0
 
 @dataclass(slots=True)
 class _RoundTimes:
-    """`close_to_end` is that of the round before `state`, if the monitor saw both of its events."""
+    """The times at which the monitor saw the events of one task's current round.
+
+    `close_to_end` is that of the round before `state`, if the monitor saw both of its events.
+    """
 
     state: RoundState
     first_seen: float

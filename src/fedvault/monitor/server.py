@@ -63,7 +63,7 @@ def _read_number(query: str, name: str) -> int | None:
 
 
 class _Routes:
-    """Runs on the client's event loop."""
+    """The handlers of the monitor's HTTP paths. Runs on the client's event loop."""
 
     def __init__(self, observer: Observer, timer: RoundTimer) -> None:
         self._observer, self._timer, self._pages = observer, timer, Pages(observer)
@@ -158,7 +158,10 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 class Monitor(ThreadingHTTPServer):
-    """It has no authentication, so it listens on loopback unless the operator chooses otherwise."""
+    """The HTTP server of the status page, the metrics and the health checks.
+
+    It has no authentication, so it listens on loopback unless the operator chooses otherwise.
+    """
 
     def __init__(self, client: Client, address: str, allowed_hosts: Collection[str]) -> None:
         try:

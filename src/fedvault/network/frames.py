@@ -85,7 +85,9 @@ class FrameReceiver(Protocol):
 
 
 class FrameParser:
-    """Splits a plaintext stream into frames, and writes DATA into the entries of `bodies`.
+    """The incremental parser of a connection's frames.
+
+    Splits a plaintext stream into frames, and writes DATA into the entries of `bodies`.
 
     Removing an entry from `bodies` stops all writes to it at once, even in the middle of a fragment.
     """

@@ -30,7 +30,9 @@ logger = logging.getLogger(__name__)
 
 
 class Server:
-    """Serves requests of `request_type` as the identity `key`.
+    """An RPC server over mutual TLS.
+
+    Serves requests of `request_type` as the identity `key`.
 
     `handler(call)` returns a value, a `Reply` or an awaitable of either; a notification's result is ignored.
     Its task always starts, and is cancelled when the caller cancels or the connection closes. A

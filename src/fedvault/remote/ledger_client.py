@@ -81,7 +81,9 @@ async def fetch_verified(
 
 
 class LedgerClient:
-    """Every result is verified from the genesis. Methods retry until they are cancelled.
+    """A light client of the ledger.
+
+    Every result is verified from the genesis. Methods retry until they are cancelled.
 
     `head` is the newest head seen so far. It may be stale: only `read_barrier` proves that it is not.
     `cache_path` keeps the latest config between runs, because the addresses in the genesis become outdated.

@@ -49,7 +49,9 @@ class BlobSource:
 
 
 class ShardReader:
-    """Reads any `data_shards` shards of a blob, as jobs of `transfers` with the current `priority`.
+    """A reader of blobs from their holders.
+
+    Reads any `data_shards` shards of a blob, as jobs of `transfers` with the current `priority`.
 
     A read raises IntegrityError if wrong bytes alone make the blob unreadable, and else UnavailableError.
     """

@@ -53,7 +53,9 @@ def _get_node_id(source: Source) -> int:
 
 @dataclass(slots=True)
 class Upload:
-    """`send(node, shard_index)` transfers one shard. `receipts` persists across calls of `complete`.
+    """The placement and transfer of one blob's shards.
+
+    `send(node, shard_index)` transfers one shard. `receipts` persists across calls of `complete`.
 
     If the nodes pull their shards from elsewhere, `uses_own_link` is False, and all are asked at once.
     """

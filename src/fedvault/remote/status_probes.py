@@ -31,7 +31,9 @@ class ServerEntry:
 
 @dataclass(frozen=True, slots=True)
 class Probe:
-    """`status` is what the server claims, unverified; `error` says why there is none.
+    """The result of one status request to a server.
+
+    `status` is what the server claims, unverified; `error` says why there is none.
 
     `clock_offset` is the least by which the server's clock can be ahead of ours, given the round trip.
     """

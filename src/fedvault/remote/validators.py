@@ -24,7 +24,10 @@ RETRY_SECONDS = 0.25
 
 
 class Refusals:
-    """Raises a refusal once `required_count` validators have sent its code."""
+    """The count of the validators' refusals of one request.
+
+    Raises a refusal once `required_count` validators have sent its code.
+    """
 
     def __init__(self, required_count: int) -> None:
         self._required_count = required_count
@@ -38,7 +41,9 @@ class Refusals:
 
 
 class ValidatorPool:
-    """`organization`'s own validator is asked first, until another one answers sooner.
+    """A client's calls to the validators, and the order in which it asks them.
+
+    `organization`'s own validator is asked first, until another one answers sooner.
 
     `refresh_config(address)` is awaited when the server at a validator's address has another key.
     """

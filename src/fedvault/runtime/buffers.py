@@ -38,7 +38,9 @@ def retain_freed_memory() -> None:
 
 
 class BufferPool:
-    """Allocates buffers that suit O_DIRECT, and keeps up to `max_idle_bytes` of released ones. Thread-safe.
+    """A pool of aligned buffers.
+
+    Allocates buffers that suit O_DIRECT, and keeps up to `max_idle_bytes` of released ones. Thread-safe.
 
     A buffer is released when its last view is destroyed. So memory that a cancelled request's thread or a
     socket still uses is never handed out again, and there is no release call to forget.

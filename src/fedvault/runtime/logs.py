@@ -8,7 +8,10 @@ _STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asc
 
 
 class JsonFormatter(logging.Formatter):
-    """Fields passed as `extra` become keys of the object."""
+    """A log formatter that writes one JSON object for each record.
+
+    Fields passed as `extra` become keys of the object.
+    """
 
     def __init__(self, process_name: str) -> None:
         super().__init__()

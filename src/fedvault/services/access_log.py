@@ -54,7 +54,10 @@ def _identify_blob(request: Any) -> tuple[str, int, str | None, bytes | None]:
 
 @dataclass(slots=True)
 class _LineBudget:
-    """`full_time` is when the budget has READ_LINE_BURST lines again."""
+    """A token bucket for one reader's lines in the access log.
+
+    `full_time` is when the budget has READ_LINE_BURST lines again.
+    """
 
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     full_time: float = float("-inf")
@@ -67,7 +70,10 @@ class _LineBudget:
 
 
 class AccessLog:
-    """Logs the refusals of `server`, and each of its replies that has a body. `run` must be running."""
+    """A server's log of reads and refusals.
+
+    Logs the refusals of `server`, and each of its replies that has a body. `run` must be running.
+    """
 
     def __init__(
         self,

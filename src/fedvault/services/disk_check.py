@@ -30,7 +30,9 @@ logger = logging.getLogger(__name__)
 
 
 class DiskCheck:
-    """`check_writes` tests the role's own write path, and raises FedvaultError if that fails.
+    """A server's rate-limited test of its data directory.
+
+    `check_writes` tests the role's own write path, and raises FedvaultError if that fails.
 
     Every member can read a fault, so its text names no path.
     """

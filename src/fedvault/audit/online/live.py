@@ -30,7 +30,10 @@ def _compute_timeout(read_timeout: float, deadline: float | None) -> float:
 
 
 class LiveCluster:
-    """`total_timeout` bounds all reads together. Without it, `read_timeout` bounds each one."""
+    """An audit's blocking reads from a running cluster.
+
+    `total_timeout` bounds all reads together. Without it, `read_timeout` bounds each one.
+    """
 
     def __init__(
         self,

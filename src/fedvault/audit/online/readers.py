@@ -77,7 +77,9 @@ def _consume_in_worker(
 
 
 class Readers:
-    """Create it before any client, so that its processes can fork. Small rounds use no processes.
+    """The workers that read a round's updates for a replay.
+
+    Create it before any client, so that its processes can fork. Small rounds use no processes.
 
     Without `retries`, a read fails as soon as the blob's current holders have failed.
     """

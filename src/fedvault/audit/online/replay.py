@@ -113,7 +113,10 @@ def _load_model(
 
 @dataclass(frozen=True, slots=True)
 class _UpdateConsumer:
-    """Measures an update. It adds it to `sums` if it has a multiplier, and keeps it if it has a copy."""
+    """The receiver of one update's slices during a replay.
+
+    Measures an update. It adds it to `sums` if it has a multiplier, and keeps it if it has a copy.
+    """
 
     layout: PayloadLayout
     parent: _SharedArray
@@ -159,7 +162,10 @@ def _finalize_mean(
 
 
 class LiveMeasurer:
-    """Like `BundleMeasurer`, from reads that have already verified each fingerprint."""
+    """The arithmetic of a replay on a running cluster.
+
+    Like `BundleMeasurer`, from reads that have already verified each fingerprint.
+    """
 
     def __init__(self, cluster: LiveCluster, readers: Readers) -> None:
         self._cluster, self._readers, self._definition = cluster, readers, cluster.session.definition

@@ -99,7 +99,10 @@ async def sign_result(session: Session, task: str, round_number: int, finding: F
 
 
 class Watcher:
-    """Audits `task`, or else every task, from `first_round` on. `client` selects the task `default`."""
+    """An auditor's loop that replays ended rounds and signs the results.
+
+    Audits `task`, or else every task, from `first_round` on. `client` selects the task `default`.
+    """
 
     def __init__(
         self,

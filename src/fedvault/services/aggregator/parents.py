@@ -25,7 +25,9 @@ from fedvault.shards.hashes import VerifiedShard, VerifiedTable, select_stripe, 
 
 
 class ParentLoader:
-    """Gives `workspace` slices of the model of `round_number`, or of model 0 if that is None.
+    """An aggregator's reader of a round's parent model.
+
+    Gives `workspace` slices of the model of `round_number`, or of model 0 if that is None.
 
     `known` has the slices that this machine has computed in the previous round, which need no download.
     """

@@ -25,7 +25,10 @@ logger = logging.getLogger(__name__)
 
 
 class TaskService:
-    """`context.ledger` selects the task. The caller follows the ledger, so that all tasks share one poll."""
+    """An aggregator's work on one task.
+
+    `context.ledger` selects the task. The caller follows the ledger, so that all tasks share one poll.
+    """
 
     def __init__(self, context: AggregatorContext) -> None:
         self.context = context

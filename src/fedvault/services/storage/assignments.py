@@ -130,7 +130,10 @@ def _decode_entry(data: bytes) -> BlobEntry:
 
 
 class AssignmentDatabase:
-    """Methods raise sqlite3.OperationalError on a full disk, and a plain DatabaseError for corruption."""
+    """A storage node's database of its ledger position and its shards.
+
+    Methods raise sqlite3.OperationalError on a full disk, and a plain DatabaseError for corruption.
+    """
 
     def __init__(self, path: Path | str) -> None:
         self._connection = sqlite3.connect(path, isolation_level=None)

@@ -51,7 +51,10 @@ async def verify_copy(node: NodeContext, entry: BlobEntry, key: ShardKey) -> boo
 
 
 class Challenger:
-    """`suspects` maps each node that failed its latest probe to the blob of that probe, if it had one."""
+    """A storage node's periodic probes of other members' nodes.
+
+    `suspects` maps each node that failed its latest probe to the blob of that probe, if it had one.
+    """
 
     def __init__(self, node: NodeContext) -> None:
         self._node = node

@@ -28,7 +28,10 @@ def _count_relocations(blocks: Sequence[Block]) -> int:
 
 
 class LedgerFollower:
-    """`listeners` are called with each applied batch, before any waiter resumes."""
+    """The loop that keeps a storage node's ledger replica current.
+
+    `listeners` are called with each applied batch, before any waiter resumes.
+    """
 
     def __init__(self, ledger: LedgerClient, replica: LedgerReplica) -> None:
         self._ledger, self._replica = ledger, replica

@@ -45,7 +45,9 @@ def is_move_due(
 
 
 class MoveAdmission:
-    """Checks moves against a validator's entry, because a node has only the entries of its own blobs.
+    """A storage node's check of the repaired shards that it is offered.
+
+    Checks moves against a validator's entry, because a node has only the entries of its own blobs.
 
     One validator of another member than the sender suffices: a false entry costs only the sender's quota.
     """

@@ -39,7 +39,10 @@ logger = logging.getLogger(__name__)
 
 
 class NodeContext:
-    """`start_task` runs a coroutine until the node stops; an exception from it stops the node."""
+    """The state that the parts of a storage node share.
+
+    `start_task` runs a coroutine until the node stops; an exception from it stops the node.
+    """
 
     def __init__(
         self,

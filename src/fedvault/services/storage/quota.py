@@ -31,7 +31,10 @@ def compute_reserve_fraction(node_count: int, shard_count: int) -> float:
 
 
 class DiskQuota:
-    """A shard counts as used from the moment that it is admitted."""
+    """A storage node's account of its used and reserved space.
+
+    A shard counts as used from the moment that it is admitted.
+    """
 
     def __init__(self, replica: LedgerReplica, files: ShardFiles) -> None:
         self._replica, self._files = replica, files

@@ -31,7 +31,10 @@ logger = logging.getLogger(__name__)
 
 
 class Relocator:
-    """`pending` has the relocations whose shards are durable on their new holders, until they commit."""
+    """A repairer's transfers of shards to new holders, and the commits of those moves.
+
+    `pending` has the relocations whose shards are durable on their new holders, until they commit.
+    """
 
     def __init__(self, node: NodeContext) -> None:
         self._node = node

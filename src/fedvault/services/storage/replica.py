@@ -41,7 +41,9 @@ def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> in
 
 
 class LedgerReplica(ChainHead):
-    """Applies committed blocks with the ledger's own rules, and records their effect on this node.
+    """A storage node's copy of the ledger's current state.
+
+    Applies committed blocks with the ledger's own rules, and records their effect on this node.
 
     A node's name outlasts its keys. `node_id` is None until the ledger has a node with `node_name`.
     """

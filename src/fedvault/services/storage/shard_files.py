@@ -53,7 +53,10 @@ _DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.E
 
 
 class ShardKey(NamedTuple):
-    """The generation is part of the name, so deleting an outdated copy cannot delete a later one."""
+    """The identity of a shard file, from which its name follows.
+
+    The generation is part of the name, so deleting an outdated copy cannot delete a later one.
+    """
 
     round_id: RoundId
     shard_root: bytes

@@ -40,7 +40,10 @@ class IdleReports:
 
 
 class AbsenceVoter:
-    """Answers ReportAbsence. All reports of one aggregator within PROBE_TIMEOUT_SECONDS share one probe."""
+    """A validator's votes on absent aggregators.
+
+    Answers ReportAbsence. All reports of one aggregator within PROBE_TIMEOUT_SECONDS share one probe.
+    """
 
     def __init__(self, ledger: Ledger, key: SigningKey) -> None:
         self._ledger, self._key, self._pool = ledger, key, ConnectionPool(key)

@@ -48,7 +48,10 @@ class _Waiters(Generic[K, V]):
 
 
 class ReplicaDriver:
-    """Disk writes block the event loop on purpose: what arrives meanwhile forms the next batch."""
+    """The adapter that runs a Replica on the event loop.
+
+    Disk writes block the event loop on purpose: what arrives meanwhile forms the next batch.
+    """
 
     def __init__(
         self, replica: Replica, log: VoteLog, peers: Peers, on_commit: Callable[[Sequence[Snapshot]], None]

@@ -31,7 +31,10 @@ COMMIT;
 
 
 class CorruptDatabaseError(Exception):
-    """It is not a FedvaultError, so that no handler mistakes it for an invalid record."""
+    """The error for a damaged page or row of the ledger database.
+
+    It is not a FedvaultError, so that no handler mistakes it for an invalid record.
+    """
 
 
 def _get_error_code(error: BaseException | None) -> int:

@@ -37,7 +37,10 @@ QUERY_WAIT_MS = 10_000
 
 
 class LedgerQueries:
-    """The validator calls `notify_commit` after each commit, and `answer` only while it is not recovering."""
+    """The handler of clients' reads of the committed ledger.
+
+    The validator calls `notify_commit` after each commit, and `answer` only while it is not recovering.
+    """
 
     def __init__(self, ledger: Ledger) -> None:
         self.ledger = ledger
