@@ -7,6 +7,8 @@ from functools import partial
 import pytest
 
 from fedvault.ledger.placement import rank_nodes
+from fedvault.remote.blob_lookup import locate_blob
+from fedvault.services.storage.repairer_election import select_first_shard
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
@@ -35,6 +37,14 @@ def create_store(create_cluster):
         return cluster
 
     return create
+
+
+def find_first_shard(cluster, round_number, member):
+    """Return the index of the shard whose holder is the blob's first repairer."""
+    auditor = cluster.get_client()
+    return select_first_shard(
+        auditor.run(locate_blob(auditor.session.ledger, round_number, member), TIMEOUT)[1]
+    )
 
 
 def test_lost_region_is_repaired_and_two_more_nodes_can_be_lost(create_store):
@@ -70,7 +80,8 @@ def test_repair_survives_killed_repairers_new_holders_and_validators(create_stor
     cluster = create_store(storage_nodes=2)
     expected = read_fingerprints(cluster, [1, 2])
     holders = locate_shards(cluster, 1, "member-00")
-    lost, first_repairer = holders[4], holders[0]
+    first_shard = find_first_shard(cluster, 1, "member-00")
+    lost, first_repairer = holders[first_shard - 2], holders[first_shard]
     cluster.wipe(lost)
     cluster.kill(first_repairer)
     set_node_states(cluster, [lost], "lost")
@@ -174,7 +185,7 @@ def test_node_commands_need_the_owner_and_tolerate_concurrency(cluster):
 
 
 def test_new_first_holder_continues_a_partial_repair(create_cluster):
-    """Shard 0 moves to the only spare node, which is then the one that must repair shard 1."""
+    """One shard moves to the only spare node, which is then the one that must repair the other."""
     members = [{"name": f"member-{index:02}", "region": f"region-{index}"} for index in range(7)]
     cluster = create_cluster(members, storage_nodes=1, storage=SMALL_CODE)
     holders = locate_shards(cluster, 0)
@@ -182,9 +193,12 @@ def test_new_first_holder_continues_a_partial_repair(create_cluster):
     ranking = [config.nodes[item].name for item in rank_nodes(config, cluster.genesis.consortium_id, 0, "")]
     spare, stopped_spare = (name for name in ranking if name not in holders)
     cluster.kill(stopped_spare, *holders)
-    set_node_states(cluster, holders[:2], "lost")
-    cluster.start(*holders[2:])
-    wait_until(lambda: locate_shards(cluster, 0)[0] == spare, interval=0.2)
+    first_shard = find_first_shard(cluster, 0, "")
+    lost_indexes = sorted([first_shard, (first_shard + 1) % len(holders)])
+    lost = [holders[index] for index in lost_indexes]
+    set_node_states(cluster, lost, "lost")
+    cluster.start(*(name for name in holders if name not in lost))
+    wait_until(lambda: locate_shards(cluster, 0)[lost_indexes[0]] == spare, interval=0.2)
     cluster.start(stopped_spare)
     wait_for_full_redundancy(cluster)
     assert get_gauge(cluster, spare, "repaired_shards_total") == 1

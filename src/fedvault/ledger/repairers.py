@@ -18,8 +18,10 @@ def is_former_reader(config: Config, member: str, header: BlobHeader) -> bool:
     return is_foreign_update and header.round_number <= config.last_read_rounds.get(member, -1)
 
 
-def select_repairers(config: Config, entry: BlobEntry, shard_indexes: Iterable[int]) -> list[int]:
-    """Return the ids of the holders that may rebuild `shard_indexes`, by priority.
+def select_repairers(
+    config: Config, entry: BlobEntry, shard_indexes: Iterable[int], first_shard: int = 0
+) -> list[int]:
+    """Return the ids of the holders that may rebuild `shard_indexes`, by priority, then from `first_shard`.
 
     A member can make a repair of its own shards due at will, and a former reader could decrypt the blob. So
     their nodes are added, a former reader's last, only while the blob would survive the failure of every
@@ -30,7 +32,8 @@ def select_repairers(config: Config, entry: BlobEntry, shard_indexes: Iterable[i
     affected_members = {config.node_owners[entry.holders[index]].name for index in shard_indexes}
     if not affected_members:
         return []
-    sources = [node_id for node_id in entry.holders if config.nodes[node_id].state != "lost"]
+    holders = entry.holders[first_shard:] + entry.holders[:first_shard]
+    sources = [node_id for node_id in holders if config.nodes[node_id].state != "lost"]
     ranks = {
         node_id: (is_former_reader(config, owner.name, entry.blob.header), affected_members == {owner.name})
         for node_id in sources

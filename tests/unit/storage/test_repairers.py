@@ -88,6 +88,11 @@ def test_only_member_with_a_free_slot_has_the_lowest_priority():
     assert order_repairers(create_config(lost=[8]), ENTRY) == [0, 2, 4, 6]
 
 
+def test_each_remaining_holder_is_the_first_repairer_of_some_blobs():
+    entries = (replace(ENTRY, blob=Blob(HEADER, index.to_bytes(32))) for index in range(5))
+    assert [order_repairers(create_config(lost=[8]), entry)[0] for entry in entries] == [0, 2, 4, 6, 0]
+
+
 def test_ledger_records_the_last_round_of_each_former_reader():
     consortium = Consortium(5)
     ledger = consortium.create_ledger()

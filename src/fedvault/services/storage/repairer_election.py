@@ -37,12 +37,17 @@ def _find_sole_recipient(config: Config, entry: BlobEntry) -> str | None:
     return recipient if is_sole else None
 
 
+def select_first_shard(entry: BlobEntry) -> int:
+    """Senders give shard 0 to their nearest node, so a fixed index would overload holders (journal/233)."""
+    return int.from_bytes(entry.blob.shard_root) % len(entry.holders)
+
+
 def order_repairers(config: Config, entry: BlobEntry) -> list[int]:
     """Return the repairers by priority. None can move a shard to its own member, so that may come last."""
     if not (shard_indexes := repair.find_movable_shards(config, entry)):
         return []
     recipient = _find_sole_recipient(config, entry)
-    repairers = select_repairers(config, entry, shard_indexes)
+    repairers = select_repairers(config, entry, shard_indexes, select_first_shard(entry))
     return sorted(repairers, key=lambda node_id: config.node_owners[node_id].name == recipient)
 
 
