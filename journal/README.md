@@ -269,6 +269,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [94 Review of the checker](94-review-of-the-checker.md) | The checker also judges calls that never end, and every reason for an exclusion but `unreadable`. | Holds |
 | [159 Second reading of changed tests](159-second-reading-of-changed-tests.md) | Five tests had been weakened, most of all the simulator's seeds, and were restored. | Holds |
 | [96 Following the docs](96-following-the-docs.md) | Seven problems of a new user were fixed, among them a `min_updates` of 1 after a suspension. | Revised by [53](53-checking-arguments.md) (argument types), [140](140-exposed-updates.md) (`min_updates`) |
+| [310 A shorter manual](310-a-shorter-manual.md) | The manual keeps what a user acts on. Mechanisms stand in docstrings, and a test checks every link. | Holds |
 | [164 Operator check](164-operator-check.md) | Running the runbooks and the upgrade led to five fixes. A round that an outage leaves open, and the inferred parent, are unresolved. | Holds |
 | [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Holds |
 | [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |

@@ -54,6 +54,7 @@ from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.rounds import ConflictError
 from fedvault.ledger.transition import DuplicateRecordError
 
+# A record that is invalid here, from a validator that is ahead, is dropped after this time.
 MAX_DEFERRAL_MS = 10_000
 ROUND_RECORD_TYPES = (
     UpdateRecord,

@@ -20,6 +20,7 @@ MAX_READ_COUNT = 64
 STALLED_READ_SECONDS = 5.0
 MAX_STALLED_BYTES = MAX_READING_BYTES // 2
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
+# A machine signs an input's exclusion after its reads in a closed round have failed for this long.
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
 OUTAGE_SECONDS = 300.0

@@ -11,6 +11,7 @@ from fedvault.formats.repair import LossClaim
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 
+# A report only counts further damaged shards, and their node then counts as missing all of its shards.
 MAX_LISTED_SHARDS = 20_000
 MAX_PARITY_GROUPS = 512
 

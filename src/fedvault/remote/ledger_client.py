@@ -31,6 +31,7 @@ from fedvault.runtime.tasks import ConditionWaiters, gather_all, set_stage
 
 T = TypeVar("T")
 
+# The wait for one validator before the next one is also asked.
 HEDGE_SECONDS = 0.75
 QUERY_ATTEMPT_SECONDS = 15.0
 MAX_CACHED_CONFIGS = 40

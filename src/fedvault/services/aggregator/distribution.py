@@ -20,6 +20,7 @@ from fedvault.shards.geometry import Geometry
 T = TypeVar("T")
 
 WAIT_SECONDS = 15.0
+# The unsent replies with a model's shard to one storage node. A further read waits.
 MAX_REPLIES_PER_HOLDER = 2
 # A lying aggregator could otherwise have every node pull every shard over the others' links.
 MODELS_PER_PERMIT_PERIOD = 3

@@ -17,6 +17,7 @@ from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.node import NodeContext
 
 ADMISSION_TIMEOUT_SECONDS = 15.0
+# The checks of moves in progress. A further upload waits.
 MAX_QUERIES_PER_ORGANIZATION = 4
 
 

@@ -20,6 +20,7 @@ from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ShardImage
 
+# Repair waits while this many relocations await their commit.
 MAX_PENDING_RELOCATIONS = 256
 MAX_PLACEMENT_ATTEMPTS = 8
 # All nodes submit at multiples of these intervals of Unix time, so that their records share a few blocks.

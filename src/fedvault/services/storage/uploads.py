@@ -31,6 +31,7 @@ from fedvault.shards.hashes import VerifiedTable, verify_table
 
 # For each purpose, so that a member's repairs never hold up its update. Its four nodes repair 12 blobs.
 MAX_UPLOADS_PER_MEMBER = 12
+# In the open round. A further upload gets `no_capacity`.
 MAX_UNCERTIFIED_SHARDS_PER_MEMBER = 4
 # In units of the largest possible shard file.
 MAX_UNCOMMITTED_SHARDS_PER_MEMBER = 256
