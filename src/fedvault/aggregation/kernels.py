@@ -19,7 +19,7 @@ from fedvault.formats.blobs import SEGMENT_ELEMENTS as SEGMENT_ELEMENTS
 from fedvault.formats.encoding import Struct
 from fedvault.formats.sizes import round_up
 
-# Part of the definition of the norm, like SEGMENT_ELEMENTS.
+# The lane count is part of the definition of the norm, like SEGMENT_ELEMENTS.
 LANE_COUNT = 32
 DELTA_LIMIT = 128.0
 

@@ -106,7 +106,8 @@ task_option = click.option(
 )
 
 
-# For a command about every task. FEDVAULT_TASK does not apply, so that it hides nothing from an auditor.
+# The option of a command about every task. FEDVAULT_TASK does not apply, so that it hides nothing from an
+# auditor.
 task_filter_option = click.option(
     "--task", metavar="NAME", help="Only this task's rounds. Default: every task."
 )

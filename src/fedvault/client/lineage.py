@@ -33,7 +33,8 @@ from fedvault.runtime.arguments import Adapter
 # A home that reads no models compares its updates for this many rounds after a rollback.
 COMPARISON_ROUNDS = 16
 MAX_COMPARED_MODELS = 4
-# Of an earlier update's distance from its parent. The same training on other hardware stays far below it.
+# The radius of a near copy, as a fraction of an earlier update's distance from its parent. The same training
+# on other hardware stays far below it.
 NEAR_COPY_FRACTION = 0.1
 
 

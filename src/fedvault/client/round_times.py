@@ -15,7 +15,7 @@ from fedvault.formats.state import RoundState
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.dates import format_time
 
-# Below the resolution of a close's time.
+# This interval is below the resolution of a close's time.
 _EPSILON_SECONDS = 1e-4
 
 

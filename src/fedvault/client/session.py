@@ -29,7 +29,8 @@ from fedvault.shards.geometry import Geometry
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout
 
-# Enough for a payload, its shards, a model and a read window, so that a round allocates no new memory.
+# The idle buffers suffice for a payload, its shards, a model and a read window, so that a round allocates no
+# new memory.
 IDLE_BUFFER_PAYLOADS = 5
 # Other members are still reading the model at first, and a one-shot command has ended by then.
 CONNECT_DELAY_SECONDS = 1.0

@@ -10,7 +10,7 @@ MAX_BLOCKS_PER_MESSAGE = 2
 MAX_MESSAGES_PER_ENVELOPE = 16
 # The committed blocks of one reply to a validator that catches up.
 MAX_SYNC_BATCH_BYTES = 2**20
-# Beyond it, the oldest buffered message of that sender is dropped.
+# Beyond this count, the oldest buffered message of that sender is dropped.
 MAX_NEXT_EPOCH_MESSAGES_PER_SENDER = 4
 # A block's budget for records that no round waits for, such as relocations.
 BACKGROUND_BYTES_PER_BLOCK = 32 * 2**10
@@ -32,7 +32,8 @@ MAX_PENDING_BYTES_PER_SENDER = 4 * 2**20
 MAX_PENDING_VARIANTS = 4
 # A check takes up to about 1 ms of CPU time per KiB (journal/143).
 MAX_INVALID_BYTES = 2**19
-# About 3% of a core. A sender whose bucket is empty gets `unavailable`, without a check.
+# Checks at this rate take about 3% of a core. A sender whose bucket is empty gets `unavailable`, without a
+# check.
 INVALID_BYTES_PER_SECOND = 2**15
 # A forwarder's limits are larger by this factor, so that the records of one submitter do not reach them.
 FORWARDER_QUOTA_FACTOR = 2

@@ -8,7 +8,8 @@ from fedvault.formats.round_records import TickRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
 
-# Twice the default deadline, so that the rounds of `default` end the periods while that task advances.
+# The timeout is twice the default deadline, so that the rounds of `default` end the periods while that task
+# advances.
 PERIOD_TIMEOUT_MS = 20 * 60_000
 
 

@@ -28,7 +28,8 @@ from fedvault.runtime.files import create_directory
 T = TypeVar("T")
 
 PENDING_DIRECTORY_NAME = "pending-updates"
-# Below the timeouts of torch.distributed, so that `before_attempt` can keep the other ranks from timing out.
+# One attempt ends before the timeouts of torch.distributed, so that `before_attempt` can keep the other ranks
+# from timing out.
 _ATTEMPT_TIMEOUT_SECONDS = 300.0
 _RETRY_DELAY_SECONDS = 1.0
 # Training continues without the results of these requests.

@@ -24,7 +24,7 @@ from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
 
-# Above the rows that any query can cover, so that no answer is truncated.
+# The limit exceeds the rows that any query can cover, so that no answer is truncated.
 _MAX_ROW_COUNT = 2**30
 
 

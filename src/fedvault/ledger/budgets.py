@@ -53,7 +53,7 @@ CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
 KEY_ROTATIONS = Budget(
     "rotations of validator, aggregator and decryption keys", capacity=16, refill=1, refill_periods=144
 )
-# It spreads those epochs out.
+# This budget spreads the epochs that KEY_ROTATIONS allows over separate periods.
 VALIDATOR_KEY_CHANGES = Budget("changes of the validator key", capacity=1, refill=1)
 GOVERNANCE_BYTES = Budget("bytes of governance records", capacity=2**20, refill=2**13)
 SHARE_BYTES = Budget("bytes of shared secrets", capacity=2**20, refill=2**13)

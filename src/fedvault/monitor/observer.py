@@ -39,7 +39,7 @@ from fedvault.runtime.tasks import gather_all
 MAX_AGE_SECONDS = 2.0
 MISSED_ROUND_COUNT = 3
 PROBING_VALIDATOR_COUNT = 5
-# Its modification time is when a quorum last answered a monitor or `doctor` of this home.
+# This file's modification time is when a quorum last answered a monitor or `doctor` of this home.
 CONFIRMATION_FILE_NAME = "cache/confirmed"
 
 

@@ -16,7 +16,7 @@ MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20
 MIN_FREE_BYTES = 10**9
 MIN_FREE_FRACTION = 0.1
-# Of a text that another member's server chose.
+# The characters shown of a text that another member's server chose.
 MAX_QUOTED_LENGTH = 200
 
 REPLACED_KEY_FIX = (

@@ -22,7 +22,7 @@ from fedvault.runtime.loop import stop_process
 
 # Chunks that one connection moves before the event loop serves the others.
 CHUNKS_PER_EVENT = 4
-# Below `Limits.min_body_bytes`, so that the server sees a slow upload advance.
+# The watermark is below `Limits.min_body_bytes`, so that the server sees a slow upload advance.
 MAX_LOW_WATERMARK_BYTES = 128 << 10
 
 logger = logging.getLogger(__name__)

@@ -32,11 +32,13 @@ class Limits:
     min_reconnect_backoff: float = 0.05
     max_reconnect_backoff: float = 1.0
 
-    # Beyond it, a pool forgets the idle endpoints that it used least recently, and closes their connections.
+    # Beyond this count, a pool forgets the idle endpoints that it used least recently, and closes their
+    # connections.
     max_endpoints: int = 4096
     # Further calls to the same endpoint wait in the client.
     max_client_calls: int = 512
-    # Per connection. It exceeds max_client_calls because a cancelled handler counts until it has ended.
+    # This limit is per connection. It exceeds max_client_calls because a cancelled handler counts until it
+    # has ended.
     max_server_calls: int = 1024
     max_calls_per_organization: int = 4096
     # Unsent message bytes of a client's connection, above which calls fail or notifications are dropped.

@@ -21,7 +21,8 @@ from fedvault.runtime.tasks import cancel_tasks
 MAX_UNSENT_BYTES = 512 << 10
 INITIAL_RECEIVE_WINDOW_BYTES = 4 << 20
 MAX_RECEIVE_WINDOW_BYTES = 1 << 30
-# From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the name.
+# The value is from linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the
+# name.
 _TCP_NOTSENT_LOWAT = 25
 # `tcpi_min_rtt` of Linux's `struct tcp_info`, in microseconds.
 _MIN_ROUND_TRIP = struct.Struct("=148xI")

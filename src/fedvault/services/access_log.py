@@ -21,10 +21,10 @@ from fedvault.network.server import Call, Reply, Server
 
 # Within a period, a repeated read or refusal gets no further line.
 PERIOD_SECONDS = 60.0
-# For each organization and role. A round needs one line for each update.
+# The rate applies to each organization and role. A round needs one line for each update.
 READ_LINES_PER_SECOND = 20
 READ_LINE_BURST = 10_000
-# For each organization and code, and for all unknown keys together. The others are counted.
+# The limit is for each organization and code, and for all unknown keys together. The others are counted.
 REFUSAL_LINES_PER_PERIOD = 10
 MAX_TEXT_CHARACTERS = 1000
 MAX_REMEMBERED_KEYS = 50_000

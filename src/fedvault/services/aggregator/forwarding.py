@@ -21,7 +21,7 @@ from fedvault.shards.geometry import AUTHENTICATION_TAG_BYTES, Geometry
 from fedvault.transfers.estimates import FAILURE_COST
 from fedvault.transfers.scheduler import Source
 
-# For each organization. A further read waits.
+# The concurrent forwarded reads of one organization. A further read waits.
 MAX_FORWARDED_READS_PER_PEER = 16
 # A peer is asked before a holder that has just failed, and after any other.
 FORWARDING_COST = FAILURE_COST / 4

@@ -24,7 +24,8 @@ P = ParamSpec("P")
 MAX_WORKER_COUNT = 4
 # The calls that one worker has at a time, so that it has work while the event loop is busy.
 SLOT_COUNT = 4
-# Above the largest stripe, which is a slice of 2 MiB in 33 shards. Only pages that are written use memory.
+# A slot exceeds the largest stripe, which is a slice of 2 MiB in 33 shards. Only pages that are written use
+# memory.
 SLOT_BYTES = 2**27
 
 # In a worker: its instance of each WorkerObject.

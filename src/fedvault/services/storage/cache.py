@@ -11,7 +11,7 @@ from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
 MAX_CACHE_BYTES = 128 * 2**20
 MAX_CACHE_SHARDS = 256
-# Part of MAX_CACHE_BYTES.
+# The bytes for repeated reads are part of MAX_CACHE_BYTES.
 MAX_REPEATED_READ_BYTES = 64 * 2**20
 MAX_TABLE_BYTES = 4 * 2**20
 # What an entry's key and objects occupy.

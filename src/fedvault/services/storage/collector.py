@@ -29,7 +29,7 @@ RETRY_SECONDS = 15.0
 PENDING_RETRY_SECONDS = 3600.0
 TRASH_SECONDS = 86_400.0
 PURGE_INTERVAL_SECONDS = 3600.0
-# Below a repairer's upload limit, so that a holder that proves nothing cannot use that up.
+# This count is below a repairer's upload limit, so that a holder that proves nothing cannot use that up.
 MAX_RETAINED_SHARDS_PER_SENDER = 64
 
 logger = logging.getLogger(__name__)

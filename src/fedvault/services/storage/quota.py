@@ -14,7 +14,8 @@ Purpose: TypeAlias = Literal["update", "repair", "model"]
 REPAIR_RESERVE_FRACTION = 0.1
 MODEL_RESERVE_SHARDS = 2
 DATABASE_RESERVE_BYTES = 16 * 2**20
-# For a filesystem that reports no size. A write that does not fit is still refused as no_capacity.
+# The free space assumed for a filesystem that reports no size. A write that does not fit is still refused as
+# no_capacity.
 UNKNOWN_FREE_BYTES = 2**50
 
 

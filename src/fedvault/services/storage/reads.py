@@ -27,12 +27,13 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard
 from fedvault.shards.parity_terms import compute_terms, derive_seed
 
-# For each role, so that a member's repairs do not delay its other reads.
+# The limit applies to each role, so that a member's repairs do not delay its other reads.
 MAX_DISK_READS_PER_ORGANIZATION = 8
 CERTIFICATION_WAIT_SECONDS = 15.0
-# Below the reader's timeout, so that a busy node slows a read and does not fail it.
+# The delay is below the reader's timeout, so that a busy node slows a read and does not fail it.
 MAX_READ_DELAY_SECONDS = 15.0
-# Its further reads wait outside the pacer's queue, so they neither displace others nor expire into service.
+# An organization's further reads wait outside the pacer's queue, so they neither displace others nor expire
+# into service.
 MAX_PACED_READS_PER_ORGANIZATION = 4
 
 

@@ -24,7 +24,7 @@ from fedvault.shards.hashes import verify_table
 from fedvault.transfers.pacing import WorkClass
 from fedvault.transfers.scheduler import Source
 
-# From each source. With its alignment to blocks, a read fits one huge page there.
+# The size of one read from one source. With its alignment to blocks, a read fits one huge page there.
 MAX_READ_BYTES = HUGE_PAGE_BYTES - 2 * BLOCK_BYTES
 # A window arrives at the link's full rate, so a larger one would delay the round's messages.
 PACED_WINDOW_STRIPES = 3

@@ -21,15 +21,15 @@ from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.errors import InvalidBlobError
 
-# So the scheduler has reads to start while other blobs wait for a table, a last source or an upload.
-# Each costs about 20 MB with 60 MB blobs (journal/205).
+# With several repairs, the scheduler has reads to start while other blobs wait for a table, a last source or
+# an upload. Each costs about 20 MB with 60 MB blobs (journal/205).
 CONCURRENT_REPAIRS = 6
 # A pass starts again after this long, because this node may have been elected for a more urgent blob.
 MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
 MAX_SCAN_CPU_FRACTION = 0.05
 MIN_RETRY_SECONDS = 2.0
-# Also the longest that a blob stays degraded after the cause of a failed repair has ended.
+# This delay is also the longest that a blob stays degraded after the cause of a failed repair has ended.
 MAX_RETRY_SECONDS = 30.0
 UNPLACEABLE_RETRY_SECONDS = 600.0
 RATE_WINDOW_SECONDS = 30.0

@@ -29,11 +29,12 @@ from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_table
 
-# For each purpose, so that a member's repairs never hold up its update. Its four nodes repair 12 blobs.
+# The limit applies to each purpose, so that a member's repairs never hold up its update. Its four nodes
+# repair 12 blobs.
 MAX_UPLOADS_PER_MEMBER = 12
-# In the open round. A further upload gets `no_capacity`.
+# The count is for the open round. A further upload gets `no_capacity`.
 MAX_UNCERTIFIED_SHARDS_PER_MEMBER = 4
-# In units of the largest possible shard file.
+# The quota is in units of the largest possible shard file.
 MAX_UNCOMMITTED_SHARDS_PER_MEMBER = 256
 MODEL_WAIT_SECONDS = 10.0
 COLLECTION_DELAY_SECONDS = 5.0

@@ -15,7 +15,7 @@ from fedvault.ledger.executor import Snapshot
 from fedvault.services.access_log import log_event
 
 _LOGGED_RECORDS = GovernanceRecord | NodeStateRecord | RevocationRecord | SecretSharesRecord
-# So that a long reason cannot displace the changes from a description.
+# Each part is truncated, so that a long reason cannot displace the changes from a description.
 _MAX_PART_CHARACTERS = 250
 _OMITTED_FIELDS = frozenset({"name", "sequence", "wrapped_secrets", "definition"})
 

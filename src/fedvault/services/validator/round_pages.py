@@ -12,7 +12,8 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.tables import Table, build_key
 
 EVALUATION_PAGE_SIZE = 500
-# Above the number of members that a consortium ever had, so that no scan of one round is truncated.
+# The limit exceeds the number of members that a consortium ever had, so that no scan of one round is
+# truncated.
 _MAX_ROWS_PER_ROUND = 2**20
 
 
