@@ -7,7 +7,7 @@ import pytest
 from fedvault import RefusedError
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli
-from tests.cluster.test_tasks import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, create_task
+from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, create_task
 
 
 @pytest.fixture(scope="module")

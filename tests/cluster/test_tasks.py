@@ -20,12 +20,10 @@ from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import fetch_group_key
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head, read_shard
-from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until, write_sliced_layout
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until, write_sliced_layout
+from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.support import independent_verifier
 
-OTHER_MODEL = ADAPTERS / "t5_patterns" / "reference"
-PARTICIPANTS, OUTSIDER = ["member-00", "member-01", "member-02"], "member-03"
-PARTICIPANT_OPTIONS = [option for name in PARTICIPANTS for option in ("--participant", name)]
 # The loop of release 0.1's README. It names no task.
 RELEASE_0_1_SCRIPT = """
 import sys
@@ -44,11 +42,6 @@ with Client(sys.argv[1]) as client:
 def cluster(create_module_cluster):
     """Every member aggregates and may read updates, so only a task's participants keep OUTSIDER out."""
     return create_module_cluster(update_readers="members", aggregation={"aggregators": "members"})
-
-
-def create_task(cluster, name, *options, model=OTHER_MODEL):
-    execute_proposal(cluster, "--create-task", name, "--model", model, *options)
-    return cluster.get_client(task=name).get_model(timeout=TIMEOUT)
 
 
 def get_task(cluster, name):

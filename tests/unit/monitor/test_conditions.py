@@ -56,6 +56,17 @@ def test_refused_home_knows_only_the_cause(cause):
     assert "serve" not in assessment.problems[0].fix.replace("server", "")
 
 
+def test_ready_validators_without_a_quorum_are_not_counted_as_too_few():
+    situation = Situation()
+    situation.lose_quorum()
+    situation.fields["probes"] = Situation().observe().probes
+    (problem,) = assess_observation(situation.observe()).problems
+    assert (
+        problem.message
+        == "no quorum: 7 validators claim to be ready, but 5 do not confirm the ledger in time"
+    )
+
+
 def test_without_a_quorum_only_the_probes_are_known():
     unknown = assess_observation(observe_condition(Condition.NO_QUORUM)).unknown
     assert {item.check for item in Condition if item not in unknown} == {
