@@ -21,11 +21,13 @@ import secrets
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
+from unittest import mock
 
 from fedvault.formats.records import get_record_kind
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.local_cluster.ports import HOST
+from fedvault.transfers import model_routes
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.checks import KEY_GRACE_ROUNDS, Checker
 from tests.adversary.growth import GrowthChecker
@@ -52,8 +54,9 @@ STRATEGIES = ("random", "sweep")
 
 
 def patch_process(planted_bug, hold_directory):
-    """Apply the patch of each argument that is not empty. Return their ExitStack."""
+    """Relay any model, and apply the patch of each argument that is not empty. Return the ExitStack."""
     stack = plant_bug(planted_bug)
+    stack.enter_context(mock.patch.object(model_routes, "MIN_RELAYED_BYTES_PER_MACHINE", 0))
     if hold_directory:
         stack.enter_context(hold_records(Path(hold_directory)))
     return stack
@@ -159,9 +162,9 @@ def start_run(directory, strategy, seed, cycle_count=1, planted_bug="", members_
             hold_directory.mkdir()
         for role in ("validator", "storage", "aggregator"):
             own_names = cluster.list_names(role, home.name)
-            if planted_bug and role != "validator":
-                spawn_faulty(cluster, plant_bug, own_names, [planted_bug])
-            if planted_bug or hold_directory:
+            if role == "storage" or (planted_bug and role != "validator"):
+                spawn_faulty(cluster, patch_process, own_names, [planted_bug, ""])
+            if role == "storage" or planted_bug or hold_directory:
                 names = [name for name in cluster.list_names(role) if name not in own_names]
                 spawn_faulty(cluster, patch_process, names, [planted_bug, hold_directory])
         cluster.start()

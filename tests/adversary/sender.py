@@ -84,6 +84,10 @@ class Sender:
                 return view.plan_holders(view.name)[index : index + 1]
             case requests.ReadShard(blob, index) | storage.ChallengeShard(blob, index):
                 return view.list_holders(blob)[index : index + 1]
+            case ReadModelSlice():
+                return [
+                    member.storage_nodes[0].node_id for member in view.config.members if member.storage_nodes
+                ]
             case PullModelShard():
                 return [view.select_pulling_node(message)]
             case storage.RebuildShard(blob) | storage.ChallengeParity(blob):

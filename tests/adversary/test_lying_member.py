@@ -7,6 +7,7 @@ from tests.adversary.checks import ViolationError
 from tests.adversary.planted_bugs import PLANTED_BUGS
 from tests.adversary.run import start_run
 from tests.support.faulty_servers import count_faults
+from tests.support.storage import get_gauge
 
 COVERED_LABELS = ("record.EditRecord", "record.ProposalRecord", "record.SecretSharesRecord")
 
@@ -22,6 +23,8 @@ def test_promises_hold_with_a_lying_member(tmp_path):
         run.run_cycle(has_coverage)
         print(run.format_report())
         assert has_coverage(run.read_report()["counts"])
+        nodes = [process.name for process in run.checker.honest_processes if process.role == "storage"]
+        assert any(get_gauge(run.cluster, name, "relay_sent_bytes_total") for name in nodes)
 
 
 def test_promises_hold_in_a_sweep(tmp_path):

@@ -60,9 +60,13 @@ class Workload:
             current = ControlledRound(self._cluster)
             list(self._executor.map(partial(self._submit_update, current), self._members))
             reader = self._cluster.get_client(self._members[current.number % len(self._members)])
-            reader.run(reader.session.ledger.wait_for_head(min_round=current.number + 1), TIMEOUT)
-            if reader.get_round(current.number, timeout=TIMEOUT).model:
-                self._checker.models.append((current, reader.get_model(current.number, timeout=TIMEOUT)))
+            try:
+                # Only a call that starts before the round ends reads from the relays.
+                self._checker.models.append((current, reader.wait_for_model(current.number, TIMEOUT)))
+            except RefusedError:
+                ended = reader.get_round(current.number, timeout=TIMEOUT)
+                if ended.model or ended.state != "ended":
+                    raise
 
     def wait_until(self, check_name, description, predicate):
         deadline = time.monotonic() + TIMEOUT
