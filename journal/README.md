@@ -78,7 +78,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [45 Threads and chunk size](45-threads-and-chunk-size.md) | Workers are processes, and chunks have at most 256 KiB. | Revised by [179](179-aggregator-threads.md) |
 | [75 Stale attestation](75-stale-attestation.md) | The step that handles a new head cancels the outdated publication. | Superseded by [176](176-round-state-machine.md) |
 | [174 Slices](174-slices.md) | A payload is hashed, encrypted and coded in about 80 slices, and the fingerprint covers their hashes. | Holds |
-| [175 Committees](175-committees.md) | Committees are consecutive aggregators of a ring, and the first one signs for the round. | Holds |
+| [175 Committees](175-committees.md) | Committees are consecutive aggregators of a ring, and the first one signs for the round. | Revised by [231](231-limits-on-reads-and-absences.md) (idle aggregators) |
+| [231 Repeated reads, and idle aggregators](231-limits-on-reads-and-absences.md) | An organization repeats a round's read at most 4 times a minute. An aggregator that does no work is replaced after a timeout. | Holds |
 | [176 Round state machine](176-round-state-machine.md) | A pure coordinator lists the jobs that must run. Standbys read at a lower priority, without heartbeats. | Holds |
 | [179 Aggregator threads](179-aggregator-threads.md) | An aggregator machine is one process with two threads, and keeps its freed memory. | Holds |
 | [204 Loopback and the interpreter lock](204-loopback-and-the-interpreter-lock.md) | One aggregator process doubles a burst on loopback, and both goals against MinIO are missed. Its threads cost more than they gain. | Holds |
@@ -129,7 +130,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [123 Unreadable files](123-nothing-is-discarded-on-a-doubt.md) | A server discards only bytes that it has read and found wrong. | Holds |
 | [126 File owners](126-file-owners-and-unreadable-keys.md) | A new file gets its directory's owner, and a server outlives an unreadable key file. | Holds |
 | [196 Cost of a disk read](196-cost-of-a-disk-read.md) | A node caches tables and repeated reads, and reads into pooled buffers. | Holds |
-| [205 Concurrent repairs](205-concurrent-repairs.md) | Steady rates on the test network project to 1.4 to 1.6 hours with three blobs at a time, and 1.3 to 1.4 with six. | Holds |
+| [205 Concurrent repairs](205-concurrent-repairs.md) | Steady rates on the test network project to 1.4 to 1.6 hours with three blobs at a time, and 1.3 to 1.4 with six. | Revised by [233](233-tail-of-a-repair.md) |
+| [233 The tail of a long repair](233-tail-of-a-repair.md) | The first repairer was the sender's nearest node. Rotating it shortened a whole repair by over a fifth. | Holds |
 
 ## Repair
 
@@ -151,7 +153,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Holds |
 | [166 Review of the repair rules](166-review-of-repair-rules.md) | Five faults were fixed. A member may take more moves of a blob while no other has a slot. | Holds |
 | [195 Shares for background work](195-shares-for-background-work.md) | While a round is active, repair, audits and maintenance each get a share of a node's rate. | Revised by [206](206-audits-and-repair-during-a-round.md) (the share of audits) |
-| [206 Audits and repair during a round](206-audits-and-repair-during-a-round.md) | Audits get 10% and a burst of two shards. A round cancels a repair's unpaced reads. | Holds |
+| [206 Audits and repair during a round](206-audits-and-repair-during-a-round.md) | Audits get 10% and a burst of two shards. A round cancels a repair's unpaced reads. | Revised by [230](230-pacing-by-bytes.md) |
+| [230 Pacing by a round's bytes](230-pacing-by-bytes.md) | Background work yields for the time that a round's bytes need, and gets more while its links are idle. | Holds |
 | [211 Repair reserve and pushed updates](211-repair-reserve-and-pushed-updates.md) | The repair reserve grows as spare nodes get fewer. Senders that push are a reverted commit. | Holds |
 
 ## Audit
@@ -165,7 +168,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [63 Ledger audit and impact](63-ledger-audit-and-impact.md) | A ledger audit keeps its tables in a temporary SQLite file, and `audit impact` reads only each round's last record. | Holds |
 | [134 Retractions in exports](134-retractions-in-exports.md) | The state has a hash chain of revocations and the list of rollbacks. | Holds |
 | [190 Audits of two fingerprint versions](190-audits-of-two-fingerprint-versions.md) | Workers hash the slices on which they compute. A version 1 file gets a second pass that links its two fingerprints. | Holds |
-| [191 The fingerprint of a file](191-fingerprints-of-files.md) | `fedvault fingerprint` takes only canonical payloads, and a cluster's models are pinned to those of 0.1. | Holds |
+| [191 The fingerprint of a file](191-fingerprints-of-files.md) | `fedvault fingerprint` takes only canonical payloads, and a cluster's models are pinned to those of 0.1. | Revised by [232](232-inputs-of-one-model.md) (two fingerprints) |
 | [202 A verifier of version 2 from the docs](202-verifier-of-version-2.md) | The docs sufficed for slices, committees and roles. The verifier now says what it cannot check after governance. | Holds |
 
 ## Adapters and training
@@ -274,8 +277,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Holds |
 | [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |
 | [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
-| [199 Review of the partitioned round](199-review-of-the-partitioned-round.md) | Seven faults were fixed, of which two halted rounds. A rollback after a decision can reveal an update. | Holds |
+| [199 Review of the partitioned round](199-review-of-the-partitioned-round.md) | Seven faults were fixed, of which two halted rounds. A rollback after a decision can reveal an update. | Revised by [231](231-limits-on-reads-and-absences.md), [232](232-inputs-of-one-model.md) |
+| [232 An update is an input of one model](232-inputs-of-one-model.md) | The ledger refuses an input of a disclosed model in every task, and a client refuses a near copy. | Holds |
 | [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
 | [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
 | [212 Independent check with large updates](212-independent-check-with-large-updates.md) | Stalled reads have a bound. Two history runs fail: restoration is slow under continuous rounds, and one check ignores the last kills. | Revised by [213](213-restoration-and-memory.md) |
-| [213 Restorations and the demo's memory](213-restoration-and-memory.md) | Restorations get a period at full speed, and a local cluster's aggregators divide one memory limit. | Holds |
+| [213 Restorations and the demo's memory](213-restoration-and-memory.md) | Restorations get a period at full speed, and a local cluster's aggregators divide one memory limit. | Revised by [230](230-pacing-by-bytes.md) (restorations) |
