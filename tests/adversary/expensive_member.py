@@ -35,6 +35,7 @@ SPENT_BUDGETS = {
     budgets.GOVERNANCE_BYTES,
     budgets.SHARE_BYTES,
     budgets.RESTARTS,
+    budgets.VALIDATOR_KEY_CHANGES,
 }
 
 

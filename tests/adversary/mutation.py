@@ -213,9 +213,7 @@ class Mutator:
                 values = schema.ge, schema.ge + (schema.multiple_of or 1), min(2**40, maximum), maximum
                 return list(map(convert, values))
             case inspect.BytesType():
-                length = self.generator.choice(
-                    (schema.min_length or 0, min(schema.max_length or 4096, 2**16))
-                )
+                length = self.generator.choice((schema.min_length or 0, schema.max_length or 4096))
                 return [bytes(length), b"\xff" * length, self.generator.randbytes(length)]
             case inspect.StrType(pattern=str()):
                 return ["a", "Default", "x" * schema.max_length]

@@ -121,9 +121,7 @@ class RoundTemplates:
 
     def create_initial_model_part(self) -> model_requests.StoreInitialModel:
         digests = self._generator.randbytes(32), self._view.genesis.model_fingerprint
-        return model_requests.StoreInitialModel(
-            *digests, self._choice((0, 1)), self._generator.randbytes(1024)
-        )
+        return model_requests.StoreInitialModel(*digests, self._choice((0, 1)))
 
     def create_tick(self) -> round_records.TickRecord:
         return round_records.TickRecord(self._view.state.period, statements.ValidatorSignatures((), ()))

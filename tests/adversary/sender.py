@@ -9,7 +9,13 @@ from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.blobs import Blob
-from fedvault.formats.model_requests import GetModelTable, PullModelShard, ReadModelShard, ReadModelSlice
+from fedvault.formats.model_requests import (
+    GetModelTable,
+    PullModelShard,
+    ReadModelShard,
+    ReadModelSlice,
+    StoreInitialModel,
+)
 from fedvault.ledger.repair import select_new_holder
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.geometry import Geometry
@@ -113,6 +119,8 @@ class Sender:
         return [server for server in servers if server[0] != self._view.name]
 
     def _create_body(self, message):
+        if isinstance(message, StoreInitialModel):
+            return self._random.randbytes(1024)
         if not isinstance(message, requests.StoreShard | storage.StoreRepairedShard):
             return b""
         blobs, shard_index = find_values(message, Blob), getattr(message, "claim", message).shard_index

@@ -8,16 +8,15 @@ from fedvault.formats.encoding import Digest, Struct, Unsigned
 from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 
-# A server charges DECODED_SIZE_FACTOR times a request's length to max_buffered_bytes_per_organization.
-INITIAL_MODEL_PART_BYTES = 2**19
+INITIAL_MODEL_PART_BYTES = 2**22
 
-PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=8192)]
+PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=1024)]
 
 
 class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
     """A request to keep a part of a proposed model 0.
 
-    From a member that may propose, to an aggregator: a part of a new task's model 0. Reply: None.
+    From a member that may propose, to an aggregator, with the part as body. Reply: None.
 
     The aggregator keeps it while the proposal is open, or a task's round 0 needs it.
     """
@@ -25,7 +24,6 @@ class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
     proposal_digest: Digest
     fingerprint: Digest
     part_index: PartIndex
-    data: Annotated[bytes, Meta(min_length=1, max_length=INITIAL_MODEL_PART_BYTES)]
 
 
 class ReadInitialModel(RoundScoped, frozen=True, tag="read_initial_model"):

@@ -33,11 +33,15 @@ async def upload_initial_model(
     async def send_model(machine: Machine) -> None:
         try:
             for index, start in enumerate(range(0, len(payload), INITIAL_MODEL_PART_BYTES)):
-                data = bytes(payload[start : start + INITIAL_MODEL_PART_BYTES])
-                request = StoreInitialModel(proposal_digest, fingerprint, index, data)
+                data = payload[start : start + INITIAL_MODEL_PART_BYTES]
+                request = StoreInitialModel(proposal_digest, fingerprint, index)
                 endpoint = config.active_aggregators[machine.organization].endpoint
                 await session.pool.call(
-                    endpoint, request, None, timeout=compute_transfer_timeout(len(committee) * len(data))
+                    endpoint,
+                    request,
+                    None,
+                    body=data,
+                    timeout=compute_transfer_timeout(len(committee) * len(data)),
                 )
             holders.append(machine.organization)
         except FedvaultError as error:

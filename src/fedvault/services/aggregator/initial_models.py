@@ -27,12 +27,14 @@ from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.files import create_directory, write_file
+from fedvault.runtime.tasks import wait_uninterrupted
 from fedvault.shards.cipher import NONCE_BYTES
 from fedvault.shards.fingerprints import compute_fingerprint
 
 # The largest model that a proposal may name, and its header.
 MAX_BYTES_PER_MEMBER = 2**31 + 2**24
 MAX_MODELS_PER_MEMBER = 16
+MAX_ARRIVING_PARTS_PER_MEMBER = 4
 # The model precedes its proposal.
 UNPROPOSED_SECONDS = 3600.0
 COLLECTION_INTERVAL_SECONDS = 10.0
@@ -57,6 +59,8 @@ class InitialModels:
     def __init__(self, home: Home, directory: Path, ledger: LedgerClient, pool: ConnectionPool) -> None:
         self._home, self._directory, self._ledger, self._pool = home, directory, ledger, pool
         self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # The sender of each buffer from `allocate_part`, by the buffer's id.
+        self._senders: dict[int, str] = {}
         self._load_lock = asyncio.Lock()
         # By task: the verified model, for the other aggregators.
         self._payloads: dict[str, bytes] = {}
@@ -68,16 +72,16 @@ class InitialModels:
             AESGCM(blake3(item, derive_key_context="fedvault/2/initial-model").digest()) for item in secrets
         ]
 
-    def _write_part(self, member: str, request: StoreInitialModel, needed: set[str]) -> None:
+    def _write_part(
+        self, member: str, request: StoreInitialModel, data: memoryview, needed: set[str]
+    ) -> None:
         directory = self._directory / member / f"{request.fingerprint.hex()}-{request.proposal_digest.hex()}"
         path, nonce = directory / str(request.part_index), os.urandom(NONCE_BYTES)
 
         def is_full() -> bool:
             byte_count = sum(item.stat().st_size for item in directory.parent.glob("*/*") if item != path)
             model_count = len({directory, *directory.parent.glob("*")})
-            return (
-                byte_count + len(request.data) > MAX_BYTES_PER_MEMBER or model_count > MAX_MODELS_PER_MEMBER
-            )
+            return byte_count + len(data) > MAX_BYTES_PER_MEMBER or model_count > MAX_MODELS_PER_MEMBER
 
         for other in sorted(set(directory.parent.glob("*")) - {directory}, key=os.path.getmtime):
             if needed.isdisjoint(other.name.split("-")) and is_full():
@@ -86,17 +90,44 @@ class InitialModels:
             message = f"{member} has reached its limit of {MAX_BYTES_PER_MEMBER} bytes of proposed models"
             raise UnavailableError(message, "no_capacity")
         create_directory(directory)
-        write_file(path, nonce + self._list_ciphers()[-1].encrypt(nonce, request.data, None))
+        write_file(path, nonce + self._list_ciphers()[-1].encrypt(nonce, data, None))
 
-    async def store_part(self, peer: Identity, request: StoreInitialModel) -> None:
-        head, member = self._ledger.head, peer.organization
-        if peer.role not in ("member", "operator") or member not in head.config.voters:
+    def allocate_part(self, peer: Identity, length: int) -> memoryview:
+        """Return the buffer for the body of a StoreInitialModel, until `store_part` or `release_part`."""
+        member = peer.organization
+        if peer.role not in ("member", "operator") or member not in self._ledger.head.config.voters:
             raise RefusedError(f"{peer.name} may not propose a task")
-        async with self._member_locks[member]:
-            try:
-                await asyncio.to_thread(self._write_part, member, request, _list_needed_digests(head))
-            except (OSError, DurabilityError) as error:
-                raise UnavailableError(f"the aggregator cannot store the model: {error}") from error
+        if length > INITIAL_MODEL_PART_BYTES:
+            raise InvalidInputError(
+                f"the part has {length} bytes, expected at most {INITIAL_MODEL_PART_BYTES}"
+            )
+        if list(self._senders.values()).count(member) >= MAX_ARRIVING_PARTS_PER_MEMBER:
+            raise UnavailableError(
+                f"{member} already sends {MAX_ARRIVING_PARTS_PER_MEMBER} parts", "no_capacity"
+            )
+        body = memoryview(bytearray(length))
+        self._senders[id(body)] = member
+        return body
+
+    def release_part(self, body: memoryview) -> None:
+        del self._senders[id(body)]
+
+    async def store_part(self, request: StoreInitialModel, body: memoryview) -> None:
+        if (member := self._senders.get(id(body))) is None:
+            raise InvalidInputError("the request has no part of a model as its body")
+        try:
+            async with self._member_locks[member]:
+                needed = _list_needed_digests(self._ledger.head)
+                # A cancelled call must not let the next one pass the limit while this one still writes.
+                write = asyncio.get_running_loop().run_in_executor(
+                    None, self._write_part, member, request, body, needed
+                )
+                await wait_uninterrupted(write)
+                write.result()
+        except (OSError, DurabilityError) as error:
+            raise UnavailableError(f"the aggregator cannot store the model: {error}") from error
+        finally:
+            self.release_part(body)
 
     def _read_files(self, definition: Definition) -> bytes | None:
         """Any member may have stored other bytes under the fingerprint."""

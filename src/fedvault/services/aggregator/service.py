@@ -8,7 +8,7 @@ from dataclasses import replace
 from functools import partial
 
 from fedvault.aggregation.partitions import Machine
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.aggregator_requests import AggregatorRequest, ConfirmGroupKey, ForwardShard, RoundReport
 from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.model_requests import (
@@ -73,6 +73,11 @@ class AggregatorService:
     def find_identity(self, peer_key: bytes) -> Identity | None:
         return self._context.ledger.head.config.identities.get(peer_key)
 
+    async def allocate_body(self, peer_key: bytes, request: object, length: int) -> memoryview:
+        if not isinstance(request, StoreInitialModel) or not (peer := self.find_identity(peer_key)):
+            raise InvalidInputError(f"{type(request).__name__} takes no body")
+        return self._context.initial_models.allocate_part(peer, length)
+
     def _handle_round_request(self, peer: Identity, call: Call, task: str) -> object:
         if service := self._services.get(task):
             return service.handle_request(peer, call.peer_key, call.request)
@@ -87,14 +92,14 @@ class AggregatorService:
                 head.state.round.number,
                 time.time(),
             )
+        if isinstance(request, StoreInitialModel):
+            return self._context.initial_models.store_part(request, call.body)
         identity = head.config.identities[call.peer_key]
         match request:
             case AnnounceUpdate(statement):
                 return self._handle_round_request(identity, call, statement.task)
             case GetModelTable() | ReadModelSlice() | ReadModelShard() | RoundReport():
                 return self._handle_round_request(identity, call, request.task)
-            case StoreInitialModel():
-                return self._context.initial_models.store_part(identity, request)
             case _ if identity.role != "aggregator":
                 raise RefusedError(f"{identity.name} is not an aggregator")
             case ReadInitialModel():
@@ -163,7 +168,14 @@ async def _serve(
         InitialModels(home, options.data_directory / "initial-models", ledger, pool),
     )
     aggregator = AggregatorService(context, identity.notify_commit)
-    server = Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity)
+    server = Server(
+        key,
+        aggregator.handle_call,
+        AggregatorRequest,
+        find_identity=aggregator.find_identity,
+        allocate_body=aggregator.allocate_body,
+        on_body_abandoned=lambda peer_key, request, body: context.initial_models.release_part(body),
+    )
     await run_server(
         server,
         identity,

@@ -1,0 +1,72 @@
+"""What a member can make an aggregator keep as a proposed model 0."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.config import Identity
+from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
+from fedvault.formats.spec import build_payload_header
+from fedvault.services.aggregator import initial_models
+from fedvault.shards.fingerprints import compute_fingerprint
+from tests.support.governance import TASK_SPEC, build_task_creation
+from tests.support.ledger_scenario import Scenario
+from tests.unit.network.support import run_async
+
+PAYLOAD = build_payload_header(TASK_SPEC, "float32") + b"marker, " * 16
+FINGERPRINT = compute_fingerprint(PAYLOAD)
+
+
+@pytest.fixture
+def scenario():
+    return Scenario(4)
+
+
+@pytest.fixture
+def models(scenario, tmp_path):
+    home = SimpleNamespace(genesis=scenario.consortium.genesis, load_secrets=lambda name: [bytes(32)])
+    return initial_models.InitialModels(home, tmp_path, scenario.ledger, None)
+
+
+async def store(models, member, data, proposal_digest=bytes(32), fingerprint=FINGERPRINT):
+    body = models.allocate_part(Identity("member", member, member), len(data))
+    body[:] = data
+    await models.store_part(StoreInitialModel(proposal_digest, fingerprint, 0), body)
+
+
+@run_async
+async def test_model_is_encrypted_and_no_other_member_replaces_it(scenario, models, tmp_path):
+    await store(models, "member-01", PAYLOAD)
+    for member in ("member-00", "member-02"):
+        await store(models, member, bytes(len(PAYLOAD)))
+    assert not any(b"marker" in path.read_bytes() for path in tmp_path.glob("*/*/*"))
+    scenario.commit_changes(
+        build_task_creation(scenario.ledger.head, "second", model_fingerprint=FINGERPRINT)
+    )
+    assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
+
+
+@run_async
+async def test_limit_evicts_only_models_that_nothing_needs(scenario, models, tmp_path, monkeypatch):
+    monkeypatch.setattr(initial_models, "MAX_BYTES_PER_MEMBER", 3 * len(PAYLOAD) // 2)
+    scenario.commit(record := scenario.create_proposal(build_task_creation(scenario.ledger.head, "second")))
+    await store(models, "member-00", PAYLOAD, fingerprint=bytes(32))
+    await store(models, "member-00", PAYLOAD, record.proposal.compute_digest())
+    with pytest.raises(UnavailableError, match="limit"):
+        await store(models, "member-00", PAYLOAD)
+    assert [path.name[:64] for path in tmp_path.glob("member-00/*")] == [FINGERPRINT.hex()]
+    await store(models, "member-01", PAYLOAD)
+
+
+def test_only_voters_get_a_few_buffers(models):
+    member = Identity("member", "member-00", "member-00")
+    with pytest.raises(RefusedError):
+        models.allocate_part(Identity("auditor", "auditor-0", "auditor-0"), 1)
+    with pytest.raises(InvalidInputError):
+        models.allocate_part(member, INITIAL_MODEL_PART_BYTES + 1)
+    bodies = [models.allocate_part(member, 1) for _ in range(initial_models.MAX_ARRIVING_PARTS_PER_MEMBER)]
+    with pytest.raises(UnavailableError):
+        models.allocate_part(member, 1)
+    models.release_part(bodies[0])
+    assert len(models.allocate_part(member, 1)) == 1
