@@ -23,7 +23,9 @@ def train_update(parent, member_index, scale, directory):
     base_model = AutoModelForCausalLM.from_pretrained(PRETRAINED_MODEL)
     model = PeftModel.from_pretrained(base_model, directory, is_trainable=True)
     optimizer = torch.optim.AdamW([item for item in model.parameters() if item.requires_grad], lr=3e-3)
-    for rows in create_training_rows(member_index, BATCH_SIZE * STEP_COUNT).split(BATCH_SIZE):
+    for rows in create_training_rows(member_index, BATCH_SIZE * STEP_COUNT, parent.next_round).split(
+        BATCH_SIZE
+    ):
         optimizer.zero_grad()
         model(input_ids=rows, labels=rows).loss.backward()
         optimizer.step()
@@ -38,7 +40,7 @@ def test_scaled_update_is_clipped_revoked_traced_and_rolled_back(pretrained_clus
         parent = auditor.get_model()
         for index, (member, scale) in enumerate(scales.items()):
             update = train_update(parent, index, scale, directory)
-            cluster.get_client(member).submit_update(update, parent.next_round, timeout=TIMEOUT)
+            cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
         return auditor.wait_for_model(parent.next_round, TIMEOUT)
 
     def get_impact():

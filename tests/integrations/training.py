@@ -55,8 +55,8 @@ def tokenize_notes(notes):
     return tokenizer(notes, truncation=True, max_length=24, return_tensors="pt").input_ids
 
 
-def create_training_rows(member_index, count):
-    return tokenize_notes(generate_training_notes(member_index, 1, count))
+def create_training_rows(member_index, count, round_number=1):
+    return tokenize_notes(generate_training_notes(member_index, round_number, count))
 
 
 def compute_held_out_loss(global_model, directory):
