@@ -45,6 +45,10 @@ class Deadline:
         self._step_time = self._poll_time = self._clock()
         self._training_seconds = 0.0
 
+    def begin_training(self) -> None:
+        """Keep an evaluation of the global model out of the first step's duration."""
+        self._step_time = self._clock()
+
     def read_training_seconds(self) -> float:
         """Return for how long the member can train without interruption, and still submit in time."""
         return max(0.0, self._subtract_reserve(self._read_time(self._round_number)))

@@ -171,6 +171,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     def on_step_begin(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
             self._report_metrics()
+            if self._round.progress.step_count == 0:
+                self._consortium.run_request(lambda participant: participant.deadline.begin_training())
             self._round.begin_step(self._parent.start_tensors if self.plan.momentum else None)
 
     def on_pre_optimizer_step(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:

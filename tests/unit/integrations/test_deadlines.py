@@ -57,6 +57,13 @@ def test_update_is_in_time_whenever_the_others_submit(step_seconds):
         assert current.now <= current.close_time - 59
 
 
+def test_evaluation_before_the_first_step_does_not_count_as_a_step():
+    current = Round()
+    current.now = 300
+    current.deadline.begin_training()
+    assert not current.train_until(500)
+
+
 def test_later_close_extends_the_training():
     current = Round()
     assert not current.train_until(500)
