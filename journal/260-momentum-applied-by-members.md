@@ -57,15 +57,16 @@ by acting as a higher one.
 
 | Seed | Model 0 | Plain, round 24 | Momentum 0.8 at 1e-3: rounds to that loss | Its loss at round 24 | Momentum 0.8 at the plain run's 2e-3: rounds |
 | --- | --- | --- | --- | --- | --- |
-| 1 | 4.218 | 3.553 | 13 (54%) | 3.459 | SAME1 |
-| 2 | 4.212 | 3.549 | 13 (54%) | 3.446 | SAME2 |
-| 3 | 4.195 | 3.594 | 14 (58%) | 3.515 | SAME3 |
+| 1 | 4.218 | 3.553 | 13 (54%) | 3.459 | 16 (67%) |
+| 2 | 4.212 | 3.549 | 13 (54%) | 3.446 | 16 (67%) |
+| 3 | 4.195 | 3.594 | 14 (58%) | 3.515 | 18 (75%) |
 
+The chosen setting meets the bar. Momentum by itself, without lowering the learning rate, misses it on one seed; that column was run afterwards, as a control.
 All 40 updates were in every model. Of 960 updates, the plain runs clipped 179 to 182, and those with momentum at 1e-3 clipped 132 to 141.
 
 ## Costs
 
-- Wrong guess: the bound would grow by up to 1 / (1 - m), which is 5. At equal learning rates it grew by 14 to 16% at 0.8, and by 58% at 0.9.
-  The members' own changes largely cancel in the mean, so the shared term is small beside each. With fewer or more similar members it would grow more.
+- Wrong guess: the bound would grow by up to 1 / (1 - m), which is 5. At equal learning rates it fell by 5% at 0.5 and 0.7, and grew by 14 to 16% at 0.8 and by 58% at 0.9.
+  Probably the members' own changes largely cancel in the mean, so that the shared term is small beside each. With fewer or more similar members it would grow more.
 - Honest members repeat whatever entered `p - q`, so a poisoned update acts up to 1 / (1 - m) times, like an honest one. No attack was measured.
 - One small model was measured. With 8 members, the earlier simulation gained only 24%. So the default stays 0.

@@ -32,8 +32,10 @@ near the end. A Flower client cannot be interrupted, so it gets the time in its 
 | Version | The slow member was in | Cause |
 | --- | --- | --- |
 | It trains on while hardly any member has submitted, so that a late common start gives no near-empty round | 7 of 8 models | Loading used most of round 1. The others submitted just before the deadline, during one of its steps |
-| It waits in that case, until the deadline restarts or the others submit | 8 of 8, with 4 to 6 steps | The wait never occurred, because the ledger by then [moved the deadline](250-idle-rounds.md) by the idle time |
+| It waits in that case, until the deadline restarts or the others submit | 8 of 8, with 4 to 6 steps | The wait never occurred. The ledger now [moves the deadline](250-idle-rounds.md) by the idle time, which makes it needless |
 | It relies on the time left alone (chosen) | 8 of 8, with 1 to 6 steps | The single step followed an evaluation, which counted as part of that step |
-| The same, without the evaluation in the step's duration | FINAL | |
+| The same, without the evaluation in the step's duration | 8 of 8, with 3 to 7 steps | |
+
+Each row is one run, and every script exited by itself in each. In the last, the members' mean held-out loss fell from 4.244 to 4.095 for distilgpt2, and from 3.661 to 3.505 for SmolLM2-135M.
 
 A step that is longer than `deadline_seconds` can still miss a round.

@@ -182,6 +182,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [112 Resuming within a round](112-resuming-within-a-round.md) | A checkpoint's adapter is kept if its round and parent are current. | Holds |
 | [113 Flower clients that ignore the model](113-flower-clients-that-ignore-the-model.md) | A suspect client trains once more, from an offset parent. | Holds |
 | [114 Initializers of model 0](114-initializers-of-model-0.md) | Founding accepts only the initializers on an allow-list. | Holds |
+| [260 Momentum applied by the members](260-momentum-applied-by-members.md) | Members start from the model plus a share of its last change, and need 13 or 14 rounds for the loss of 24. | Holds |
+| [261 Following a plan](261-following-a-plan.md) | The callback sets the Trainer's length at its construction, and submits when the validators' time runs out. | Holds |
+| [262 Pinning the base model](262-pinning-the-base-model.md) | The spec has a digest of the checkpoint's tensors, and the callback compares the live weights with them. | Holds |
+| [263 FSDP, 16-bit adapters and Flower](263-sharding-rounding-and-flower.md) | A base that is sharded at load is supported; rounding at load is not submitted; Flower is called by public names. | Holds |
 | [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Revised by [164](164-operator-check.md) (the documented loop passes `parent`) |
 | [240 Tasks as views](240-tasks-as-views.md) | A config, state or head selects one task, and a round's id is its number in `default`. A map has at most 15 fields. | Holds |
 | [241 Initial models](241-initial-models.md) | The proposer sends model 0 to the aggregators before it proposes. | Holds |
