@@ -64,7 +64,8 @@ async def test_cancelled_call_runs_only_if_it_had_a_slot(tmp_path):
         await recorder.call_method(Recorder.add_index, -1)
         os.kill(pool[0].pid, signal.SIGSTOP)
         tasks = [asyncio.create_task(recorder.call_method(Recorder.add_index, index)) for index in range(20)]
-        await asyncio.sleep(0)
+        for _ in range(3):
+            await asyncio.sleep(0)
         for task in tasks:
             task.cancel()
         os.kill(pool[0].pid, signal.SIGCONT)
