@@ -105,6 +105,12 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
         # A decided model counts as disclosed, so its round is the last to end with one.
         transition.end_round(round_state.parent)
         return
+    # `check_config` skips a finished task, and an aggregator cannot plan a round without a committee.
+    if len(config.active_aggregators) < config.aggregator_threshold:
+        raise RefusedError(
+            f"too few aggregators remain for the decided model of round {round_state.round_id}; "
+            "retry once it is certified, or add a rollback"
+        )
     missing_slot_count = count_missing_slots(config, round_config.storage)
     if round_state.parent is None:
         if missing_slot_count > count_missing_slots(previous, round_config.storage):

@@ -47,6 +47,20 @@ async def test_model_is_encrypted_and_no_other_member_replaces_it(scenario, mode
     assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
 
 
+@pytest.mark.parametrize(
+    "payload", [PAYLOAD[:-4] + b"\xff" * 4, PAYLOAD.replace(b"other", b"wrong")], ids=["nan", "header"]
+)
+@run_async
+async def test_invalid_model_is_never_published(scenario, models, payload):
+    """From a parent that is not finite, every correct update would be excluded as `non_finite`."""
+    await store(models, "member-01", payload, fingerprint=(fingerprint := compute_fingerprint(payload)))
+    scenario.commit_changes(
+        build_task_creation(scenario.ledger.head, "second", model_fingerprint=fingerprint)
+    )
+    with pytest.raises(InvalidInputError, match="finish the task"):
+        await models.load_model(scenario.config.for_task("second"))
+
+
 @run_async
 async def test_limit_evicts_only_models_that_nothing_needs(scenario, models, tmp_path, monkeypatch):
     monkeypatch.setattr(initial_models, "MAX_BYTES_PER_MEMBER", 3 * len(PAYLOAD) // 2)

@@ -160,6 +160,19 @@ def test_decided_round_of_a_finished_task_gets_its_model(scenario):
     assert find_finished_task(scenario.ledger.tables, TASK).state.round.parent.round_number == 1
 
 
+def test_decided_round_of_a_finished_task_keeps_its_aggregators(scenario):
+    scenario.commit_changes(formats.SetParameters(aggregator_threshold=3))
+    proposal = scenario.create_proposal(formats.ReplaceAggregators(None))
+    scenario.commit(proposal)
+    scenario.approve(proposal, *range(1, 6))
+    scenario.close_task_round()
+    scenario.commit(scenario.consortium.create_decision(scenario.task_head))
+    changes = formats.SetParticipants(TASK, (), tuple(PARTICIPANTS)), formats.SetTaskState(TASK, "finished")
+    scenario.assert_refused(scenario.create_proposal(*changes), match="too few aggregators")
+    scenario.commit_changes(*changes, formats.RollBack(0, create_digest("model", TaskRound(TASK, 0)), TASK))
+    assert scenario.state.task_names == ["default"]
+
+
 def test_finished_task_takes_only_revocations_and_evidence(scenario):
     consortium, head = scenario.consortium, scenario.task_head
     first, second = (consortium.create_update(head, MEMBER, variant) for variant in range(2))

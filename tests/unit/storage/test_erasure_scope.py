@@ -1,11 +1,13 @@
 """An erasure affects one blob. The ledger cannot check a shard root, so another blob may claim the same."""
 
 import asyncio
+from contextlib import suppress
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import RefusedError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.governance import EraseUpdate
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.signatures import SigningKey
@@ -71,10 +73,10 @@ class SharedRoot:
         return asyncio.run(Reads(node).read_shard(peer, ReadShard(self.blob, 0, 0, 1, False))).body
 
     def collect_garbage(self, node):
-        """Return which files remain. The validators keep each file about which they are asked."""
-        collector = Collector(node)
-        collector._check_with_ledger = lambda ledger, key: asyncio.sleep(0)
-        asyncio.run(collector.collect_garbage())
+        """Return which files remain while the validators are down, so that only an erasure deletes one."""
+        node.connect_to_all_validators = mock.Mock(side_effect=UnavailableError("no validator answers"))
+        with suppress(UnavailableError):
+            asyncio.run(Collector(node).collect_garbage())
         return [self.files.get_size(key) is not None for key in self.keys]
 
 

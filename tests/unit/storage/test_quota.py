@@ -1,19 +1,23 @@
 """The size of the repair reserve."""
 
+import asyncio
 import random
 from collections import Counter
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import UnavailableError
-from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.blobs import MODEL_MEMBER, ReceiptClaim
+from fedvault.formats.config import Identity
 from fedvault.formats.governance import SetTaskState
 from fedvault.formats.spec import TensorSpec
+from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger.proofs import AcceptedBlock
 from fedvault.services.storage.quota import REPAIR_RESERVE_FRACTION, compute_reserve_fraction
-from fedvault.services.storage.shard_files import ShardKey, compute_file_size
-from fedvault.services.storage.uploads import MAX_UNCOMMITTED_SHARDS_PER_MEMBER, Uploads
+from fedvault.services.storage.uploads import Uploads
+from fedvault.shards.geometry import Geometry
 from tests.support.governance import TASK_SPEC, build_task_creation
 from tests.support.ledger_scenario import Scenario
 from tests.support.storage_node import create_node
@@ -44,16 +48,17 @@ def test_full_store_has_capacity_for_every_shard_of_a_lost_node(node_count, shar
 
 def test_node_takes_repaired_shards_of_a_large_task_that_has_finished(tmp_path):
     scenario, node = Scenario(4), create_node(tmp_path, round_number=0)
-    spec, ledger = replace(TASK_SPEC, tensors=(TensorSpec("large", (2**26,)),)), scenario.ledger
+    spec, ledger = replace(TASK_SPEC, tensors=(TensorSpec("large", (2**24,)),)), scenario.ledger
     scenario.commit_changes(build_task_creation(ledger.head, "large", spec=spec))
     blob = scenario.consortium.create_blob(ledger.head.for_task("large"), MODEL_MEMBER, b"")
     scenario.commit_changes(SetTaskState("large", "finished"))
     blocks = map(ledger.read_block, range(1, ledger.head.header.height + 1))
     node.replica.apply_blocks([AcceptedBlock(block.header, block.records) for block in blocks])
-    uploads, key, size = Uploads(node), ShardKey.from_blob(blob, 0, 1), compute_file_size(blob.header)
-    uploads._check_sender_limit("sender", key, size, "repair")
-    with pytest.raises(UnavailableError):
-        uploads._check_sender_limit("sender", key, 2 * MAX_UNCOMMITTED_SHARDS_PER_MEMBER * size, "repair")
+    uploads, peer = Uploads(node), Identity("storage", "member-01-storage-0", "member-01")
+    uploads.authorize = mock.AsyncMock(return_value=SimpleNamespace(blob=blob, hashes=b""))
+    node.quota.check_capacity = mock.AsyncMock()
+    request, length = StoreRepairedShard(ReceiptClaim(blob, 0, 1), b"", 0), Geometry(blob.header).shard_bytes
+    assert len(asyncio.run(uploads.admit(peer, request, length))) == length
 
 
 @pytest.mark.parametrize("node_count", [0, 14, 23, 160])

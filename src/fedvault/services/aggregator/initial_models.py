@@ -8,10 +8,12 @@ from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from fedvault.adapters.payload import PayloadLayout
 from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint, Identity
 from fedvault.formats.definitions import Definition
@@ -44,6 +46,15 @@ def _is_initial_model(definition: Definition, payload: Buffer) -> bool:
     return len(payload) == definition.model_shape.length and (
         compute_fingerprint(payload, definition.initial_model_size) == definition.model_fingerprint
     )
+
+
+def _check_proposed_model(definition: Definition, payload: Buffer) -> None:
+    """The approvers have seen only the fingerprint."""
+    layout = PayloadLayout(definition.spec, "float32")
+    if not layout.matches(payload) or not np.isfinite(layout.get_elements(payload)).all():
+        raise InvalidInputError(
+            "model 0 differs from the spec or has a value that is not finite; a proposal must finish the task"
+        )
 
 
 def _list_needed_digests(head: Head) -> set[str]:
@@ -200,14 +211,16 @@ class InitialModels:
         name, definition = config.task.name, config.task.definition
         if definition is None:
             return await asyncio.to_thread(self._read_founding_model)
-        if payload := await self._find_local_model(config):
-            return payload
+        payload = await self._find_local_model(config)
         for aggregator in config.active_aggregators.values():
-            if payload := await self._download_model(name, definition, aggregator.endpoint):
-                return self._payloads.setdefault(name, payload)
-        raise UnavailableError(
-            f"no aggregator has model 0; a member must run `fedvault task upload-model {name}`"
-        )
+            payload = payload or await self._download_model(name, definition, aggregator.endpoint)
+        if payload is None:
+            raise UnavailableError(
+                f"no aggregator has model 0; a member must run `fedvault task upload-model {name}`"
+            )
+        self._payloads.setdefault(name, payload)
+        await asyncio.to_thread(_check_proposed_model, definition, payload)
+        return payload
 
     def _delete_unneeded_files(self, needed: set[str]) -> None:
         for directory in list(self._directory.glob("*/*")):
