@@ -40,6 +40,12 @@ The ledger cannot connect an adapter's version 1 and version 2 fingerprints ([19
 and a field in the statement would be one more that a liar omits. So `revoke` and `audit impact` read the version 1 update, compute the other fingerprint, and
 follow it too. The other direction needs nothing: the earlier round has ended, and a client checks both fingerprints. A proposal must name both rounds.
 
+## Deterministic scripts
+
+After a rollback, a deterministic script trains its old update again, which is refused. The integrations kept that copy in the home, and a restart
+submitted it again instead of training, so a round with many such members could never close. They now delete it, and a restart with another seed joins
+the same round. Ending the script instead would stop one deterministic member for good, where it now misses one round.
+
 ## Changed tests
 
 | Test | Change |

@@ -134,6 +134,27 @@ def test_rollback_during_the_wait_gives_the_earlier_model(create_cluster):
         assert (future.result().fingerprint, future.result().next_round) == (earlier.fingerprint, 4)
 
 
+def test_restart_trains_again_after_a_refused_replay(create_cluster):
+    cluster = create_cluster(rounds={"deadline_seconds": 3600})
+    cluster.run_round()
+    repeated_update = cluster.get_client().get_update(1, MEMBER).tensors
+    execute_proposal(cluster, "--rollback", 0)
+    before_attempt = mock.Mock(side_effect=[None, None, KeyboardInterrupt])
+    with closing(Participant(cluster.get_home(MEMBER), before_attempt=before_attempt)) as earlier:
+        round_number = earlier.join().next_round
+        # The third request waits for the round to end, after those that join and submit.
+        with pytest.raises(KeyboardInterrupt):
+            earlier.complete_round(round_number, repeated_update)
+    assert cluster.get_client().get_round(round_number).updates == []
+
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        parent = participant.join()
+        assert parent.next_round == round_number
+        update = cluster.create_update(MEMBER, round_number, parent)
+        submit_other_updates(cluster, parent)
+        assert len(participant.complete_round(round_number, update).manifest.inputs) == 4
+
+
 def test_pending_updates_stay_in_the_home_and_are_deleted(cluster, tmp_path, monkeypatch):
     home = cluster.get_home(MEMBER)
     monkeypatch.setenv("HOME", str(home.parent))

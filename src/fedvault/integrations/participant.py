@@ -92,7 +92,8 @@ class Participant:
                 break
             _logger.info("round %d: submitting the update of an earlier process", model.next_round)
             self._submit_pending_update(model.next_round)
-            min_round = model.next_round + 1
+            if self._get_pending_path(model.next_round).is_dir():
+                min_round = model.next_round + 1
         self._remove_pending_updates(math.inf if model.is_final else model.next_round)
         self.start_tensors, self._parent = self._compute_start_tensors(model), model
         self.deadline.begin_round(model.next_round)
@@ -196,6 +197,9 @@ class Participant:
             if error.code not in ("round_closed", "conflict", "replay", "task_finished"):
                 raise
             _logger.warning("round %d continues without this update: %s", round_number, error)
+            if error.code == "replay":
+                # No retry can save this copy, and it would keep a restarted process from training another.
+                shutil.rmtree(path)
 
     def _retry(self, request: Callable[[float], T]) -> T:
         deadline = time.monotonic() + (float("inf") if self._timeout is None else self._timeout)
