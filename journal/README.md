@@ -195,7 +195,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [252 Round times](252-round-times.md) | A round's time is the median of its close votes' clocks, without a clamp. | Holds |
 | [253 Metrics and releases](253-metrics-and-releases.md) | Curves are unweighted order statistics. Only a proposal tags a model, and a tag never moves. | Holds |
 | [270 Continuous audit](270-continuous-audit.md) | Auditors sign each round's replay. Open disputes are in the state, and mark models without stopping rounds. | Holds |
-| [271 Erasure](271-erasure.md) | If the genesis allows it, a proposal removes an ended update's holders, and each node deletes its copies. | Holds |
+| [271 Erasure](271-erasure.md) | If the genesis allows it, a proposal removes an ended update's holders, and each node deletes its copies. | Revised by [300](300-review-of-tasks-and-erasure.md) (shard roots) |
 | [272 Dates and history](272-dates-and-history.md) | Dates bisect the closes, in UTC by default. Updates have a reference, and a proposal can annul a revocation. | Holds |
 
 ## Commands and operation
@@ -283,6 +283,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
 | [199 Review of the partitioned round](199-review-of-the-partitioned-round.md) | Seven faults were fixed, of which two halted rounds. A rollback after a decision can reveal an update. | Revised by [231](231-limits-on-reads-and-absences.md), [232](232-inputs-of-one-model.md) |
 | [232 An update is an input of one model](232-inputs-of-one-model.md) | The ledger refuses an input of a disclosed model in every task, and a client refuses a near copy. | Holds |
+| [300 Review of tasks and erasure](300-review-of-tasks-and-erasure.md) | Eight faults were fixed, of which two could lose data and two could halt rounds. | Holds |
 | [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
 | [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
 | [212 Independent check with large updates](212-independent-check-with-large-updates.md) | Stalled reads have a bound. Two history runs fail: restoration is slow under continuous rounds, and one check ignores the last kills. | Revised by [213](213-restoration-and-memory.md) |
