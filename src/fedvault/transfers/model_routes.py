@@ -14,7 +14,8 @@ from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.genesis import Genesis
 from fedvault.transfers.scheduler import Source
 
-# Below either, the aggregators send the model to every trainer in less time than the extra hop takes.
+# Below either of these thresholds, the aggregators send the model to every trainer in less time than the
+# extra hop takes.
 MIN_RELAYED_BYTES_PER_MACHINE = 8 * 10**6
 MIN_RELAY_CAPACITY_RATIO = 1.5
 # A relay keeps its share in memory, and also its predecessor's if that one fails.

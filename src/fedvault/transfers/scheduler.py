@@ -17,7 +17,8 @@ from fedvault.transfers.estimates import SAMPLE_COUNT, LinkEstimates
 # A connection's rate adapts slowly, so fewer transfers leave the link idle, whatever their size.
 # Transfers with a lower priority do not count towards this minimum, because a lying sender can stall them.
 MIN_TRANSFER_COUNT = 6
-# With more, the link's queue overflows, and a transfer that loses packets takes five times as long.
+# With a longer target, the link's queue overflows, and a transfer that loses packets takes five times as
+# long.
 QUEUE_SECONDS = 0.05
 INITIAL_WINDOW_BYTES = 12 * 10**6
 # A rate that was measured beside other traffic would limit a short download in many rounds. So for this long
@@ -90,7 +91,9 @@ class Decisions(NamedTuple):
 
 
 class Scheduler:
-    """The caller executes the Decisions of `poll`, and calls it again after every other method.
+    """The state machine that decides when each transfer starts, and from which source.
+
+    The caller executes the Decisions of `poll`, and calls it again after every other method.
 
     `slack_seconds` is the variation of a transfer's duration that its size does not explain.
     """

@@ -19,7 +19,10 @@ from fedvault.shards.hashes import VerifiedShard, select_stripe, verify_table
 
 
 class InputReader:
-    """Runs the ReadInput jobs of one round. The reads of one update share its holders, table and cipher."""
+    """An aggregator's reader of updates.
+
+    Runs the ReadInput jobs of one round. The reads of one update share its holders, table and cipher.
+    """
 
     def __init__(self, context: AggregatorContext, workspace: WorkerObject[Workspace]) -> None:
         self._context, self._workspace = context, workspace
