@@ -1,6 +1,7 @@
 """Selection by date, and key changes, reasons and references in the log and in reports."""
 
 from datetime import UTC, datetime
+from unittest import mock
 
 import pytest
 
@@ -128,7 +129,12 @@ def test_proposal_annuls_a_revocation(cluster):
     execute_proposal(cluster, "--annul-revocation", 2, SENDER)
     assert [item.revoked_index for item in client.get_round(2).updates] == [None] * 4
     assert cluster.run_cli("audit", "replay", "--round", 2)["rounds"][0]["revoked"] == []
-    assert client.revoke_update(2, "by the member", timeout=TIMEOUT).ledger_index > first_index
+    ledger = client.session.ledger
+    annulled = client.run(ledger.get_record(first_index), TIMEOUT).record
+    with mock.patch.object(ledger, "submit_record", wraps=ledger.submit_record) as submit_record:
+        assert client.revoke_update(2, "with a stolen key", timeout=TIMEOUT).ledger_index > first_index
+    record, is_equivalent = submit_record.call_args.args
+    assert not is_equivalent(record, annulled), "a validator could answer with the annulled record"
 
 
 def test_default_genesis_refuses_erasure(cluster):
