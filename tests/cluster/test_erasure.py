@@ -97,7 +97,8 @@ def test_erasure_deletes_every_copy_and_keeps_the_certificate(cluster, tmp_path)
         "audit", "export-certificate", "--round", number, "--member", SENDER, "--output", tmp_path / "proof"
     )
     assert f"Erased at ledger index {erased_index}" in run_cli(*verify, tmp_path / "proof").stdout
-    results = cluster.run_cli("audit", "watch", "--once", "--first-round", number, expected_status=4)
+    watch = ("audit", "watch", "--once", "--task", "default", "--first-round", number)
+    results = cluster.run_cli(*watch, expected_status=4)
     assert {item["round"]: item["result"] for item in results} == {
         number: "incomplete",
         last_round: "confirmed",

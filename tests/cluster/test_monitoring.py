@@ -43,7 +43,14 @@ def test_metrics_health_and_doctor_follow_failures(cluster, url, expect):
         cluster.run_round()
     assert expect() == {}
     wait_until(lambda: run_doctor(cluster, "auditor-0") == (0, {}))
-    wait_until(lambda: fetch_metrics(url).items() >= {("fedvault_round_number", 3), ("fedvault_blobs", 11)})
+    healthy_metrics = {
+        "fedvault_ledger_quorum": 1,
+        "fedvault_round_number": 3,
+        "fedvault_blobs": 11,
+        ("fedvault_server_ready", f"{MEMBER}-aggregator"): 1,
+    }
+    wait_until(lambda: fetch_metrics(url).items() >= healthy_metrics.items())
+    wait_until(lambda: [fetch(url, path)[0] for path in ("/healthz", "/readyz/validator")] == [200] * 2)
     wait_until(lambda: fetch_metrics(url).get(("fedvault_validator_disk_free_bytes", f"{MEMBER}-validator")))
     for path in ("/readyz/storage-9", "/rounds/9", "/keys/admin.key"):
         wait_until(lambda path=path: fetch(url, path)[0] == 404)
@@ -51,6 +58,7 @@ def test_metrics_health_and_doctor_follow_failures(cluster, url, expect):
 
     cluster.kill(NODE)
     assert NODE in expect("server_down", "blobs_degraded", is_failure=True)["server_down"]["message"]
+    assert fetch_metrics(url)["fedvault_server_up", NODE] == 0
     status, body = fetch(url, "/healthz")
     assert (status, json.loads(body)["storage-1"], fetch(url, "/readyz/storage-1")[0]) == (503, "down", 503)
     wait_until(lambda: fetch(url, "/readyz/storage-0")[0] == 200)
@@ -72,11 +80,18 @@ def test_metrics_health_and_doctor_follow_failures(cluster, url, expect):
     problems = expect("no_quorum", "peer_down", is_failure=True)
     assert "expected 3; not" in problems["no_quorum"]["message"]
     samples = [(item.name, item.labels.get("condition"), item.value) for item in fetch_samples(url)]
-    assert ("fedvault_condition_unknown", "blobs_unreadable", 1) in samples
+    assert {
+        ("fedvault_condition_unknown", "blobs_unreadable", 1),
+        ("fedvault_ledger_quorum", None, 0),
+    } <= set(samples)
     assert not {"fedvault_round_number", "fedvault_blobs_unreadable"} & {name for name, _, _ in samples}
 
     home = cluster.get_home("member-01")
     (home / "keys" / "admin.key").chmod(0o644)
+    (home / "keys" / "submit.key").write_text("ab" * 32)
+    exit_status, problems = run_doctor(cluster, "member-01")
+    assert exit_status == 1 and "admin.key" in problems["permissions"]["message"]
+    assert problems["keys"]["level"] == "error" and "submit" in problems["keys"]["message"]
     (home / "genesis.json").unlink()
     exit_status, problems = run_doctor(cluster, "member-01")
     assert (exit_status, set(problems)) == (1, {"genesis", "permissions"})

@@ -216,12 +216,13 @@ def test_idle_round_waits_for_its_weight_share_and_then_for_a_whole_deadline(cre
     submit_updates(cluster, cluster.members[:1])
     model = client.wait_for_model(1, TIMEOUT)
     assert len(model.manifest.inputs) == 4 and model.closed_at >= start_time + 2 - 0.01
-    # The revocation leaves round 2 below its weight share, so round 3 starts from model 1 too.
+    # The revocation leaves round 2 below its weight share, so round 3 starts from model 1 too. Only the last
+    # update completes the required weight, so none races against the deadline.
     submit_updates(cluster, cluster.members[:1])
     cluster.get_client("member-00").revoke_update(2, "test")
     with ThreadPoolExecutor() as executor:
         future = executor.submit(cluster.get_client("member-00").wait_for_parent, timeout=TIMEOUT)
-        submit_updates(cluster, cluster.members[1:4])
+        submit_updates(cluster, ["member-03", "member-04", "member-01"])
         parent = future.result()
     assert (parent.round_number, parent.next_round, parent.closed_at) == (1, 3, model.closed_at)
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 2)["matches"]
