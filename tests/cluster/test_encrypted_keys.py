@@ -75,8 +75,7 @@ def test_commands_need_the_passphrase_only_to_sign_with_the_admin_key(cluster, t
     assert all(key["is_in_home"] for key in run_unattended(home, "keys", "list"))
     findings = run_unattended(home, "doctor", "--timeout", TIMEOUT, expected_status=None)["findings"]
     # Another test's rotation adds a notice to the check `keys`.
-    levels = [item["level"] for item in findings if item["check"] == "keys"]
-    assert levels[0] == "ok" and "error" not in levels
+    assert {item["level"] for item in findings if item["check"] == "keys"} - {"notice"} == {"ok"}
 
     before = {item: item.read_bytes() for item in path.parent.iterdir()}
     rotate = ["keys", "rotate", "submit", "admin"]

@@ -88,10 +88,8 @@ def test_metrics_health_and_doctor_follow_failures(cluster, url, expect):
 
     home = cluster.get_home("member-01")
     (home / "keys" / "admin.key").chmod(0o644)
-    (home / "keys" / "submit.key").write_text("ab" * 32)
     exit_status, problems = run_doctor(cluster, "member-01")
     assert exit_status == 1 and "admin.key" in problems["permissions"]["message"]
-    assert problems["keys"]["level"] == "error" and "submit" in problems["keys"]["message"]
     (home / "genesis.json").unlink()
     exit_status, problems = run_doctor(cluster, "member-01")
     assert (exit_status, set(problems)) == (1, {"genesis", "permissions"})
@@ -153,6 +151,7 @@ def test_key_changes_readers_and_suspension_are_reported(cluster, url, expect, t
         lambda: (result := run_doctor(cluster, MEMBER)) and "keys" in result[1] and result
     )
     assert exit_status == 1 and "stolen" in problems["keys"]["fix"]
+    assert "another key for submit" in problems["keys"]["message"]
     shutil.copy(thief_home / "keys" / "submit.key", cluster.get_home(MEMBER) / "keys")
     problems = expect("own_key_changed", "peer_key_changed")
     assert problems["own_key_changed"]["message"] == f"{MEMBER} has a new submit key"

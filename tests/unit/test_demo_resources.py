@@ -1,4 +1,4 @@
-"""The demo's check of memory, against its measured peak of 20.5 GB on 2 cores (journal/213)."""
+"""The demo's check of memory, against its measured peaks of 20.2 and 26.1 GB on 2 cores (journal/305)."""
 
 import shutil
 from contextlib import nullcontext
@@ -28,6 +28,8 @@ def genesis(tmp_path_factory):
         (24e9, 20e9, 2, False),
         (24e9, 22e9, 2, True),
         (24 * 2**30, 24e9, 8, True),
+        (134e9, 26e9, 2, False),
+        (134e9, 27e9, 2, True),
     ],
 )
 def test_host_must_have_the_measured_peak(
