@@ -14,12 +14,11 @@ update in 2 s, in case its link was slower than declared. Three things followed:
 Each sign of a round reserves 4 times the time that its blob needs at `link_mbit`: 1.9 s for 60 MB, as before, and 3 ms for 100 kB. A closed round reserves
 that for each input, so one that waits for a lost input no longer slows the repair that could end it. The cap and the restorations' timer are gone.
 
-Within a reservation, a class has its old share while the links that it needs are busy, and 4 times as much otherwise.
+Within a reservation, each class has its old share. An audit read needs only its holder's uplink, so audits get 40% instead of 10% unless this member
+uploads or relays, or an aggregator reads from this node.
 
-| Class | Its links are busy |
-| --- | --- |
-| Audit reads | While this member uploads or relays, or an aggregator reads from this node |
-| Repair, restoration, maintenance | While any member uploads or reads the model; always, if this member aggregates |
+Commit fbc529f also gave repair 4 times its share while only the aggregators' links were busy, because a burst leaves it so few moves. It was not timed, and
+a repair's uploads do reach the aggregators' links, so it is removed again.
 
 | Rejected without a run | Reason |
 | --- | --- |

@@ -11,8 +11,8 @@ WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance"]
 SHARES: dict[WorkClass, float] = {"repair": 0.08, "restoration": 0.08, "audit": 0.1, "maintenance": 0.02}
 # A class may use this much of its unused share at once. For audits it is a shard, so one read never waits.
 BURST_SECONDS: dict[WorkClass, float] = dict.fromkeys(SHARES, 0.0) | {"audit": 2.0}
-# The shares grow by this factor while the round leaves the links that a class needs mostly idle.
-IDLE_LINK_FACTOR = 4
+# An audit read needs only its holder's uplink, so its share grows by this factor while that is idle.
+IDLE_UPLINK_FACTOR = 4
 MIN_COST_BYTES = 10_000
 # A round's transfer contends for this multiple of its time on an idle link, which covers its encoding, its
 # parity shards and the other transfers that share the link.

@@ -58,23 +58,11 @@ def count_steps(node, work_classes, seconds, record_traffic):
     return counts
 
 
-@pytest.mark.parametrize(
-    ("organization", "method", "uplink_bytes", "audit_factor", "other_factor"),
-    [
-        ("member-03", "record_round_traffic", UPDATE_BYTES, 1, 1),
-        ("member-03", "record_round_traffic", 0, 4, 1),
-        ("member-03", "record_aggregator_read", 0, 4, 4),
-        ("member-00", "record_aggregator_read", 0, 4, 1),
-    ],
-)
-def test_each_class_gets_its_share_however_many_requests_wait(
-    node, organization, method, uplink_bytes, audit_factor, other_factor
-):
-    """member-00 aggregates, and member-03 does not."""
-    node.pacer = Pacer(node.replica, organization, read_loop_time)
-    record_traffic = partial(getattr(node.pacer, method), UPDATE_BYTES, uplink_bytes)
+@pytest.mark.parametrize(("uplink_bytes", "audit_factor"), [(UPDATE_BYTES, 1), (0, 4)])
+def test_each_class_gets_its_share_however_many_requests_wait(node, uplink_bytes, audit_factor):
+    record_traffic = partial(node.pacer.record_round_traffic, UPDATE_BYTES, uplink_bytes)
     counts = count_steps(node, ["audit"] * 50 + [*pacing.SHARES] * 2, 30, record_traffic)
-    seconds = dict.fromkeys(pacing.SHARES, 30 * other_factor) | {"audit": (30 + 2) * audit_factor}
+    seconds = dict.fromkeys(pacing.SHARES, 30) | {"audit": (30 + 2) * audit_factor}
     expected = {name: seconds[name] * share * NODE_RATE / STEP_BYTES for name, share in pacing.SHARES.items()}
     assert counts == pytest.approx(expected, abs=1)
 

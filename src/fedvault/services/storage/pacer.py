@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.transfers.pacing import (
-    IDLE_LINK_FACTOR,
+    IDLE_UPLINK_FACTOR,
     PacingPolicy,
     WorkClass,
     compute_contention_seconds,
@@ -32,9 +32,8 @@ class Pacer:
         self._replica, self._organization, self._read_clock = replica, organization, read_clock
         self._policy, self._traffic_waiters = PacingPolicy(), ConditionWaiters()
         self._queues: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
-        # When rounds are expected to release this member's uplink, the links of all members, and those of
-        # the aggregators, which read from a few holders at a time.
-        self._uplink_end_time = self._members_end_time = self._read_end_time = -math.inf
+        # When rounds are expected to release this member's uplink, and all links.
+        self._uplink_end_time = self._traffic_end_time = -math.inf
         # By task: its last state, and when its aggregators are expected to have read a closed round's inputs.
         self._observed = {
             state.task: (state.selected_task, -math.inf) for state in replica.state.list_tasks()
@@ -46,18 +45,11 @@ class Pacer:
         link_mbit = min(rates[self._organization], statistics.median_low(rates.values()))
         return self._read_clock() + compute_contention_seconds(byte_count, link_mbit)
 
-    def _reserve_uplink(self, byte_count: int) -> None:
-        self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(byte_count))
-        self._traffic_waiters.notify()
-
     def record_round_traffic(self, blob_bytes: int, uplink_bytes: int = 0) -> None:
-        """Call when members transfer an update or a model, of which this one sends `uplink_bytes`."""
-        self._members_end_time = max(self._members_end_time, self._compute_end_time(blob_bytes))
-        self._reserve_uplink(uplink_bytes)
-
-    def record_aggregator_read(self, blob_bytes: int, uplink_bytes: int) -> None:
-        self._read_end_time = max(self._read_end_time, self._compute_end_time(blob_bytes))
-        self._reserve_uplink(uplink_bytes)
+        """Call when an update or a model is in transfer, of which this member sends `uplink_bytes`."""
+        self._traffic_end_time = max(self._traffic_end_time, self._compute_end_time(blob_bytes))
+        self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(uplink_bytes))
+        self._traffic_waiters.notify()
 
     def observe_ledger(self) -> None:
         """Call after each batch of blocks. A round uses links also if none of its bytes reach this node."""
@@ -74,15 +66,7 @@ class Pacer:
             self._observed[task] = state, end_time
 
     def _get_end_time(self) -> float:
-        return max(
-            self._members_end_time, self._read_end_time, *(item[1] for item in self._observed.values())
-        )
-
-    def _is_link_busy(self, work_class: WorkClass, now: float) -> bool:
-        """An audit read needs only this member's uplink. Other work needs its downlink, and others' links."""
-        if work_class == "audit":
-            return now < self._uplink_end_time
-        return now < self._members_end_time or self._organization in self._replica.config.all_aggregators
+        return max([self._traffic_end_time, *(end_time for _, end_time in self._observed.values())])
 
     def is_pacing(self, work_class: WorkClass) -> bool:
         now = self._read_clock()
@@ -105,7 +89,9 @@ class Pacer:
             if not self.is_pacing(work_class):
                 return
             start_time = self._read_clock()
-            factor = 1 if self._is_link_busy(work_class, start_time) else IDLE_LINK_FACTOR
+            factor = (
+                IDLE_UPLINK_FACTOR if work_class == "audit" and start_time >= self._uplink_end_time else 1
+            )
             delay = self._policy.reserve_share(
                 work_class, byte_count, factor * self._get_node_rate(), start_time
             )

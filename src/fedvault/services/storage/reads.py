@@ -147,10 +147,7 @@ class Reads:
         )
         if stripes and is_round_traffic:
             self._limiter.record_read(peer.organization, subject, end - start)
-            if peer.role == "aggregator":
-                node.pacer.record_aggregator_read(blob.header.length, end - start)
-            else:
-                node.pacer.record_round_traffic(blob.header.length, end - start)
+            node.pacer.record_round_traffic(blob.header.length, end - start)
         elif stripes and peer.role != "storage":
             async with self._pacer_slots[peer.organization]:
                 await node.pacer.wait_for_budget("audit", end - start, MAX_READ_DELAY_SECONDS)
