@@ -11,6 +11,7 @@ import click
 PATH = click.Path(path_type=Path)
 home_option = click.option("--home", type=PATH, required=True)
 history_option = click.option("--history", type=PATH, required=True, help="The history's directory.")
+task_option = click.option("--task", default="default", help="Each task needs its own history.")
 
 
 def check_directory(*histories, clock_skew=0.0):
@@ -46,6 +47,8 @@ def main():
 @click.option("--lying-members", "lying_member_count", default=0, help="Members that lie; the others govern.")
 @click.option("--members-aggregate", is_flag=True, help='Set aggregators = "members".')
 @click.option("--second-task", "has_second_task", is_flag=True, help="Also load and check another task.")
+@click.option("--audit-watch", "has_audit_watch", is_flag=True, help="Also run the continuous audit.")
+@click.option("--erasure", "allows_erasure", is_flag=True, help="With lying members: also erase updates.")
 @click.option("--update-megabytes", type=click.FloatRange(0.01), help="The size of an update and of a model.")
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
@@ -61,6 +64,7 @@ def run_all(directory, seed, members, **options):
 @main.command("load")
 @home_option
 @history_option
+@task_option
 @click.option("--seed", default=0, help="A restarted process needs the same seed.")
 @click.option("--until-stdin-closes", is_flag=True, help="End with the parent process.")
 @click.option(
@@ -68,7 +72,7 @@ def run_all(directory, seed, members, **options):
     type=click.FloatRange(0, min_open=True),
     help="Submit together with all other members, at multiples of this many seconds.",
 )
-def send_load(home, history, seed, until_stdin_closes, burst_interval):
+def send_load(home, history, task, seed, until_stdin_closes, burst_interval):
     """Send one member's or auditor's traffic until SIGTERM."""
     from tests.history.load import run_load
 
@@ -76,20 +80,21 @@ def send_load(home, history, seed, until_stdin_closes, burst_interval):
     signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=stop_event.set).start())
     if until_stdin_closes:
         threading.Thread(target=lambda: (sys.stdin.read(), stop_event.set()), daemon=True).start()
-    run_load(home, history, seed, stop_event, burst_interval)
+    run_load(home, history, task, seed, stop_event, burst_interval)
 
 
 @main.command("await-recovery")
 @home_option
 @history_option
-def await_recovery(home, history):
+@task_option
+def await_recovery(home, history, task):
     """Record whether a new round ends and every blob gets all its shards, while the load still runs."""
     from fedvault import Client
     from tests.history.records import HistoryWriter
     from tests.history.recovery import read_storage_status, wait_for_new_round, wait_for_redundancy
 
     writer = HistoryWriter(history, "recovery")
-    with Client(home) as client:
+    with Client(home, task=task) as client:
         click.echo(writer.record_call("await_progress", {}, lambda: wait_for_new_round(client), int))
     read_status = partial(read_storage_status, home)
     click.echo(writer.record_call("await_repair", {}, lambda: wait_for_redundancy(read_status), dict))
@@ -98,22 +103,24 @@ def await_recovery(home, history):
 @main.command("read-back")
 @home_option
 @history_option
-def read_everything(home, history):
+@task_option
+def read_everything(home, history, task):
     """Read the ledger and every blob with an auditor's home, after the load has stopped."""
     from tests.history.readback import read_back
 
-    read_back(home, history)
+    read_back(home, history, task=task)
 
 
 @main.command("scan")
 @home_option
 @history_option
+@task_option
 @click.argument("data_directories", nargs=-1, required=True, type=click.Path(exists=True))
-def scan_directories(home, history, data_directories):
-    """Search the DATA_DIRECTORIES of validators and storage nodes for plaintext."""
+def scan_directories(home, history, task, data_directories):
+    """Search the DATA_DIRECTORIES of servers for plaintext."""
     from tests.history.readback import scan_disks
 
-    scan_disks(home, history, data_directories)
+    scan_disks(home, history, data_directories, task)
 
 
 @main.command("check")

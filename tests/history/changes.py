@@ -6,8 +6,9 @@ from contextlib import suppress
 from fedvault.client import storage_admin
 from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import GROUPS
+from fedvault.formats.config import DEFAULT_TASK, GROUPS
 from fedvault.governance import own_keys, proposals
+from fedvault.governance.incident_drafts import draft_erasures
 from tests.history.inspection import list_opened_rounds, wait_for_rotation
 from tests.history.recovery import RECOVERY_TIMEOUT_SECONDS
 
@@ -35,7 +36,14 @@ class Changes:
         self.honest_members = [name for name in cluster.members if name not in lying_keys]
         self.clients = {name: cluster.get_client(name) for name in self.honest_members}
         self.auditor, self.generator = cluster.get_client(), random.Random(f"{seed}:changes")
-        self.pending_kinds, self.cycle_count = [], 0
+        self.pending_kinds, self.cycle_count, self.erased_roots = [], 0, []
+
+    def _list_kinds(self):
+        kinds = [*CHANGE_KINDS, *["erase_update"] * self.cluster.genesis.allows_erasure]
+        return kinds + ["pause_other_task", "roll_back_other_task"] * len(self._list_other_tasks())
+
+    def _list_other_tasks(self):
+        return [task for task in self._read_head().config.task_names if task != DEFAULT_TASK]
 
     def run_changes(self, stop_event):
         """Run until `stop_event` is set and the first cycle is complete, or until a change fails."""
@@ -43,7 +51,8 @@ class Changes:
             self.cycle_count <= bool(self.pending_kinds)
         ):
             if not self.pending_kinds:
-                self.pending_kinds = self.generator.sample(CHANGE_KINDS, len(CHANGE_KINDS))
+                kinds = self._list_kinds()
+                self.pending_kinds = self.generator.sample(kinds, len(kinds))
                 self.cycle_count += 1
             kind = self.pending_kinds.pop()
             if self.writer.record_call("change", {"kind": kind}, getattr(self, f"_{kind}"), str)[1]:
@@ -59,9 +68,13 @@ class Changes:
     def _execute_proposal(self, *changes):
         """Return the head after the execution. The checker assumes that `min_updates` never changes."""
         parameters = formats.SetParameters(min_updates=self.cluster.genesis.config.rounds.min_updates)
+        pinned = [
+            parameters,
+            *(formats.SetTaskParameters(task, parameters) for task in self._list_other_tasks()),
+        ]
         proposer, *approvers = self.generator.sample(self.honest_members, len(self.honest_members))
         status = self._run_as(
-            proposer, proposals.submit_proposal, [*changes, parameters], "history", accepts_risks=True
+            proposer, proposals.submit_proposal, [*changes, *pinned], "history", accepts_risks=True
         )
         while status.state != "executed":
             status = self._run_as(approvers.pop(), proposals.approve_proposal, status.number)
@@ -109,13 +122,36 @@ class Changes:
         exclusions = [formats.SetState(member, "suspended"), *other_changes]
         return self._exclude_reader(member, GROUPS, exclusions, changes)
 
-    def _roll_back(self):
-        """Suspend a lying member and restore a random earlier model, as after a poisoned update."""
-        manifest, round_count = None, self._read_head().state.round.number
+    def _draw_rollback(self, task):
+        """Return the change that restores a random earlier model."""
+        manifest, round_count = None, self._read_head().for_task(task).state.round.number
         while manifest is None:
             number = self.generator.randrange(round_count)
-            manifest = self.auditor.get_round(number, timeout=RECOVERY_TIMEOUT_SECONDS).model
-        return self._suspend_lying_member(formats.RollBack(number, bytes.fromhex(manifest.fingerprint)))
+            client = self.cluster.get_client(task=task)
+            manifest = client.get_round(number, timeout=RECOVERY_TIMEOUT_SECONDS).model
+        return formats.RollBack(number, bytes.fromhex(manifest.fingerprint), task)
+
+    def _roll_back(self):
+        """Also suspend a lying member, as after a poisoned update."""
+        return self._suspend_lying_member(self._draw_rollback(DEFAULT_TASK))
+
+    def _roll_back_other_task(self):
+        self._execute_proposal(self._draw_rollback(self.generator.choice(self._list_other_tasks())))
+
+    def _pause_other_task(self):
+        """The task `default` must continue meanwhile."""
+        task = self.generator.choice(self._list_other_tasks())
+        head = self._execute_proposal(formats.SetTaskState(task, "paused"))
+        self._wait_for_round(head.state.round.number + 1)
+        self._execute_proposal(formats.SetTaskState(task, "running"))
+
+    def _erase_update(self):
+        number = self.generator.randrange(self._read_head().state.round.number)
+        updates = self.auditor.get_round(number, timeout=RECOVERY_TIMEOUT_SECONDS).updates
+        if members := [update.member for update in updates if update.erased_index is None]:
+            draft = draft_erasures(self.auditor.session.ledger, number, self.generator.choice(members))
+            self._execute_proposal(*(changes := self.auditor.run(draft, RECOVERY_TIMEOUT_SECONDS)))
+            self.erased_roots += [change.blob.shard_root.hex() for change in changes]
 
     def _reappoint_honest_aggregator(self):
         """In between, the lying aggregators can stall rounds and rotations, but stay under the threshold."""

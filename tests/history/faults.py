@@ -6,8 +6,10 @@ lose data, less what the lying members hold. The seed fixes the sequence of draw
 """
 
 import math
+import os
 import random
 import shutil
+import signal
 import time
 
 ROLES = ("validator", "storage", "aggregator")
@@ -19,6 +21,8 @@ FAULT_WEIGHTS = {
     "rollback": 9,
     "corrupt": 9,
     "kill_client": 8,
+    "kill_worker": 4,
+    "pause_worker": 4,
     "partition": 8,
     "lose_nodes": 2,
     "no_quorum": 2,
@@ -126,6 +130,25 @@ class FaultInjector:
         names = self._choose_names(self._choose_role()) if names is None else names
         self.cluster.pause(*names)
         return names, lambda: self.cluster.resume(*names)
+
+    def _signal_worker(self, signal_number):
+        """Signal one worker process of an aggregator. Return its name in a list, and the worker's pid."""
+        names = self._choose_names("aggregator", max_count=1)
+        if not (pids := [pid for name in names for pid in self.system.list_worker_pids(name)]):
+            return [], None
+        os.kill(pid := self.generator.choice(pids), signal_number)
+        return names, pid
+
+    def _inject_kill_worker(self):
+        """The aggregator then exits by itself, and its supervisor restarts it."""
+        names, _ = self._signal_worker(signal.SIGKILL)
+        self.system.running.difference_update(names)
+        return names, lambda: self.system.restart_after_exit(*names)
+
+    def _inject_pause_worker(self):
+        """The aggregator still answers, but does no arithmetic for some slices."""
+        names, pid = self._signal_worker(signal.SIGSTOP)
+        return names, lambda: os.kill(pid, signal.SIGCONT)
 
     def _damage_disks(self, damage, candidates=None):
         role = self._choose_role()

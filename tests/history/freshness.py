@@ -20,8 +20,9 @@ def _split_round_facts(reference, shown):
     for update in reference.rounds.get(number, {}).get("updates", []):
         member = update["member"]
         facts.append((update["ledger_index"], member in entries))
-        if update["revoked_index"] is not None:
-            facts.append((update["revoked_index"], entries.get(member, {}).get("revoked_index") is not None))
+        for key in ("revoked_index", "erased_index"):
+            if update[key] is not None:
+                facts.append((update[key], entries.get(member, {}).get(key) is not None))
     return [index for index, is_shown in facts if is_shown], [
         index for index, is_shown in facts if not is_shown
     ]
@@ -38,6 +39,8 @@ def _split_refusal_facts(reference, event):
             return [], [reference.get_index("model", number - 1)]
         case "revoke" | "get_update", "not_found":
             return [], [reference.get_index("update", number, member)]
+        case "get_update", "erased":
+            return [reference.get_erasure_index(number, member)], []
         case "get_model", "not_found" if number is None or reference.get_manifest(number):
             return [], [reference.get_index("model", number or 0)]
         case "wait_for_model", "not_found":
@@ -51,8 +54,10 @@ def split_facts(reference, event):
         return _split_refusal_facts(reference, event)
     arguments, result = event.arguments, event.result
     match event.operation:
-        case "submit" | "revoke" | "get_update":
+        case "submit" | "revoke":
             return [result["ledger_index"]], []
+        case "get_update":
+            return [result["ledger_index"]], [reference.get_erasure_index(result["round"], result["member"])]
         case "get_model" if arguments["round"] is None:
             ends = [reference.get_index("model", result["next_round"] + offset) for offset in (-1, 0)]
             return ends[:1], ends[1:]

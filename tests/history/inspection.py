@@ -61,13 +61,20 @@ async def _has_shard(session, node, entry, shard_index):
     return table[shard_index * HASH_BYTES :][:HASH_BYTES] == hash_chunk(chunk)
 
 
+async def _list_blobs(ledger, head, round_number):
+    state = await get_round_state(ledger, head, round_number)
+    members = [MODEL_MEMBER, *(entry.member for entry in state.updates)]
+    queries = [requests.BlobQuery(state.round_id, member) for member in members]
+    return await asyncio.gather(*(ledger.run_query(item, BlobEntry | None, head) for item in queries))
+
+
 async def count_degraded_blobs(session, lying_members):
     """Return the counts of `storage status`, from the certified holders and a read of each honest one.
 
     No repair can restore a shard on a lying member's active node, so it counts only against readability.
     Each node paces an auditor's reads during a round, so all nodes are read at once.
     """
-    ledger, head = session.ledger, await session.ledger.read_barrier()
+    head = await session.ledger.read_barrier()
     config, counts = head.config, {"blob_count": 0, "degraded_count": 0, "unreadable_count": 0}
     read_slots = {node_id: asyncio.Semaphore(READS_PER_NODE) for node_id in config.nodes}
 
@@ -89,10 +96,8 @@ async def count_degraded_blobs(session, lying_members):
         counts["unreadable_count"] += sum(present) < entry.blob.header.code.data_shards
 
     entries = []
-    for number in range(head.state.round.number):
-        state = await get_round_state(ledger, head, number)
-        members = [MODEL_MEMBER, *(entry.member for entry in state.updates)]
-        queries = [requests.BlobQuery(number, member) for member in members]
-        entries += await asyncio.gather(*(ledger.run_query(item, BlobEntry | None, head) for item in queries))
-    await asyncio.gather(*map(count_blob, filter(None, entries)))
+    for task_head in head.list_tasks():
+        for number in range(task_head.state.round.number):
+            entries += await _list_blobs(session.ledger, task_head, number)
+    await asyncio.gather(*(count_blob(entry) for entry in entries if entry and not entry.is_erased))
     return counts

@@ -45,6 +45,13 @@ class Load:
         time.sleep(delay)
         self.retry_call(self.recorder.revoke_update, round_number)
 
+    def _replay_input(self, input_round, round_number):
+        """Send the member's input of the model of `input_round` again, without the client's checks."""
+        state, _ = self.recorder.get_round(input_round)
+        is_input = state and state.model and self.name in [item.member for item in state.model.inputs]
+        if is_input and (update := self.recorder.get_update(input_round, self.name)[0]):
+            self.recorder.submit_update(update.tensors, round_number, True)
+
     def run_round(self, parent, executor):
         round_number = self.round_number = parent.next_round
         seed_text = f"{self.seed}:{self.name}:{build_round_id(self.recorder.client.task, round_number)}"
@@ -62,13 +69,20 @@ class Load:
         mean_delay = self.deadline_seconds * (0.5 if is_slow else 0.05)
         delay = generator.expovariate(1 / mean_delay)
         self.stop_event.wait(-time.time() % self.burst_interval if self.burst_interval else delay)
-        if is_conflicting:
+        # After a rollback, an abandoned round has the same parent as this one.
+        is_parent_reused = round_number > parent.round_number + 1
+        is_replaying = generator.random() < (0.5 if is_parent_reused else 0.3 * rare_probability)
+        # The home refuses to sign another update after the replay.
+        skip_checks = is_invalid or is_replaying
+        if is_replaying:
+            self._replay_input(parent.round_number + is_parent_reused, round_number)
+        elif is_conflicting:
             executor.submit(self._submit_later, generator.uniform(0, 0.05), other_update, round_number, True)
         if generator.random() < 0.1:
-            self.recorder.submit_update(update, round_number, is_invalid, generator.uniform(0.005, 0.3))
+            self.recorder.submit_update(update, round_number, skip_checks, generator.uniform(0.005, 0.3))
         if generator.random() < 0.05:
-            executor.submit(self._submit_later, 0, update, round_number, is_invalid)
-        certificate = self.retry_call(self.recorder.submit_update, update, round_number, is_invalid)
+            executor.submit(self._submit_later, 0, update, round_number, skip_checks)
+        certificate = self.retry_call(self.recorder.submit_update, update, round_number, skip_checks)
         if certificate:
             self.ledger_index = certificate.ledger_index
         if is_revoked:
@@ -120,9 +134,9 @@ class Load:
                 recorder.list_records(member, first_index)
 
 
-def run_load(home, history_directory, seed, stop_event, burst_interval=None):
+def run_load(home, history_directory, task, seed, stop_event, burst_interval=None):
     """Send traffic until `stop_event` is set. Calls in progress then end at their timeouts."""
-    with Client(home) as client:
+    with Client(home, task=task) as client:
         writer = HistoryWriter(history_directory, client.home.name)
         load = Load(Recorder(client, writer, CALL_TIMEOUT_SECONDS), seed, stop_event, burst_interval)
         is_member = load.name in load.members

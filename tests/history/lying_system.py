@@ -4,14 +4,17 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from itertools import groupby
 
+from tests.cluster.harness import wait_until
 from tests.history.changes import Changes
 from tests.history.inspection import count_degraded_blobs
 from tests.history.lying_keys import LyingKeys
 from tests.history.lying_servers import apply_behaviors, draw_behaviors
 from tests.history.proxy import create_environment
 from tests.history.recorder import Recorder
+from tests.history.records import HistoryWriter
 from tests.history.recovery import RECOVERY_TIMEOUT_SECONDS
 from tests.history.system import System
 from tests.support.faulty_servers import spawn_faulty
@@ -47,8 +50,8 @@ class LyingSystem(System):
         }
         self.changes = Changes(cluster, self.writer, self.lying_keys, seed)
 
-    def start_load(self):
-        super().start_load()
+    def start_servers(self):
+        super().start_servers()
         names = list(filter(self.is_lying, self.processes))
         self.kill_processes(names)
         self.start_processes(names)
@@ -81,11 +84,34 @@ class LyingSystem(System):
             future.result()
 
     def await_progress(self):
-        """Also require that no honest member is locked out of the latest model."""
+        """Also require that no honest member is locked out of a task's latest model."""
+
+        def read_model(member, task, directory):
+            client, writer = self.cluster.get_client(member, task), HistoryWriter(directory, "recovery")
+            return Recorder(client, writer, RECOVERY_TIMEOUT_SECONDS, is_required=True).get_model()[0]
+
         return super().await_progress() and all(
-            Recorder(client, self.writer, RECOVERY_TIMEOUT_SECONDS, is_required=True).get_model()[0]
-            for client in self.changes.clients.values()
+            read_model(member, *item)
+            for member in self.changes.honest_members
+            for item in self.history_directories.items()
         )
+
+    def _list_erased_files(self):
+        return [
+            str(path)
+            for name in self.running
+            if not self.is_lying(name)
+            for path in self.cluster.get_data_directory(name).rglob("*")
+            if any(root in path.name for root in self.changes.erased_roots)
+        ]
+
+    def await_repair(self):
+        """Also wait until no honest server has a shard of an erased update."""
+        is_repaired = super().await_repair()
+        if self.changes.erased_roots:
+            wait = partial(wait_until, lambda: not self._list_erased_files(), RECOVERY_TIMEOUT_SECONDS, 1)
+            self.writer.record_call("await_erasure", {}, wait, str)
+        return is_repaired
 
     def count_degraded_blobs(self):
         client = self.recorder.client

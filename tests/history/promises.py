@@ -19,7 +19,8 @@ EXPECTED_REFUSALS = {
     "revoke": {"not_found"},
     "get_model": {"not_found"},
     "wait_for_model": {"not_found"},
-    "get_update": {"not_found"},
+    # `freshness` checks that the update was erased.
+    "get_update": {"not_found", "erased"},
     "get_round": {"not_found"},
 }
 
@@ -41,7 +42,7 @@ def check_durability(reference):
     blobs = {f"the update {key}": update for key, update in reference.updates.items()}
     blobs |= {f"model {number}": state["model"] for number, state in reference.rounds.items()}
     for name, blob in blobs.items():
-        if blob and reference.payloads.get(blob["fingerprint"]) is None:
+        if blob and not blob.get("erased_index") and reference.payloads.get(blob["fingerprint"]) is None:
             yield f"{name} is certified, but the final read did not return it"
     for event in reference.events:
         if event.arguments.get("is_final") and not event.succeeded:
@@ -83,10 +84,12 @@ def check_reads(reference):
         final = reference.rounds.get(shown["round"], {})
         is_consistent = event.arguments["round"] in (None, shown["round"])
         is_consistent &= shown["close_index"] in (None, final.get("close_index"))
+        is_consistent &= shown["closed_at"] in (None, final.get("closed_at"))
         is_consistent &= shown["model"] == (final.get("model") if shown["state"] == "ended" else None)
         for update in shown["updates"]:
             expected = reference.updates.get((shown["round"], update["member"]), {})
-            is_consistent &= update in (expected, expected | {"revoked_index": None})
+            unerased = expected | {"erased_index": None}
+            is_consistent &= update in (expected, unerased, unerased | {"revoked_index": None})
         if not is_consistent:
             yield f"the round differs from its final state: {event}"
 
@@ -151,6 +154,8 @@ def _check_model(reference, number, state, genesis):
         return
     if manifest["parent"] != parent_manifest["fingerprint"]:
         yield f"the parent is {manifest['parent']}, expected {parent_manifest['fingerprint']}"
+    if any(reference.get_erasure_index(number, member) < math.inf for member in candidates):
+        return
     stored = [parent_manifest["fingerprint"], manifest["fingerprint"], *candidates.values()]
     stored = list(map(reference.payloads.get, stored))
     if None in stored:
@@ -199,9 +204,47 @@ def check_quorum(reference, clock_skew):
                         yield f"saved between {outage.start:.3f} and {outage.end:.3f}: {event}"
 
 
+def check_deadlines(reference, clock_skew):
+    """A round closes with `min_updates` updates, and early only with every honest participant."""
+    genesis = reference.select("genesis")[-1].arguments
+    participants, previous_time = set(genesis["participants"]) - reference.lying_members, -math.inf
+    for number, state in sorted(reference.rounds.items()):
+        if state["closed_at"] is None:
+            continue
+        # The round opened after the previous one had closed.
+        seconds, previous_time = state["closed_at"] - previous_time, state["closed_at"]
+        missing = participants - {update["member"] for update in state["updates"]}
+        if len(state["updates"]) < genesis["min_updates"]:
+            yield f"round {number} closed with {len(state['updates'])} updates"
+        if seconds < (genesis["deadline_seconds"] - clock_skew if missing else 0):
+            yield f"round {number} closed {seconds:.3f} s after the previous one, without {sorted(missing)}"
+
+
+def check_audits(reference):
+    """The honest auditor disputes no round, unless an update that was excluded as unreadable returned."""
+    for number, state in reference.rounds.items():
+        has_unreadable = any(item["reason"] == "unreadable" for item in state["excluded"])
+        for audit in state["audits"]:
+            if audit["result"] == "disputed" and not (has_unreadable and "unreadable" in audit["detail"]):
+                yield f"round {number} is disputed: {audit}"
+
+
+def check_erasure(reference):
+    """Every honest server deletes the shards of an erased update."""
+    for event in reference.select("await_erasure"):
+        if not event.succeeded:
+            yield f"shards of an erased update remain: {event}"
+
+
+def _is_earlier_input(reference, fingerprint, round_number):
+    return reference.input_rounds.get(fingerprint, math.inf) < round_number
+
+
 def check_authenticity(reference):
-    """Every certified update and revocation was sent by that member for that round."""
+    """Every certified update and revocation was sent by that member for that round, and no input twice."""
     for key, update in reference.updates.items():
+        if _is_earlier_input(reference, update["fingerprint"], key[0]):
+            yield f"{key} has the certified update {update['fingerprint']}, an input of an earlier model"
         sent = {event.arguments["fingerprint"] for event in reference.submissions.get(key, [])}
         if update["fingerprint"] not in sent:
             yield f"{key} has the certified update {update['fingerprint']}, but the member sent {sent}"
@@ -222,7 +265,7 @@ def check_repair(reference):
 
 
 def check_confidentiality(reference):
-    """No validator or storage node has plaintext on its disk."""
+    """No server has plaintext on its disk."""
     scans = reference.select_succeeded("scan_disk")
     if not any(event.result["byte_count"] for event in scans):
         yield "the history has no scan of a disk"
@@ -299,10 +342,12 @@ def _is_caused_by_lie(reference, event):
     return event.client in lying_members and event.error == "unauthorized"
 
 
-def _is_lineage_refusal(reference, event):
-    """docs/governance.md lets `submit` refuse an update if the home's last read is an abandoned model."""
+def _is_due_replay_refusal(reference, event):
+    """`submit` refuses an earlier input, and any update if the home's last read is an abandoned model."""
     if (event.operation, event.error) != ("submit", "replay"):
         return False
+    if _is_earlier_input(reference, event.arguments["fingerprint"], event.arguments["round"]):
+        return True
     reads = [
         read
         for read in reference.select_succeeded("get_model", "wait_for_model")
@@ -329,7 +374,7 @@ def check_errors(reference):
         if not (
             event.error in expected
             or _is_caused_by_lie(reference, event)
-            or _is_lineage_refusal(reference, event)
+            or _is_due_replay_refusal(reference, event)
         ):
             yield f"unexpected error: {event}"
         # A call without an end lasted at least until its process began its last call.
@@ -358,5 +403,8 @@ def check_history(events, payload_store, clock_skew=0.0):
         "losses": check_losses(reference),
         "former_readers": check_former_readers(reference),
         "changes": check_changes(reference),
+        "deadlines": check_deadlines(reference, clock_skew),
+        "audits": check_audits(reference),
+        "erasure": check_erasure(reference),
     }
     return {name: list(violations) for name, violations in checks.items()}

@@ -29,7 +29,11 @@ ROUND_RECORD_KINDS = {
 def _read_round(recorder, store, round_number):
     state, _ = recorder.get_round(round_number)
     for entry in state.updates if state else []:
-        if update := recorder.get_update(round_number, entry.member)[0]:
+        if entry.erased_index is not None:
+            Recorder(recorder.client, recorder.writer, recorder.timeout).get_update(
+                round_number, entry.member
+            )
+        elif update := recorder.get_update(round_number, entry.member)[0]:
             store.save(encode_payload(update.tensors))
     if state and state.model and (model := recorder.get_model(round_number)[0]):
         store.save(encode_payload(model.tensors))
@@ -64,9 +68,14 @@ def read_back(auditor_home, history_directory, lying_members=(), task="default")
         # The run may have added members, but has changed no weight.
         weights = {member.name: member.weight for member in (*final_config.members, *config.members)}
         assert config.rule == "clipped_mean", f"rule={config.rule} has no reference computation"
-        writer.record_event(
-            "genesis", {"task": task, "weights": weights, "min_updates": config.rounds.min_updates}
-        )
+        parameters = {
+            "task": task,
+            "weights": weights,
+            "min_updates": config.rounds.min_updates,
+            "deadline_seconds": config.rounds.deadline_seconds,
+            "participants": sorted(set(config.trainers) & set(final_config.trainers)),
+        }
+        writer.record_event("genesis", parameters)
         validators = [member.name for member in final_config.validators if member.name not in lying_members]
         list(executor.map(recorder.list_records, validators))
         read_count = 0
@@ -101,9 +110,9 @@ def audit_rounds(auditor_home, history_directory, task="default"):
         writer.record_call("audit", {"rounds": rounds}, partial(verify_bundle, *rounds), str)
 
 
-def scan_disks(home, history_directory, data_directories):
-    """Search validators' and storage nodes' files for the plaintext that every update and model contains."""
-    with Client(home) as client:
+def scan_disks(home, history_directory, data_directories, task="default"):
+    """Search servers' files for the plaintext that every update and model of `task` contains."""
+    with Client(home, task=task) as client:
         markers = list_markers(client.get_model(0, timeout=READ_TIMEOUT_SECONDS).tensors)
         writer = HistoryWriter(history_directory, f"scan-{client.home.name}")
     for directory in map(Path, data_directories):

@@ -38,6 +38,12 @@ class Reference:
         for rollback in (event.arguments for event in self.select("rollback")):
             self.indexes["model", rollback["ended_round"], None].append(rollback["ledger_index"])
             self.restored_rounds[rollback["ended_round"]] = rollback["restored_round"]
+        # The first round whose model has that fingerprint as an input.
+        self.input_rounds = {
+            item["fingerprint"]: number
+            for number in sorted(self.rounds, reverse=True)
+            for item in (self.get_manifest(number) or {}).get("inputs", [])
+        }
         self.lying_members = {event.arguments["member"] for event in self.select("start_lying")}
         self.submissions = defaultdict(list)
         for event in self.select("submit"):
@@ -60,6 +66,10 @@ class Reference:
         """Return the manifest of the last model that was certified or restored before that round."""
         numbers = (self.restored_rounds.get(number, number) for number in range(round_number - 1, -1, -1))
         return next(filter(None, map(self.get_manifest, numbers)), None)
+
+    def get_erasure_index(self, round_number, member):
+        """Return infinity if the update was never erased."""
+        return self.updates.get((round_number, member), {}).get("erased_index") or math.inf
 
     def get_fingerprint(self, round_number, member):
         return self.updates.get((round_number, member), {}).get("fingerprint")

@@ -13,6 +13,8 @@ REQUIRED_OPERATIONS = {
     "losses": "lie",
     "former_readers": "open_rounds",
     "changes": "change",
+    "audits": "audit_watch",
+    "erasure": "await_erasure",
 }
 
 
@@ -35,6 +37,7 @@ def format_report(events, violations):
     lines += [
         f"rounds: {_format_counts('with a model' if state['model'] else 'without' for state in ended)}",
         f"exclusions: {_format_counts(item['reason'] for state in ended for item in state['excluded'])}",
+        f"audit results: {_format_counts(item['result'] for state in ended for item in state['audits'])}",
         f"revocations: {_format_counts(revocation_order)}",
         f"faults: {_format_counts(event.arguments['kind'] for event in reference.select('fault'))}",
     ]

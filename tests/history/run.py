@@ -1,9 +1,9 @@
 """A whole run on one machine: load, phases of faults, recovery after each phase, and the final reads.
 
-One process for each member, and one for an auditor, records every call with its start, end and result. The
-members submit, retry, revoke, conflict and read, and a tenth of them is slow. After each phase, the run
-requires a new round and full redundancy. At the end it kills 4 more storage nodes, reads the ledger and every
-blob, verifies a bundle of all rounds, and scans the disks.
+For each task, one process at each member and at an auditor records every call with its start, end and result.
+The members submit, retry, replay, revoke, conflict and read, and a tenth of them is slow. After each phase,
+the run requires a new round and full redundancy. At the end it kills 4 more storage nodes, reads the ledger
+and every blob, verifies a bundle of all rounds, and scans the disks.
 
 As many lying members as the threshold tolerates are aggregators. The default update has five slices, but is
 too small for relays, which need a float32 layout of 11 MB or more.
@@ -14,7 +14,6 @@ import math
 import random
 import shutil
 import time
-from contextlib import ExitStack
 from dataclasses import dataclass
 
 from tests.cluster.harness import run_cluster
@@ -22,7 +21,6 @@ from tests.history.faults import FaultInjector
 from tests.history.lying_system import LyingSystem
 from tests.history.proxy import run_proxies
 from tests.history.readback import audit_rounds, read_back, scan_disks
-from tests.history.second_task import read_second_task, run_second_task
 from tests.history.system import System
 
 # Five slices, of which the last is shorter.
@@ -51,12 +49,15 @@ class Scenario:
     lying_member_count: int = 0
     members_aggregate: bool = False
     has_second_task: bool = False
+    has_audit_watch: bool = False
+    allows_erasure: bool = False
     update_megabytes: float = DEFAULT_UPDATE_MEGABYTES
 
     def create_settings(self):
         rounds = {"deadline_seconds": self.deadline_seconds, "grace_seconds": 1.0}
         settings = {
             "rounds": rounds,
+            "allow_erasure": self.allows_erasure,
             "aggregation": {"aggregators": "members"} if self.members_aggregate else {},
         }
         if not self.lying_member_count:
@@ -102,8 +103,18 @@ def _run_phases(system, scenario, report_progress):
     return injector
 
 
+def _read_tasks(system):
+    home, shared_events = system.cluster.auditor_home, system.writer.directory / "injector.jsonl"
+    for task, directory in system.history_directories.items():
+        read_back(home, directory, system.lying_members, task)
+        audit_rounds(home, directory, task)
+        scan_disks(home, directory, map(system.cluster.get_data_directory, system.processes), task)
+        if directory != shared_events.parent:
+            shutil.copy(shared_events, directory)
+
+
 def run_scenario(directory, scenario, report_progress=lambda text: None):
-    """Write the history to `directory`/history and the servers' logs to `directory`/logs."""
+    """Write each task's history to `directory`/history* and the servers' logs to `directory`/logs."""
     history_directory = directory / "history"
     history_directory.mkdir(parents=True)
     generator = random.Random(scenario.seed)
@@ -124,15 +135,14 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
         scenario.create_system(cluster, set_partition, history_directory) as system,
     ):
         try:
+            system.start_servers()
+            if scenario.has_second_task:
+                layout = write_layout(directory / "second.json", scenario.update_megabytes / 2)
+                system.create_task("second", layout)
             system.start_load()
-            with ExitStack() as stack:
-                if scenario.has_second_task:
-                    stack.enter_context(
-                        run_second_task(
-                            system, write_layout(directory / "second.json", scenario.update_megabytes / 2)
-                        )
-                    )
-                injector = _run_phases(system, scenario, report_progress)
+            if scenario.has_audit_watch:
+                system.start_audit_watch()
+            injector = _run_phases(system, scenario, report_progress)
             system.stop_load()
             report_progress(f"{time.strftime('%X')} reading everything back")
             # The final reads must succeed with as many further nodes down as the code tolerates.
@@ -142,12 +152,7 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             record_count = len(client.list_records())
             system.writer.record_event("final_kill", {"names": killed, "record_count": record_count})
             system.kill_processes(killed)
-            read_back(cluster.auditor_home, history_directory, system.lying_members)
-            audit_rounds(cluster.auditor_home, history_directory)
-            names = [name for name, process in system.processes.items() if process.role != "aggregator"]
-            scan_disks(cluster.auditor_home, history_directory, map(cluster.get_data_directory, names))
-            if scenario.has_second_task:
-                read_second_task(system)
+            _read_tasks(system)
         finally:
             cluster.kill()
             shutil.move(cluster.directory / "logs", directory / "logs")

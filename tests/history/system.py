@@ -1,4 +1,4 @@
-"""A local cluster behind proxies, with one load process per member and one for the auditor."""
+"""A local cluster behind proxies, with one load process for each task at each member and the auditor."""
 
 import os
 import shutil
@@ -7,10 +7,12 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from itertools import chain
 from pathlib import Path
 
 from fedvault.local_cluster.control import fetch_statuses
 from fedvault.local_cluster.directory import AUDITOR_NAME
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import wait_until
 from tests.history.proxy import create_environment
 from tests.history.recorder import Recorder
@@ -27,12 +29,16 @@ OBSERVATION_INTERVAL_SECONDS = 0.5
 
 
 class System:
-    """Use as a context manager, which ends the load processes."""
+    """Use as a context manager, which ends the load processes.
+
+    Each task has its own history. `writer` records what they share, such as the faults.
+    """
 
     def __init__(self, cluster, set_partition, history_directory, seed):
         self.cluster, self.set_partition, self.seed = cluster, set_partition, seed
         self.writer = HistoryWriter(history_directory, "injector")
         self.recorder = Recorder(cluster.get_client(), self.writer, RECOVERY_TIMEOUT_SECONDS)
+        self.history_directories, self.audit_watch = {"default": history_directory}, None
         self.processes = {process.name: process for process in cluster.select_processes()}
         self.clients, self.running, self.restart_times = {}, set(), {}
         self.damaged_nodes, self.lying_members = set(), []
@@ -45,34 +51,61 @@ class System:
     def __exit__(self, *exception_info):
         for name in list(self.clients):
             self.kill_client(name)
+        self._stop_audit_watch()
         self.executor.shutdown(cancel_futures=True)
 
+    def _spawn_module(self, log_name, *arguments):
+        command, environment = [sys.executable, "-m", *map(str, arguments)], os.environ | create_environment()
+        with open(self.cluster.get_log_path(log_name), "ab") as log:
+            return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment)
+
     def start_client(self, name):
-        command = [sys.executable, "-m", "tests.history", "load", "--home", self.cluster.get_home(name)]
-        command += ["--history", self.writer.directory, "--seed", str(self.seed), "--until-stdin-closes"]
-        with open(self.cluster.get_log_path(f"{name}-load"), "ab") as log:
-            self.clients[name] = subprocess.Popen(
-                command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=os.environ | create_environment()
+        command = ["tests.history", "load", "--home", self.cluster.get_home(name), "--seed", self.seed]
+        self.clients[name] = [
+            self._spawn_module(
+                f"{name}-load", *command, "--task", task, "--history", directory, "--until-stdin-closes"
             )
+            for task, directory in self.history_directories.items()
+        ]
 
     def kill_client(self, name):
-        if client := self.clients.pop(name, None):
-            client.kill()
-            client.communicate()
-        return client is not None
+        for load in (loads := self.clients.pop(name, [])):
+            load.kill()
+            load.communicate()
+        return bool(loads)
 
-    def start_load(self):
+    def start_servers(self):
         self.cluster.start(environment=create_environment())
         self.running = set(self.processes)
+
+    def create_task(self, task, layout):
+        execute_proposal(self.cluster, "--create-task", task, "--layout", layout)
+        self.history_directories[task] = self.writer.directory.with_name(f"history-{task}")
+
+    def start_load(self):
         for name in (*self.cluster.members, AUDITOR_NAME):
             self.start_client(name)
 
+    def start_audit_watch(self):
+        self.writer.record_event("audit_watch", {})
+        options = ("--home", self.cluster.auditor_home, "--workers", 1)
+        self.audit_watch = self._spawn_module("audit-watch", "fedvault", "audit", "watch", *options)
+
+    def _stop_audit_watch(self):
+        if watch := self.audit_watch:
+            self.audit_watch = None
+            if watch.poll() is not None:
+                self._record_exit("audit-watch")
+            watch.kill()
+            watch.communicate()
+
     def stop_load(self):
-        for client in self.clients.values():
-            client.stdin.close()
+        self._stop_audit_watch()
+        for load in chain(*self.clients.values()):
+            load.stdin.close()
         while self.clients:
-            name, client = self.clients.popitem()
-            if client.wait(RECOVERY_TIMEOUT_SECONDS):
+            name, loads = self.clients.popitem()
+            if [load for load in loads if load.wait(RECOVERY_TIMEOUT_SECONDS)]:
                 self._record_exit(f"{name}-load")
 
     def run_changes(self):
@@ -98,6 +131,18 @@ class System:
         self.running.difference_update(names)
         if names:
             (self.cluster.stop if is_graceful else self.cluster.kill)(*names)
+
+    def restart_after_exit(self, name):
+        def restart_process():
+            wait_until(lambda: self.cluster.get_pid(name) is None, RECOVERY_TIMEOUT_SECONDS)
+            self.start_processes([name])
+
+        self.writer.record_call("await_exit", {"name": name, "is_required": True}, restart_process, str)
+
+    def list_worker_pids(self, name):
+        pid = self.cluster.get_pid(name)
+        paths = Path(f"/proc/{pid}/task").glob(f"{pid}/children")
+        return [int(text) for path in paths for text in path.read_text().split()]
 
     def copy_data_directory(self, name, target):
         def is_stopped():
@@ -154,13 +199,16 @@ class System:
         self._observed_at = time.monotonic()
 
     def await_progress(self):
-        """Return whether every process becomes ready and a round that opens after this call ends."""
+        """Return whether every process becomes ready and, in each task, a later round ends."""
 
         def wait_for_round():
-            number = wait_for_new_round(self.recorder.client, self.observe_processes)
+            numbers = [
+                wait_for_new_round(self.cluster.get_client(task=task), self.observe_processes)
+                for task in self.history_directories
+            ]
             honest_names = [name for name in self.running if not self.is_lying(name)]
             self.cluster.start(*honest_names, timeout=RECOVERY_TIMEOUT_SECONDS)
-            return number
+            return numbers
 
         return self.writer.record_call("await_progress", {}, wait_for_round, lambda value: value)[1] is None
 

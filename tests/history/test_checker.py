@@ -23,7 +23,7 @@ OTHER_FINGERPRINT = "ab" * 32
 
 
 def record_session(cluster, directory):
-    """Round 1 has a conflict, a revoked update, a NaN and a clipped update. Round 2 is plain."""
+    """Round 1 has a conflict, a revoked update, a NaN and a clipped update. Round 3 gets only a replay."""
     auditor, *members = (
         Recorder(cluster.get_client(name), HistoryWriter(directory, name), 120)
         for name in ("auditor-0", *cluster.members)
@@ -49,6 +49,8 @@ def record_session(cluster, directory):
         auditor.list_records("member-01")
     # A conflict after the end of its round is evidence too.
     members[3].submit_update(updates[-1], 2, skip_checks=True)
+    members[3].submit_update(updates[3], 3, skip_checks=True)
+    cluster.run_cli("audit", "watch", "--once")
     read_back(cluster.auditor_home, directory)
     scan_disks(cluster.auditor_home, directory, [cluster.get_data_directory("member-00-storage-0")])
 
@@ -193,7 +195,7 @@ def raise_unexpected_error(history):
 
 
 def refuse_as_replay(history):
-    history.repeat_at_end(history.find("submit")).error = "replay"
+    history.repeat_at_end(history.find("submit", round=2)).error = "replay"
 
 
 def hang_past_timeout(history):
@@ -245,9 +247,42 @@ def block_proposal(history):
     history.events.append(Event("injector", "change", {}, 0, 240, error="timeout"))
 
 
+def certify_input_again(history):
+    inputs = history.get_final_round(1)["model"]["inputs"]
+    inputs[0]["fingerprint"] = history.get_final_round(2)["updates"][0]["fingerprint"]
+
+
+def close_below_min_updates(history):
+    history.find("genesis").arguments["min_updates"] = 6
+
+
+def close_before_previous_round(history):
+    history.get_final_round(2)["closed_at"] = history.get_final_round(1)["closed_at"] - 1
+
+
+def change_close_time(history):
+    history.repeat_at_end(history.find("get_round", round=None)).result["closed_at"] = 1.0
+
+
+def dispute_correct_round(history):
+    history.get_final_round(2)["audits"][0]["result"] = "disputed"
+
+
+def keep_erased_shard(history):
+    history.events.append(Event("injector", "await_erasure", {}, 0, 240, error="exception"))
+
+
+def return_erased_update(history):
+    history.get_final_round(1)["updates"][0]["erased_index"] = history.get_final_round(2)["close_index"]
+
+
+def report_kept_update_as_erased(history):
+    history.repeat_at_end(history.find("get_update", round=2)).error = "erased"
+
+
 CORRUPTIONS = {
     "durability": [lose_saved_update, lose_payload],
-    "reads": [return_other_update, return_other_model],
+    "reads": [return_other_update, return_other_model, change_close_time],
     "conflicts": [certify_second_update, drop_evidence, treat_retry_as_evidence, accuse_honest_aggregator],
     "models": [
         include_revoked_update,
@@ -259,13 +294,15 @@ CORRUPTIONS = {
         fail_audit,
     ],
     "quorum": [save_without_quorum],
-    "authenticity": [forge_update, forge_revocation],
+    "authenticity": [forge_update, forge_revocation, certify_input_again],
     "repair": [leave_blob_degraded],
     "freshness": [
         answer_stale_latest,
         answer_stale_not_found,
         answer_stale_round,
         report_ready_before_catching_up,
+        return_erased_update,
+        report_kept_update_as_erased,
     ],
     "agreement": [fork_log],
     "progress": [halt_rounds, lock_out_honest_member],
@@ -282,6 +319,9 @@ CORRUPTIONS = {
         declare_node_lost_too_soon_after_its_final_kill,
     ],
     "changes": [block_proposal],
+    "deadlines": [lose_saved_update, close_below_min_updates, close_before_previous_round],
+    "audits": [dispute_correct_round],
+    "erasure": [keep_erased_shard],
 }
 # These fail on a real observation instead of a corrupted history.
 CHECK_NAMES = {*CORRUPTIONS, "confidentiality", "former_readers"}
@@ -300,6 +340,7 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
     violations = check_history(events, store)
     assert not any(violations.values()), violations
     assert violations.keys() == CHECK_NAMES
+    assert History(events, store).find("submit", "replay", round=3)
     for check_name, corruptions in CORRUPTIONS.items():
         for corrupt in corruptions:
             history = History(copy.deepcopy(events), dict(store))
