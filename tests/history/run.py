@@ -106,8 +106,9 @@ def _run_phases(system, scenario, report_progress):
 def _read_tasks(system):
     home, shared_events = system.cluster.auditor_home, system.writer.directory / "injector.jsonl"
     for task, directory in system.history_directories.items():
-        read_back(home, directory, system.lying_members, task)
+        # In this order, the bundle and the payloads never use the disk at the same time.
         audit_rounds(home, directory, task)
+        read_back(home, directory, system.lying_members, task)
         scan_disks(home, directory, map(system.cluster.get_data_directory, system.processes), task)
         if directory != shared_events.parent:
             shutil.copy(shared_events, directory)
