@@ -33,7 +33,7 @@ def _split_payload(payload):
 
 
 def decode_elements(payload):
-    return np.frombuffer(_split_payload(payload)[1], "<f4").astype(np.float64)
+    return np.frombuffer(_split_payload(payload)[1], "<f4")
 
 
 def compute_fingerprint(payload):

@@ -162,7 +162,8 @@ def _check_model(reference, number, state, genesis):
         yield "a payload is missing, so the model cannot be recomputed"
         return
     parent, model, *updates = map(payloads.decode_elements, stored)
-    updates = dict(zip(candidates, updates, strict=True))
+    # Every difference from the parent is then float64, and only one at a time is in memory.
+    parent, updates = parent.astype(np.float64), dict(zip(candidates, updates, strict=True))
     for member, update in updates.items():
         reason = payloads.find_exclusion_reason(parent, update)
         # The content does not decide an exclusion as `unreadable`.
