@@ -190,6 +190,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [240 Tasks as views](240-tasks-as-views.md) | A config, state or head selects one task, and a round's id is its number in `default`. A map has at most 15 fields. | Holds |
 | [241 Initial models](241-initial-models.md) | The proposer sends model 0 to the aggregators before it proposes. | Holds |
 | [242 Periods](242-periods.md) | Budgets and proposals follow the rounds of `default`, and a validators' tick when it stalls. | Holds |
+| [243 Cost of tasks](243-cost-of-tasks.md) | Eight tasks at once move 93% of one task's rate, and 66% with small updates. Stalled and finished tasks cost nothing measurable. | Holds |
 | [250 Idle rounds](250-idle-rounds.md) | The time that the required updates take beyond that of recent rounds moves the deadline, once. | Holds |
 | [251 Plans and the end of a run](251-plans-and-the-end-of-a-run.md) | A plan is a list of named scalars, and one call drives a training loop to the last round. | Holds |
 | [252 Round times](252-round-times.md) | A round's time is the median of its close votes' clocks, without a clamp. | Holds |
