@@ -52,25 +52,26 @@ class Transfers:
     ) -> None:
         self._read_clock, self._reverse = read_clock, reverse
         self.pool, self._scheduler = pool, Scheduler(pool.get_round_trip, slack_seconds)
+        self.estimates = self._scheduler.estimates
         self._runs: dict[Job, _Run] = {}
         self._timer: asyncio.Handle | None = None
         self._is_poll_due = False
 
     def record_failure(self, peer: Endpoint) -> None:
-        self._scheduler.estimates.record_failure(peer, self._read_clock())
+        self.estimates.record_failure(peer, self._read_clock())
 
     @property
     def byte_rate(self) -> float:
-        return self._scheduler.estimates.byte_rate or 0.0
+        return self.estimates.byte_rate or 0.0
 
     def is_suspect(self, peer: Endpoint) -> bool:
-        return self._scheduler.estimates.has_failed(peer, self._read_clock())
+        return self.estimates.has_failed(peer, self._read_clock())
 
     def is_slow(self, peer: Endpoint) -> bool:
         now, reverse = self._read_clock(), self._reverse
-        if reverse and reverse._scheduler.estimates.get_slowness(peer, now) >= MIN_REVERSE_SLOWNESS:
+        if reverse and reverse.estimates.get_slowness(peer, now) >= MIN_REVERSE_SLOWNESS:
             return True
-        return self._scheduler.estimates.get_cost(peer, now) > 1
+        return self.estimates.get_cost(peer, now) > 1
 
     def request_poll(self) -> None:
         """Call when the sources or the priority of a running job have changed."""

@@ -64,5 +64,5 @@ def test_uploads_avoid_a_host_whose_downloads_are_far_slower_than_the_others(sec
     downloads = Transfers(MagicMock(), read_clock=lambda: 0.0)
     uploads = Transfers(MagicMock(), read_clock=lambda: 0.0, reverse=downloads)
     for address, duration in [*SAMPLE_COUNT * [("fast:1", 0.1)], ("slow:1", seconds)]:
-        downloads._scheduler.estimates.record_completion(Endpoint(address, bytes(32)), 10**6, duration, 0.0)
+        downloads.estimates.record_completion(Endpoint(address, bytes(32)), 10**6, duration, 0.0)
     assert [uploads.is_slow(Endpoint(item, bytes(32))) for item in ("fast:2", "slow:2")] == [False, expected]
