@@ -18,7 +18,7 @@ model take 0.3 s, of which the decision's commit hid a third.
 | **Workers that each own some slices** (087668f) | Chosen. |
 
 Slice i belongs to worker i mod n, with its parent, its sums and its part of every update. So `Workspace` and `SliceStore` lose their locks. A call
-and its result are pickled into a slot of shared memory. That copies each byte twice, which took 7% of the event loop's samples, and in return no buffer
+and its result are pickled into a slot of shared memory. That copies each byte twice, of which the first copy took 7% of the event loop's samples, and in return no buffer
 outlives a call. A worker ends with its socket, and an aggregator exits if a worker does, because it can read the round again.
 
 ## Loopback
@@ -40,8 +40,8 @@ storage nodes also used a fifth more CPU time.
 
 **Both goals against MinIO are still missed, and loopback is still slower than with 0.1's aggregator** (4.02 and 0.66 s in 204). I had
 expected the workers to reach that. They moved the limit to the event loop, which receives everything and uses 44% of the aggregator's CPU
-time. Without its waits, a third of that is TLS, the socket and the chunks' hashes, and half is Python's work for each request. A burst uses 140 CPU
-seconds, or 4.4 s of 32 cores, so even a parallel receiver could not match 0.1, which used 76.
+time, by a profile with 12 members on a busy machine. Without its waits, a third of that is TLS, the socket and the chunks' hashes, and half is Python's work for each request. A burst uses 140 CPU
+seconds, or 4.4 s of 32 cores, so even a parallel receiver could not match 0.1's aggregator, with which it used 76.
 
 Verifying the chunks in the workers would save the event loop 11%. It is not built: a holder that lies only on the first request would
 double the reads unless the worker's error named it.
@@ -56,4 +56,4 @@ The same arrivals, one run each; [221](221-queues-and-tails.md) has the machines
 | Workers (860ae5a) | 0.60, 0.26, 0.21 | 2.08, 1.74, 2.82 |
 
 In round 2, one machine started 0.3 s after the others. Smaller blocks for numpy, which threads had ruled out, did not help: measuring took
-0.46 to 0.71 CPU seconds for each GB with 8 segments, 0.51 to 0.76 with 2, and 0.55 to 0.95 with 1.
+0.46 to 0.71 CPU seconds for each GB with 8 segments, 0.51 to 0.79 with 2, and 0.55 to 0.95 with 1.

@@ -12,7 +12,7 @@ packets through tunnels. Their CPUs differ by over 2x, and four of the five aggr
 ## Cause
 
 I suspected BBR's `PROBE_RTT` after the pause between rounds. `TCP_INFO` on the relays refuted that: the slow connections were in loss
-recovery, with up to 14 retransmissions for one slice, and round trips 70 ms above their minimum. A distribution had 400
+recovery, with up to 14 retransmissions each, and round trips 70 ms above their minimum. A distribution had 400
 retransmissions, and 10 at half the rate. So our own transfers overflowed the links' queues.
 
 ## Experiments
@@ -50,7 +50,7 @@ The maximum of short samples overestimated the link by a sixth. The scheduler no
 These values suit queues of about 70 ms; no other queue was tried.
 
 **A smaller window grows slowly.** With all members aggregating, one member kept the rate of its first read, beside 39 others, and had the next two
-models 0.5 and 0.6 s after the rest. So the window is doubled for 0.5 s after a pause, up to the initial 12 MB. In one round a lost attestation
+models 0.5 and 0.6 s after the rest. So the window is doubled for 0.5 s after a pause, up to the initial 12 MB. In one round a late attestation
 held an aggregator's table back for 0.3 s, so readers now ask a second one after 0.1 s.
 
 ## Whole rounds
@@ -59,7 +59,7 @@ Each entry is a new consortium on the same machines, with the same arrivals. The
 
 | Change, added to the row above | Close-to-model in rounds 2, 3, 4, s |
 | --- | --- |
-| 46b4e6a | 2.13, 1.80, 3.13; 2.12, 1.91, 3.19; @B3@ |
+| 46b4e6a | 2.13, 1.80, 3.13; 2.12, 1.91, 3.19; 1.98, 1.72, 2.83 |
 | [Workers](220-worker-processes.md) (860ae5a) | 2.08, 1.74, 2.82 |
 | The window and the order (29b34ac) | 1.66, 1.61, 2.47 |
 | The doubled window, and the second table (45da2c6) | 1.85, 1.46, 2.34 |
@@ -71,7 +71,7 @@ The last two rows change nothing measurable here. [222](222-figures-after-the-wo
 
 Half the members had 100 to 500 Mbit/s, undeclared. A member reads from every relay in each round, but uploads to 14 nodes, and so knew few
 slow hosts when it chose holders. Uploads now also avoid a host whose downloads took four times the typical time. That did not help the
-certificate, which waited for a slow holder until 1.6 s after the request. So the last three pulls are now late as soon as the last three reads are.
+certificate, which waited for a slow holder until about 1.6 s after the request. So the last three pulls are now late as soon as the last three reads are.
 The cells are the worst member in rounds 2, 3, 4, as a multiple of 1.25 times its own transfer plus 1 s; one run each.
 
 | | Saved, 1 Gbit/s | Saved, slower | Close-to-model, 1 Gbit/s | Close-to-model, slower |

@@ -81,8 +81,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [175 Committees](175-committees.md) | Committees are consecutive aggregators of a ring, and the first one signs for the round. | Revised by [231](231-limits-on-reads-and-absences.md) (idle aggregators) |
 | [231 Repeated reads, and idle aggregators](231-limits-on-reads-and-absences.md) | An organization repeats a round's read at most 4 times a minute. An aggregator that does no work is replaced after a timeout. | Holds |
 | [176 Round state machine](176-round-state-machine.md) | A pure coordinator lists the jobs that must run. Standbys read at a lower priority, without heartbeats. | Holds |
-| [179 Aggregator threads](179-aggregator-threads.md) | An aggregator machine is one process with two threads, and keeps its freed memory. | Holds |
-| [204 Loopback and the interpreter lock](204-loopback-and-the-interpreter-lock.md) | One aggregator process doubles a burst on loopback, and both goals against MinIO are missed. Its threads cost more than they gain. | Holds |
+| [179 Aggregator threads](179-aggregator-threads.md) | An aggregator machine is one process with two threads, and keeps its freed memory. | Revised by [220](220-worker-processes.md) |
+| [204 Loopback and the interpreter lock](204-loopback-and-the-interpreter-lock.md) | One aggregator process doubles a burst on loopback, and both goals against MinIO are missed. Its threads cost more than they gain. | Revised by [220](220-worker-processes.md) |
+| [220 Worker processes](220-worker-processes.md) | Up to four workers each own some slices. A loopback burst takes a third less time, and the event loop is now the limit. | Holds |
 | [192 Faults of the partitioned round](192-faults-of-the-partitioned-round.md) | A standby's complete tally only postpones its work. Seven smaller faults were fixed. | Revised by [199](199-review-of-the-partitioned-round.md) (start of the timeout) and [212](212-independent-check-with-large-updates.md) (stalled reads) |
 
 ## Transport
@@ -113,8 +114,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [38 Uploads between hosts](38-uploads-between-hosts.md) | A client sends five shards at a time, and avoids the active aggregators' hosts. | Revised by [177](177-transfer-scheduler.md) |
 | [136 Invalid receipts and false reports](136-invalid-receipts-and-false-reports.md) | A sender follows heads while its record is pending, and reads after a report back off. | Holds |
 | [151 One code path](151-one-code-path.md) | No transfer decision depends on whether an address is loopback. | Holds |
-| [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Holds |
+| [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Revised by [221](221-queues-and-tails.md) (the window) |
 | [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Holds |
+| [221 Queues and tails](221-queues-and-tails.md) | Overflowing queues caused the slow transfers. A smaller window and an order that mixes the regions remove most; pacing does not. | Holds |
 | [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
 
 ## Storage and disks
@@ -229,8 +231,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [173 Comparing faulty rounds](173-comparing-faulty-rounds.md) | Each fault or load is timed against a healthy round with the same arrivals and inputs. | Holds |
 | [207 Cost of each fault](207-cost-of-each-fault.md) | Aggregators probe a model's candidate holders. Only a region that is cut off at the close still misses the goal. | Holds |
 | [208 Cold rounds and four machines](208-cold-rounds-and-four-machines.md) | A cold round is nearly as fast as a warm one. With 20 aggregator machines, one machine's CPU limits the burst. | Holds |
-| [209 Alternatives and final figures](209-alternatives-and-figures-on-separate-machines.md) | Pulls, relays, 3 active aggregators and the slice size stay. Close-to-model takes 2.3 s, and a burst 15.6 s. | Holds |
+| [209 Alternatives and final figures](209-alternatives-and-figures-on-separate-machines.md) | Pulls, relays, 3 active aggregators and the slice size stay. Close-to-model takes 2.3 s, and a burst 15.6 s. | Revised by [222](222-figures-after-the-workers.md) (the figures) |
 | [210 Headroom on separate machines](210-headroom-on-separate-machines.md) | 100 x 600 MB takes 48 s. Batched polls shorten a burst of 300 trainers from 47 to 37 s, which still misses its target. | Holds |
+| [222 Figures after the workers](222-figures-after-the-workers.md) | Close-to-model takes 1.7 s, and a burst 14.0 s. Lossy links need BBR. | Holds |
 | [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
 | [168 One driver on separate machines](168-one-driver-on-separate-machines.md) | An auditor's host starts and checks the benchmark's rounds, for this version and for 0.1. | Holds |
 | [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
