@@ -4,7 +4,7 @@ from fedvault.client.ledger_reads import get_round_state
 from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.requests import BlobQuery, FingerprintQuery
-from fedvault.formats.round_ids import describe_task, split_round_id
+from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import BlobEntry, FingerprintEntry, State
 from fedvault.ledger.config_rules import check_name
 from fedvault.remote.blob_lookup import check_stored, locate_blob
@@ -18,16 +18,13 @@ async def draft_erasures(ledger: LedgerClient, round_number: int, member: str) -
     check_stored(named)
     query = FingerprintQuery(member, named.fingerprint)
     latest: FingerprintEntry = await ledger.run_query(query, FingerprintEntry, head)
-    changes = {}
-    for task, last_round in map(split_round_id, {named.blob.header.round_id, latest.round_id}):
-        await (view := ledger.for_task(task)).open_task()
-        head = await view.read_barrier()
-        parent = (await get_round_state(view, head, last_round)).parent
-        for number in range(parent.round_number + 1 if parent else 0, last_round + 1):
-            entry = await view.run_query(BlobQuery(view.get_round_id(number), member), BlobEntry | None, head)
-            if entry and entry.fingerprint == named.fingerprint and not entry.is_erased:
-                changes[entry.ledger_index] = formats.EraseUpdate(entry.blob, entry.fingerprint)
-    return [changes[index] for index in sorted(changes)]
+    head, changes = await ledger.read_barrier(), []
+    parent = (await get_round_state(ledger, head, round_number)).parent
+    for number in range(parent.round_number + 1 if parent else 0, latest.round_number + 1):
+        entry = await ledger.run_query(BlobQuery(ledger.get_round_id(number), member), BlobEntry | None, head)
+        if entry and entry.fingerprint == named.fingerprint and not entry.is_erased:
+            changes.append(formats.EraseUpdate(entry.blob, entry.fingerprint))
+    return changes
 
 
 async def draft_annulment(ledger: LedgerClient, round_number: int, member: str) -> formats.AnnulRevocation:

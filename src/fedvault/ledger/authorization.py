@@ -57,9 +57,10 @@ def check_sender(genesis: Genesis, config: Config, signed: SignedStatement) -> N
 
 
 def check_replay(earlier: FingerprintEntry, state: State, member: str, fingerprint: bytes) -> None:
-    """A member may repeat its update only on the same parent, after a round that ended without a model.
+    """A member may repeat its update only in its task and on its parent, after a round without a model.
 
-    Two models with some inputs in common reveal the others by their difference (journal/232).
+    Two models with some inputs in common reveal the others by their difference (journal/232). An erasure and
+    `audit impact` search one task for the update's certificates.
     """
     if earlier.is_revoked:
         cause = "was revoked"
@@ -67,8 +68,8 @@ def check_replay(earlier: FingerprintEntry, state: State, member: str, fingerpri
         cause = "started from another model"
     elif earlier.is_disclosed:
         cause = f"became an input of a model; {RETRAINING_ADVICE}"
-    elif any(earlier.round_id == current.round_id for current in state.current_rounds.values()):
-        cause = f"may still become an input of a model; {RETRAINING_ADVICE}"
+    elif earlier.task != state.task:
+        cause = f"belongs to the task {earlier.task!r}; {RETRAINING_ADVICE}"
     else:
         return
     raise RefusedError(

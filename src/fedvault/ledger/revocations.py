@@ -52,7 +52,7 @@ def revoke_update(
         # Also for a proposal that repeats a revocation: without history, a replay could not tell.
         _extend_chain(transition, revocation, kind)
     round_state = transition.find_round(revocation.round_id)
-    # The same update may have been certified again: after a round without a model, or in another task.
+    # The same update may have been certified again after a round without a model.
     for current in transition.state.current_rounds.values():
         entry = current.find_update(revocation.member)
         if entry and (entry.fingerprint, entry.revoked_index) == (revocation.fingerprint, None):

@@ -1,5 +1,6 @@
 """What a member can make an aggregator keep as a proposed model 0."""
 
+import shutil
 from types import SimpleNamespace
 
 import pytest
@@ -29,10 +30,10 @@ def models(scenario, tmp_path):
     return initial_models.InitialModels(home, tmp_path, scenario.ledger, None)
 
 
-async def store(models, member, data, proposal_digest=bytes(32), fingerprint=FINGERPRINT):
+async def store(models, member, data, proposal_digest=bytes(32), fingerprint=FINGERPRINT, part_index=0):
     body = models.allocate_part(Identity("member", member, member), len(data))
     body[:] = data
-    await models.store_part(StoreInitialModel(proposal_digest, fingerprint, 0), body)
+    await models.store_part(StoreInitialModel(proposal_digest, fingerprint, part_index), body)
 
 
 @run_async
@@ -71,6 +72,29 @@ async def test_limit_evicts_only_models_that_nothing_needs(scenario, models, tmp
         await store(models, "member-00", PAYLOAD)
     assert [path.name[:64] for path in tmp_path.glob("member-00/*")] == [FINGERPRINT.hex()]
     await store(models, "member-01", PAYLOAD)
+
+
+@run_async
+async def test_small_parts_have_a_count_limit(models, monkeypatch):
+    monkeypatch.setattr(initial_models, "MAX_PARTS_PER_MEMBER", 3)
+    for part_index in (0, 1, 2, 2):
+        await store(models, "member-00", b"x", part_index=part_index)
+    with pytest.raises(UnavailableError, match="limit"):
+        await store(models, "member-00", b"x", part_index=3)
+
+
+@run_async
+async def test_faulty_members_leave_disk_space_for_the_others(models, tmp_path, monkeypatch):
+    def get_disk_usage(path):
+        return SimpleNamespace(free=100_000 - sum(item.stat().st_size for item in tmp_path.glob("*/*/*")))
+
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    for member in ("member-00", "member-01", "member-02"):
+        with pytest.raises(UnavailableError, match="limit"):
+            for part_index in range(100):
+                await store(models, member, bytes(1000), part_index=part_index)
+    assert get_disk_usage(tmp_path).free > 65_000
+    await store(models, "member-03", PAYLOAD)
 
 
 def test_only_voters_get_a_few_buffers(models):

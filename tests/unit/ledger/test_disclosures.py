@@ -57,12 +57,13 @@ def test_input_of_a_disclosed_model_is_never_certified_again(scenario, steps):
     assert scenario.get_outcomes(create_digest("new")) == ["valid", "valid"]
 
 
-def test_update_waits_for_its_round_in_another_task_and_is_released_without_a_decision(scenario):
+def test_update_is_released_only_for_its_task_without_a_decision(scenario):
+    """An erasure and `audit impact` would miss a certificate in another task."""
     assert scenario.get_outcomes() == ["duplicate", "replay"]
     scenario.close_round()
     assert scenario.get_outcomes() == ["duplicate", "replay"]
     scenario.roll_back()
-    assert scenario.get_outcomes() == ["valid", "valid"]
+    assert scenario.get_outcomes() == ["valid", "replay"]
 
 
 def test_decision_without_a_model_releases_its_inputs(scenario):
@@ -73,4 +74,4 @@ def test_decision_without_a_model_releases_its_inputs(scenario):
     manifest = replace(manifest, inputs=manifest.inputs[:1], excluded=excluded, model=None)
     scenario.commit(consortium.create_decision(ledger.head, manifest))
     scenario.commit(consortium.create_model(ledger.head, manifest))
-    assert scenario.get_outcomes() == ["valid", "valid"]
+    assert scenario.get_outcomes() == ["valid", "replay"]

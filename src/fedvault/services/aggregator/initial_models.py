@@ -36,6 +36,10 @@ from fedvault.shards.fingerprints import compute_fingerprint
 # The largest model that a proposal may name, and its header.
 MAX_BYTES_PER_MEMBER = 2**31 + 2**24
 MAX_MODELS_PER_MEMBER = 16
+# Each write reads the size of every part of its member.
+MAX_PARTS_PER_MEMBER = MAX_BYTES_PER_MEMBER // INITIAL_MODEL_PART_BYTES + MAX_MODELS_PER_MEMBER
+# Slices beyond the memory limit use the same disk. With this fraction, 13 members leave a fifth of it free.
+MAX_FREE_DISK_FRACTION_PER_MEMBER = 1 / 8
 MAX_ARRIVING_PARTS_PER_MEMBER = 4
 # The model precedes its proposal.
 UNPROPOSED_SECONDS = 3600.0
@@ -89,16 +93,30 @@ class InitialModels:
         directory = self._directory / member / f"{request.fingerprint.hex()}-{request.proposal_digest.hex()}"
         path, nonce = directory / str(request.part_index), os.urandom(NONCE_BYTES)
 
-        def is_full() -> bool:
-            byte_count = sum(item.stat().st_size for item in directory.parent.glob("*/*") if item != path)
-            model_count = len({directory, *directory.parent.glob("*")})
-            return byte_count + len(data) > MAX_BYTES_PER_MEMBER or model_count > MAX_MODELS_PER_MEMBER
+        def compute_byte_limit() -> int:
+            free_bytes = shutil.disk_usage(self._directory).free
+            return min(MAX_BYTES_PER_MEMBER, int(free_bytes * MAX_FREE_DISK_FRACTION_PER_MEMBER))
 
+        def is_full() -> bool:
+            sizes = [
+                len(data),
+                *(item.stat().st_size for item in directory.parent.glob("*/*") if item != path),
+            ]
+            return (
+                sum(sizes) > compute_byte_limit()
+                or len(sizes) > MAX_PARTS_PER_MEMBER
+                or len({directory, *directory.parent.glob("*")}) > MAX_MODELS_PER_MEMBER
+            )
+
+        create_directory(self._directory)
         for other in sorted(set(directory.parent.glob("*")) - {directory}, key=os.path.getmtime):
             if needed.isdisjoint(other.name.split("-")) and is_full():
                 shutil.rmtree(other)
         if is_full():
-            message = f"{member} has reached its limit of {MAX_BYTES_PER_MEMBER} bytes of proposed models"
+            message = (
+                f"{member} has reached its limit of {MAX_MODELS_PER_MEMBER} proposed models, "
+                f"{MAX_PARTS_PER_MEMBER} parts or {compute_byte_limit()} bytes (less on a fuller disk)"
+            )
             raise UnavailableError(message, "no_capacity")
         create_directory(directory)
         write_file(path, nonce + self._list_ciphers()[-1].encrypt(nonce, data, None))
