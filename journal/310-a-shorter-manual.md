@@ -23,9 +23,11 @@ rule not to lengthen its page, and that produced tables of fragments and sentenc
 | `limits.md` | 3,081 | The page keeps the limits that a user can meet. Internal buffers are described beside their constants |
 | `storage.md` | 3,025 | Repair, pacing, parity checks and collection: the docstrings of `services/storage/`, `transfers/pacing.py` and `shards/parity_terms.py` |
 | `promises.md` | 3,033 | The map from promises to tests, and the known failures of other systems: `tests/README.md`, which a test still checks |
+| `performance.md` | 1,900 | Goals and single runs: [311](311-goals-and-single-runs.md) |
 | Tables of options | | `--help` |
 
-`formats.md` and `arithmetic.md` are a specification and kept their content, so they are now 30% of the manual.
+`formats.md` and `arithmetic.md` are a specification and kept their content, so they are now a third of the manual. It
+has 22,400 words; `tests/README.md` has another 1,400.
 
 ## What went wrong
 

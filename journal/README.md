@@ -234,6 +234,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [209 Alternatives and final figures](209-alternatives-and-figures-on-separate-machines.md) | Pulls, relays, 3 active aggregators and the slice size stay. Close-to-model takes 2.3 s, and a burst 15.6 s. | Revised by [222](222-figures-after-the-workers.md) (the figures) |
 | [210 Headroom on separate machines](210-headroom-on-separate-machines.md) | 100 x 600 MB takes 48 s. Batched polls shorten a burst of 300 trainers from 47 to 37 s, which still misses its target. | Holds |
 | [222 Figures after the workers](222-figures-after-the-workers.md) | Close-to-model takes 1.7 s, and a burst 14.0 s. Lossy links need BBR. | Holds |
+| [311 Goals and single runs](311-goals-and-single-runs.md) | Every goal of release 0.2 with its result, and the single runs that the manual leaves out. | Holds |
 | [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
 | [168 One driver on separate machines](168-one-driver-on-separate-machines.md) | An auditor's host starts and checks the benchmark's rounds, for this version and for 0.1. | Holds |
 | [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
