@@ -17,6 +17,17 @@ CARD_FILE = "README.md"
 CARD_MARKER = b"<!-- Written by fedvault, and replaced together with the model. -->"
 
 
+def _encode_config(spec: AdapterSpec) -> bytes:
+    """Omit `base_model_digest`, because PEFT warns about an unknown field."""
+    return replace_base_digest(spec, None).adapter_config.encode()
+
+
+def has_saved_config(directory: Path, spec: AdapterSpec) -> bool:
+    """Return whether `directory` has the config file that `save_adapter` writes for `spec`."""
+    path = directory / CONFIG_FILE
+    return path.is_file() and path.read_bytes() == _encode_config(spec)
+
+
 def _is_written_card(path: Path) -> bool:
     with suppress(OSError):
         return path.is_file() and CARD_MARKER in path.read_bytes()
@@ -55,9 +66,7 @@ def save_adapter(
     Raises InvalidInputError if the path is not writable.
     """
     path = Path(directory)
-    # PEFT warns about a field that it does not know.
-    config = replace_base_digest(spec, None).adapter_config
-    files: dict[str, Buffer] = {CONFIG_FILE: config.encode(), WEIGHTS_FILE: payload}
+    files: dict[str, Buffer] = {CONFIG_FILE: _encode_config(spec), WEIGHTS_FILE: payload}
     if card is not None:
         files[CARD_FILE] = b"%s\n%s\n" % (card.encode(), CARD_MARKER)
     with prefix_errors(path):

@@ -80,6 +80,7 @@ async def list_models(
 async def verify_saved_model(session: Session, directory: Path, round_number: int) -> ModelSummary:
     """Raise IntegrityError unless both adapter files in `directory` are those of the round's model."""
     from fedvault.adapters.reader import prefix_errors
+    from fedvault.adapters.writer import has_saved_config
 
     with prefix_errors(directory):
         directory = find_adapter_directory(directory)
@@ -90,9 +91,6 @@ async def verify_saved_model(session: Session, directory: Path, round_number: in
         or compute_fingerprint(weights_path.read_bytes(), header.size) != entry.fingerprint
     ):
         raise IntegrityError(f"{weights_path} is not model {header.round_id}, {entry.fingerprint.hex()}")
-    if (
-        not config_path.is_file()
-        or config_path.read_bytes() != session.definition.spec.adapter_config.encode()
-    ):
+    if not has_saved_config(directory, session.definition.spec):
         raise IntegrityError(f"{config_path} is missing, or differs from the adapter config of the task")
     return (await list_models(session.ledger, round_number, round_number))[0]

@@ -10,7 +10,7 @@ from safetensors.numpy import load_file, save_file
 from fedvault import IntegrityError, InvalidInputError
 from fedvault.adapters.base_model import compute_base_digest, get_base_digest, replace_base_digest
 from fedvault.adapters.reader import build_payload, create_spec
-from fedvault.adapters.writer import save_adapter
+from fedvault.adapters.writer import has_saved_config, save_adapter
 from fedvault.founding.ceremony import check_model
 from fedvault.home.directory import read_genesis
 from tests.cluster.harness import SMALL_MODEL, run_cli
@@ -60,6 +60,9 @@ def test_saved_model_omits_the_digest_and_meets_the_spec(tmp_path):
     save_adapter(tmp_path, payload, pinned)
     assert (tmp_path / "adapter_config.json").read_text() == spec.adapter_config
     assert build_payload(tmp_path, pinned) == payload
+    assert has_saved_config(tmp_path, pinned)
+    (tmp_path / "adapter_config.json").write_text("{}")
+    assert not has_saved_config(tmp_path, pinned)
 
 
 def test_founding_pins_the_base_and_approval_compares_it(tensors, tmp_path):
