@@ -345,6 +345,7 @@ def signatures(member: str, first_round: int, since: float | None, home: Path, t
 
     from fedvault.audit.online.queries import list_signatures
     from fedvault.client.round_times import select_rounds
+    from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
     from fedvault.home.signing_log import read_reserved_fingerprint
 
     with _connect(home, timeout, "Reading blocks") as cluster:
@@ -356,10 +357,14 @@ def signatures(member: str, first_round: int, since: float | None, home: Path, t
     for entry in entries:
         # A home logs the updates that it signs, but not its revocations. A restored home lacks some rounds.
         is_own_update = member == own_home.name and entry["kind"] != "revocation"
-        logged = read_reserved_fingerprint(own_home, entry["round"]) if is_own_update else None
+        round_id = build_round_id(entry.get("task", DEFAULT_TASK), entry["round"])
+        logged = read_reserved_fingerprint(own_home, round_id) if is_own_update else None
         entry["is_from_home"] = None if logged is None else logged == entry["fingerprint"]
     rows = [
-        entry | {"is_from_home": "unknown"} if entry["is_from_home"] is None else entry for entry in entries
+        {"task": DEFAULT_TASK}
+        | entry
+        | ({"is_from_home": "unknown"} if entry["is_from_home"] is None else {})
+        for entry in entries
     ]
-    columns = ["ledger_index", "kind", "round", "fingerprint", "is_from_home", "key"]
+    columns = ["ledger_index", "kind", "task", "round", "fingerprint", "is_from_home", "key"]
     print_result(entries, format_records(rows, columns))
