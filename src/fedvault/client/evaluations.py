@@ -60,9 +60,7 @@ async def list_metrics(
 ) -> list[MetricsReport]:
     """Return the task's reports by round and member, as of `head`, by default after a read barrier."""
     head = head or await ledger.read_barrier()
-    end_round = (
-        head.state.round.number if last_round is None else min(last_round + 1, head.state.round.number)
-    )
+    end_round = head.state.get_end_round(last_round)
     reports: list[MetricsReport] = []
     while first_round < end_round:
         query = EvaluationsQuery(

@@ -110,7 +110,7 @@ async def get_round(
 ) -> results.Round:
     """Return that round, by default the current one, as of `head`, by default after a read barrier."""
     head = head or await ledger.read_barrier()
-    last_round = head.state.round.number - head.state.is_finished
+    last_round = head.state.last_opened_round
     if round_number is not None and round_number > last_round:
         check_unfinished(head.state.round)
     state = await get_round_state(ledger, head, last_round if round_number is None else round_number)

@@ -56,9 +56,7 @@ async def list_models(
     head, tags = await ledger.read_barrier(), defaultdict(list)
     for name, number in (await fetch_tags(ledger, head)).items():
         tags[number].append(name)
-    end_round = (
-        head.state.round.number if last_round is None else min(last_round + 1, head.state.round.number)
-    )
+    end_round = head.state.get_end_round(last_round)
     entries: list[ModelEntry] = []
     for number in range(first_round, end_round, MAX_QUERY_ROUNDS):
         query = ModelsQuery(ledger.get_round_id(number), min(end_round - number, MAX_QUERY_ROUNDS))

@@ -68,7 +68,7 @@ def load_submit_key(session: Session, head: Head) -> SigningKey:
     return key
 
 
-def _describe_hold(head: Head) -> str | None:
+def _describe_suspension(head: Head) -> str | None:
     """Return why the open round takes no update for now, if so."""
     if head.config.task.state == "paused":
         return f"waiting for a proposal to resume the paused task {head.state.task!r}"
@@ -314,8 +314,8 @@ class _Submission:
             head = self.ledger.head
             if head.state.round.number != self.round_number:
                 return await self.run()
-        if _describe_hold(head):
-            while (stage := _describe_hold(head)) and head.state.round.number == self.round_number:
+        if _describe_suspension(head):
+            while (stage := _describe_suspension(head)) and head.state.round.number == self.round_number:
                 set_stage(stage, "unavailable")
                 head = await self.ledger.wait_for_head(head.header.height + 1)
             return await self.run()
@@ -338,7 +338,7 @@ class _Submission:
                 except RefusedError:
                     # The key was rotated meanwhile. Signing the same fingerprint again is not a conflict.
                     return await self.run()
-                if _describe_hold(self.ledger.head):
+                if _describe_suspension(self.ledger.head):
                     return await self.run()
                 is_ledger_refusal = len(upload.receipts) == signed.statement.blob.header.code.shard_count
                 if is_ledger_refusal or error.code == "no_capacity":

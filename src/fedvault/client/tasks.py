@@ -27,7 +27,7 @@ class TaskSummary:
         state, task = head.state, head.config.task
         # A task is finished only once its last decided round has a model.
         status = "finished" if state.is_finished else "paused" if task.state == "paused" else "running"
-        return cls(task.name, status, state.round.number - state.is_finished, list(head.config.trainers))
+        return cls(task.name, status, state.last_opened_round, list(head.config.trainers))
 
     def to_json(self) -> dict[str, Any]:
         return {

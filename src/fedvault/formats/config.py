@@ -339,6 +339,11 @@ class Config(Document, frozen=True, dict=True):
         """Return a config in which the selected Task has these fields."""
         return self.replace_tasks(selected=msgspec.structs.replace(self.task, **fields))
 
+    @property
+    def organizations(self) -> list[Member | Auditor]:
+        """The members and then the auditors, in every state."""
+        return [*self.members, *self.auditors]
+
     @cached_property
     def members_by_name(self) -> dict[str, Member]:
         return {member.name: member for member in self.members}
@@ -447,8 +452,7 @@ class Config(Document, frozen=True, dict=True):
             if auditor.state == "active":
                 identities[auditor.client_key] = Identity("auditor", auditor.name, auditor.name)
                 identities[auditor.admin_key] = Identity("admin", f"{auditor.name}-admin", auditor.name)
-        organizations: list[Member | Auditor] = [*self.members, *self.auditors]
-        for entry in organizations:
+        for entry in self.organizations:
             if entry.monitor_key and entry.state == "active":
                 identities[entry.monitor_key] = Identity("monitor", f"{entry.name}-monitor", entry.name)
         return identities

@@ -185,6 +185,15 @@ class State(Struct, frozen=True):
         return self.round.phase == "ended"
 
     @property
+    def last_opened_round(self) -> int:
+        """The current round's number, or that of a finished task's last round."""
+        return self.round.number - self.is_finished
+
+    def get_end_round(self, last_round: int | None) -> int:
+        """Return the exclusive end of the ended rounds up to `last_round`, or of all for None."""
+        return self.round.number if last_round is None else min(last_round + 1, self.round.number)
+
+    @property
     def period(self) -> int:
         """The clock of budgets and proposals. Each round of `default`, and each tick, ends a period."""
         return self.current_rounds[DEFAULT_TASK].number + self.tick_count

@@ -146,8 +146,7 @@ def assemble_draft(
 def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
     """Return the home's entry, which must equal its public file but for weight, link rate and node ids."""
     expected = read_public_file(home.directory / PUBLIC_FILE_NAME)
-    entries: list[Member | Auditor] = [*genesis.config.members, *genesis.config.auditors]
-    entry = next((item for item in entries if item.name == home.name), None)
+    entry = next((item for item in genesis.config.organizations if item.name == home.name), None)
     if entry is None or type(entry) is not type(expected):
         raise InvalidInputError(f"the genesis has no {home.identity.kind} named {home.name}")
     comparable = entry

@@ -170,8 +170,8 @@ def _check_names(config: Config) -> None:
 
 
 def _check_organizations(config: Config, previous: Config | None) -> None:
-    owners: list[Member | Auditor] = [*config.members, *config.auditors]
-    earlier_owners: list[Member | Auditor] = [*previous.members, *previous.auditors] if previous else []
+    owners = config.organizations
+    earlier_owners = previous.organizations if previous else []
     checked_owners = {owner.name: owner for owner in earlier_owners}
     for owner in owners:
         if owner is not checked_owners.get(owner.name):

@@ -36,8 +36,7 @@ _KEY_FIELDS = {name: f"{name}_key" for name in ("admin", "submit", "client", "de
 
 def get_organization(config: Config, name: str) -> Organization:
     """Return the member or auditor `name`, in any state."""
-    organizations: list[Organization] = [*config.members, *config.auditors]
-    for organization in organizations:
+    for organization in config.organizations:
         if organization.name == name:
             return organization
     raise RefusedError(f"{name!r} is neither a member nor an auditor", "not_found")

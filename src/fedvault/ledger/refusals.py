@@ -3,7 +3,7 @@
 from enum import StrEnum
 
 from fedvault.formats.config import Config
-from fedvault.ledger.governance_changes import Organization, get_public_keys
+from fedvault.ledger.governance_changes import get_public_keys
 
 
 class RefusalCause(StrEnum):
@@ -14,9 +14,8 @@ class RefusalCause(StrEnum):
 
 
 def explain_refusal(config: Config, public_key: bytes) -> RefusalCause:
-    organizations: list[Organization] = [*config.members, *config.auditors]
     causes = {"suspended": RefusalCause.SUSPENDED, "removed": RefusalCause.REMOVED}
-    for organization in organizations:
+    for organization in config.organizations:
         if public_key in get_public_keys(organization).values():
             return causes.get(organization.state, RefusalCause.NO_ROLE)
     return RefusalCause.UNKNOWN_KEY

@@ -20,7 +20,7 @@ from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
 
-# With `default`, which keeps its place after it has finished. Every head carries each one's current round.
+# The count includes `default`, even if it has finished. Every head has each task's current round.
 MAX_TASK_COUNT = 16
 # A float32 model of 2 GiB.
 MAX_ELEMENT_COUNT = 2**29

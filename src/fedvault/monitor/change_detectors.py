@@ -41,8 +41,7 @@ def detect_open_proposals(observation: Observation) -> Iterator[Finding]:
 
 
 def _map_organizations(config: Config) -> dict[str, Organization]:
-    organizations: list[Organization] = [*config.members, *config.auditors]
-    return {item.name: item for item in organizations}
+    return {item.name: item for item in config.organizations}
 
 
 def _describe_identity(organization: Organization) -> dict[str, object]:

@@ -79,7 +79,7 @@ class Pages:
         if isinstance(head := await self._find_task(observation, name), Page):
             return head
         task = next((item for item in tasks if item.name == name), TaskObservation(head) if tasks else None)
-        current_number = round_sections.get_last_round(head)
+        current_number = head.state.last_opened_round
         last_number = current_number if last_number is None else min(last_number, current_number)
         heads, tags, reports, rounds, reasons = await asyncio.gather(
             self._list_tasks(observation),
@@ -117,7 +117,7 @@ class Pages:
         observation = await self._observer.get_observation()
         if isinstance(head := await self._find_task(observation, name), Page):
             return head
-        title, current_number = f"Round {number} of task {name}", round_sections.get_last_round(head)
+        title, current_number = f"Round {number} of task {name}", head.state.last_opened_round
         if number > current_number or (number == current_number and not observation.has_quorum):
             text = create_element(
                 "p", "It has not opened. The latest one is ", create_round_link(name, current_number), "."

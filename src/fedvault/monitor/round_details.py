@@ -16,7 +16,7 @@ from fedvault.monitor.elements import (
 )
 from fedvault.monitor.layout import build_task_path, create_round_form, create_round_link
 from fedvault.monitor.observation import RoundSummary
-from fedvault.monitor.round_sections import get_last_round, render_reason, render_result
+from fedvault.monitor.round_sections import render_reason, render_result
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.dates import format_time
 
@@ -95,7 +95,7 @@ def render_round(
     links = [
         create_round_link(name, other, f"{text}: round {other}")
         for text, other in (("Previous", number - 1), ("Next", number + 1))
-        if 0 <= other <= get_last_round(head)
+        if 0 <= other <= head.state.last_opened_round
     ]
     return create_section(
         "model",

@@ -30,11 +30,6 @@ OUTCOMES = ("input", "clipped", "saved", "excluded", "revoked", "missing")
 UNKNOWN_TEXT = "Unknown: too few validators answer."
 
 
-def get_last_round(head: Head) -> int:
-    """A finished task's current round never opened."""
-    return head.state.round.number - head.state.is_finished
-
-
 def render_tasks(observation: Observation, heads: Sequence[Head], selected: str) -> Content:
     states = {item.name: item.state for item in map(TaskSummary.from_head, heads)}
     links = [
@@ -142,7 +137,7 @@ def render_rounds(
     head: Head, last_number: int, rounds: Sequence[RoundSummary] | None, tags: Mapping[str, int] | None
 ) -> Element:
     """`rounds` starts at `last_number`, and has one more than is shown, for the last row's duration."""
-    name, current_number = head.state.task, get_last_round(head)
+    name, current_number = head.state.task, head.state.last_opened_round
     close_times = {item.round.round_number: item.round.closed_at for item in rounds or ()}
     rows = []
     for summary in (rounds or ())[:PAGE_ROUND_COUNT]:

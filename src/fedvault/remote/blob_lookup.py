@@ -28,8 +28,6 @@ async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> t
         )
         if round_number >= current:
             check_unfinished(head.state.round)
-        if round_number >= current:
-            check_unfinished(head.state.round)
         if round_number > current:
             message += f": it has not opened, and the current round is {current}"
         elif round_number == current and member == MODEL_MEMBER:

@@ -15,7 +15,7 @@ from typing import Any
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Identity
-from fedvault.ledger.governance_changes import Organization, get_public_keys
+from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.network.connection import run_callback
 from fedvault.network.server import Call, Reply, Server
 
@@ -97,8 +97,7 @@ class AccessLog:
         if config is self._config:
             return
         self._config = config
-        organizations: list[Organization] = [*config.members, *config.auditors]
-        for organization in organizations:
+        for organization in config.organizations:
             for key_name, public_key in get_public_keys(organization).items():
                 if public_key:
                     self._owners.pop(public_key, None)
