@@ -123,6 +123,9 @@ def test_task_runs_beside_a_script_of_release_0_1_until_it_is_finished(cluster, 
     assert independent_verifier.verify_bundle(bundle, cluster.genesis_path) == {1: model.fingerprint}
     impact = cluster.run_cli("audit", "impact", "--task", "Second", "--round", 1, "--member", "member-00")
     assert impact["rounds"] == [1]
+    signed = cluster.run_cli("audit", "signatures", "--member", "member-01", home="member-01")
+    in_task = [(item["round"], item["is_from_home"]) for item in signed if item.get("task") == "Second"]
+    assert in_task == [(1, True), (2, True)]
 
 
 def test_other_members_read_neither_updates_nor_models(cluster):
