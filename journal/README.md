@@ -295,3 +295,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [212 Independent check with large updates](212-independent-check-with-large-updates.md) | Stalled reads have a bound. Two history runs fail: restoration is slow under continuous rounds, and one check ignores the last kills. | Revised by [213](213-restoration-and-memory.md) |
 | [213 Restorations and the demo's memory](213-restoration-and-memory.md) | Restorations get a period at full speed, and a local cluster's aggregators divide one memory limit. | Revised by [230](230-pacing-by-bytes.md) (restorations) |
 | [305 Trial of tasks and monitoring](305-trial-of-tasks-and-monitoring.md) | Errors name a wrong task. The demo peaks at 20.2 GB with aggregator workers, and the monitoring test regained its gauges. | Holds |
+| [320 Design review of tasks, audits and operations](320-design-review-of-tasks-and-operations.md) | Two bugs lay between features: `model verify` with a pinned base, and `audit signatures` in a second task. Four repeated pieces are written once. | Holds |
