@@ -143,10 +143,10 @@ class ShardReader:
         """Pass the shards of each window of `stripes` to `consume`, a few windows at a time."""
         header = blob_source.blob.header
         window_bytes = min(max(header.length // WINDOWS_PER_BLOB, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
-        # On a fast link, Python's work for each request is the limit.
-        window_bytes = max(
-            window_bytes, min(int(self._transfers.byte_rate * QUEUE_SECONDS), 2 * MAX_WINDOW_BYTES)
-        )
+        # On a fast link, Python's work for each request is the limit. A forwarder refuses a request of over
+        # MAX_WINDOW_BYTES.
+        max_bytes = min(2, header.code.data_shards) * MAX_WINDOW_BYTES
+        window_bytes = max(window_bytes, min(int(self._transfers.byte_rate * QUEUE_SECONDS), max_bytes))
         windows = Geometry(header).split_stripes(stripes, window_bytes)
         remaining = iter(windows)
 

@@ -1,11 +1,16 @@
 """The order in which a read asks holders, with a pool whose nodes are functions."""
 
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
 
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code, PayloadShape
 from fedvault.formats.config import Endpoint
-from fedvault.remote.shard_reader import BlobSource, ShardReader
+from fedvault.remote.shard_reader import MAX_WINDOW_BYTES, BlobSource, ShardReader
 from fedvault.remote.transfers import Transfers
+from fedvault.shards.geometry import Geometry
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 BLOB = Blob(BlobHeader(1, MODEL_MEMBER, PayloadShape(0, 250, 4), Code(10, 4)), bytes(32))
@@ -49,3 +54,13 @@ def test_second_hedge_asks_all_remaining_holders():
 
 def test_next_read_avoids_the_silent_holders():
     assert read_shards(range(4), read_count=2)[1] == [[*range(4, 14)]]
+
+
+@pytest.mark.parametrize(("data_shards", "expected_count"), [(1, 8), (2, 4), (10, 4)])
+def test_fast_link_has_larger_windows_within_a_forwarders_limit(data_shards, expected_count):
+    header = BlobHeader(1, MODEL_MEMBER, PayloadShape(0, 15 * 10**6, 4), Code(data_shards, 4))
+    geometry, reader = Geometry(header), ShardReader(SimpleNamespace(byte_rate=10**10), bytes(32))
+    reader.read_stripes = AsyncMock()
+    asyncio.run(reader.read_windows(BlobSource(Blob(header, bytes(32)), ()), geometry.stripes, AsyncMock()))
+    counts = [len(call.args[1]) for call in reader.read_stripes.call_args_list]
+    assert len(counts) == expected_count and max(counts) * geometry.chunk_bytes <= MAX_WINDOW_BYTES
