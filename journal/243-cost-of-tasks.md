@@ -10,9 +10,10 @@
 | Update of each task | Commit | `default` alone, s | Eight at once, s | Rate |
 | --- | --- | --- | --- | --- |
 | 15 MB, as in `default` | d1e638e | 14.43 | 124.51 | 92.7%, one run |
+| The same, on a new cluster each time | 8665784 | 14.24, 14.13, 13.98 | 117.83, 111.85, 113.43 | 96.7%, 101.0%, 98.6% |
 | 1.9 MB (`--divisor 8`) | 987fdb7 | 14.36, 14.31, 14.18 | 22.52, 20.65, 21.43 | 64%, 69%, 66%: **missed** |
 
-The second row moves one task's bytes in eight times as many updates. The likely cause is the CPU time of each update, whatever
+The last row moves one task's bytes in eight times as many updates. The likely cause is the CPU time of each update, whatever
 its size; it was not profiled. Whether tasks beside one another are slower than one task with such small updates was not measured.
 
 ## Stalled and finished tasks
