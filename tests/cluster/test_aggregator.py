@@ -8,6 +8,7 @@ from fedvault import RefusedError
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.coordination import jobs
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
+from fedvault.local_cluster.bench.usage import list_process_tree
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support.faulty_aggregators import (
@@ -158,9 +159,13 @@ def test_slices_beyond_the_memory_limit_wait_for_disk_space_and_are_encrypted(sh
         current.submit_updates()
         wait_until(lambda: f"{directory} failed: No space left on device" in cluster.read_log(names[0]))
         trigger.unlink()
-        pid = cluster.get_pid(names[0])
-        wait_until(lambda: len(read_open_files(directory, pid)) > SLICE_COUNT * SLICE_BYTES)
-        contents = read_open_files(directory, pid)
+        pids = list_process_tree(cluster.get_pid(names[0]))
+
+        def read_contents():
+            return b"".join(read_open_files(directory, pid) for pid in pids)
+
+        wait_until(lambda: len(read_contents()) > SLICE_COUNT * SLICE_BYTES)
+        contents = read_contents()
         for tensor in (tensor for update in current.updates.values() for tensor in update.values()):
             data = tensor.tobytes()
             assert not any(

@@ -48,13 +48,11 @@ def _replace_in_partitions(report, **changes):
 def attest_wrong_model():
     """Flip a bit in every slice, and attest and serve the result. Sign no other model's manifest."""
 
-    @wrap_method(Workspace, "compute_slice")
-    def compute_slice(original, workspace, cipher, write_elements, index):
-        def write_wrong_elements(index, output):
-            write_elements(index, output)
-            output.view("<u4")[-1] ^= 1
-
-        return original(workspace, cipher, write_wrong_elements, index)
+    @wrap_method(Workspace, "compute_elements")
+    def compute_elements(original, *arguments):
+        elements = original(*arguments).copy()
+        elements.view("<u4")[-1] ^= 1
+        return elements
 
     @wrap_method(RoundRunner, "run_job")
     def run_job(original, runner, job):
@@ -165,7 +163,7 @@ def corrupt_chunks():
     @wrap_method(RoundRunner, "list_published_slices")
     def list_published_slices(original, runner):
         return {
-            index: ModelSlice(item.elements, item.slice_hash, memoryview(bytes(len(item.chunks))), item.row)
+            index: ModelSlice(memoryview(bytes(len(item.chunks))), item.row)
             for index, item in original(runner).items()
         }
 

@@ -25,8 +25,12 @@ class BlobCipher:
 
     def __init__(self, consortium_id: bytes, header: BlobHeader, content_key: bytes) -> None:
         self.header, self.geometry, self._content_key = header, Geometry(header), content_key
+        self._consortium_id = consortium_id
         self._associated_data = Tag.CHUNK.value + encode((consortium_id, header))
         self._hash_cipher = AESSIV(blake3(Tag.SLICE_HASH_KEY.value, key=content_key).digest(SIV_KEY_BYTES))
+
+    def __reduce__(self) -> tuple[type["BlobCipher"], tuple[bytes, BlobHeader, bytes]]:
+        return BlobCipher, (self._consortium_id, self.header, self._content_key)
 
     def seal_hash(self, stripe: int, slice_hash: bytes) -> bytes:
         return self._hash_cipher.encrypt(slice_hash, [stripe.to_bytes(8)])

@@ -32,6 +32,13 @@ class VerifiedShard:
     data: memoryview
 
 
+def select_stripe(shard: VerifiedShard, stripe: int) -> VerifiedShard:
+    """Return the shard's chunk of one of its stripes."""
+    size, position = len(shard.data) // len(shard.stripes), shard.stripes.index(stripe)
+    chunk = shard.data[position * size : (position + 1) * size]
+    return VerifiedShard(shard.table, shard.index, range(stripe, stripe + 1), chunk)
+
+
 def hash_chunk(chunk: Buffer) -> bytes:
     return blake3(chunk).digest()
 

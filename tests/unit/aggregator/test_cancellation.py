@@ -47,7 +47,11 @@ async def test_cancellation_at_the_end_of_a_round_is_not_lost(monkeypatch):
 async def test_cancellation_is_not_lost_when_a_report_arrives_with_it(step_count):
     """The aggregator would otherwise wait for ever for the task of an ended round."""
     consortium = Consortium()
-    context = MagicMock(home=SimpleNamespace(genesis=consortium.genesis), machine=Machine("member-00", 0))
+    context = MagicMock(
+        home=SimpleNamespace(genesis=consortium.genesis),
+        machine=Machine("member-00", 0),
+        workers=[MagicMock()],
+    )
     runner = RoundRunner(context, consortium.create_ledger().head, {}, ConditionWaiters())
     task = asyncio.create_task(runner.run())
     await asyncio.sleep(0)

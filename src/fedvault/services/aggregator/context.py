@@ -1,11 +1,8 @@
 """What the parts of an aggregator share."""
 
-import asyncio
-from collections.abc import Callable
-from concurrent.futures import Executor
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
 
 from fedvault.aggregation.partitions import Machine
 from fedvault.formats.config import Endpoint
@@ -17,8 +14,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.transfers import Transfers
-
-T = TypeVar("T")
+from fedvault.services.aggregator.workers import Worker
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,7 +26,7 @@ class AggregatorContext:
     keyring: Keyring
     downloads: Transfers
     uploads: Transfers
-    threads: Executor
+    workers: Sequence[Worker]
     machine: Machine
     data_directory: Path
     slice_memory_bytes: int
@@ -38,9 +34,6 @@ class AggregatorContext:
     def get_peers(self) -> list[Endpoint]:
         aggregators = self.ledger.head.config.active_aggregators
         return [aggregator.endpoint for name, aggregator in aggregators.items() if name != self.home.name]
-
-    async def run_in_thread(self, function: Callable[[], T]) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self.threads, function)
 
     def sign(self, tag: Tag, value: object) -> bytes:
         return self.key.sign(tag, self.home.genesis.consortium_id, value)

@@ -2,25 +2,26 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
 
 from fedvault.aggregation.measurements import combine_measurements
 from fedvault.coordination.jobs import ReadInput
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.statements import Statement
 from fedvault.remote.shard_reader import BlobSource, ShardReader, get_endpoints
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.forwarding import ForwardingReader
+from fedvault.services.aggregator.workers import WorkerObject
 from fedvault.services.aggregator.workspace import Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
-from fedvault.shards.hashes import VerifiedShard, verify_table
+from fedvault.shards.hashes import VerifiedShard, select_stripe, verify_table
 
 
 class InputReader:
     """Runs the ReadInput jobs of one round. The reads of one update share its holders, table and cipher."""
 
-    def __init__(self, context: AggregatorContext, workspace: Workspace) -> None:
+    def __init__(self, context: AggregatorContext, workspace: WorkerObject[Workspace]) -> None:
         self._context, self._workspace = context, workspace
         self._sources: dict[Statement, BlobSource] = {}
         self._ciphers: dict[Statement, BlobCipher] = {}
@@ -61,10 +62,16 @@ class InputReader:
         if statement.blob.header.size != context.home.genesis.update_shape:
             return InputMeasurement("spec_mismatch")
 
-        async def add_window(shards: list[VerifiedShard]) -> None:
-            measurements.extend(
-                await context.run_in_thread(partial(self._workspace.add_window, statement, cipher, shards))
+        key = statement.member, statement.fingerprint
+
+        async def add_slice(index: int, shards: list[VerifiedShard]) -> None:
+            chunks = [select_stripe(shard, index) for shard in shards]
+            measurements.append(
+                await self._workspace.call_method(Workspace.add_update, index, key, cipher, chunks)
             )
+
+        async def add_window(shards: list[VerifiedShard]) -> None:
+            await gather_all(add_slice(index, shards) for index in shards[0].stripes)
 
         source = self._sources[statement]
         reader = self._readers[job] = await ForwardingReader.open(context, source, job.is_retry)

@@ -3,33 +3,30 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 
-import numpy as np
-
-from fedvault.adapters.payload import Array, allocate_buffer
+from fedvault.adapters.payload import allocate_buffer
 from fedvault.errors import FedvaultError, InvalidInputError
-from fedvault.formats.blobs import MODEL_MEMBER, PayloadShape, get_parts
+from fedvault.formats.blobs import MODEL_MEMBER, get_parts
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.statements import StoredModel
 from fedvault.home.directory import INITIAL_MODEL_FILE_NAME, Home
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.forwarding import ForwardingReader
-from fedvault.services.aggregator.workspace import decode_slices
+from fedvault.services.aggregator.workers import WorkerObject
+from fedvault.services.aggregator.workspace import ModelSlice, Workspace
 from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.errors import ShardHashError
 from fedvault.shards.fingerprints import compute_fingerprint
-from fedvault.shards.hashes import VerifiedShard
+from fedvault.shards.hashes import VerifiedShard, VerifiedTable, select_stripe, verify_shard
 
 
-def _split_model(shape: PayloadShape, payload: Buffer) -> dict[int, Array]:
-    parts = (get_parts(payload, shape.locate_slice(index))[0] for index in range(shape.slice_count))
-    return {index: np.frombuffer(part, "<f4") for index, part in enumerate(parts)}
-
-
-def _read_initial_model(home: Home) -> dict[int, Array]:
+def _read_initial_model(home: Home) -> bytes:
     path, genesis = home.directory / INITIAL_MODEL_FILE_NAME, home.genesis
     try:
         payload = path.read_bytes()
@@ -42,23 +39,24 @@ def _read_initial_model(home: Home) -> dict[int, Array]:
         raise InvalidInputError(
             f"cannot publish model 0: {path} does not have the fingerprint that the genesis names"
         )
-    return _split_model(genesis.model_shape, payload)
+    return payload
 
 
 class ParentLoader:
-    """Fills `parents` with slices of the model of `round_number`, or of the home's model 0 if that is None.
+    """Gives `workspace` slices of the model of `round_number`, or of the home's model 0 if that is None.
 
-    `known` has slices from the previous round by their hash, which need no download.
+    `known` has the slices that this machine has computed in the previous round, which need no download.
     """
 
     def __init__(
         self,
         context: AggregatorContext,
         round_number: int | None,
-        known: Mapping[bytes, Array],
-        parents: dict[int, Array],
+        known: Mapping[int, ModelSlice],
+        workspace: WorkerObject[Workspace],
     ) -> None:
-        self._context, self._round_number, self._known, self._parents = context, round_number, known, parents
+        self._context, self._round_number, self._known = context, round_number, known
+        self._workspace, self._loaded = workspace, set[int]()
         self._model: tuple[StoredModel, BlobSource] | None = None
         self._locks: defaultdict[range | None, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._is_retry = False
@@ -73,11 +71,18 @@ class ParentLoader:
             self._model = model, BlobSource(model.blob, get_endpoints(ledger.head.config, located.holders))
         return self._model
 
+    async def _set_whole_model(self, payload: Buffer) -> None:
+        shape = self._context.home.genesis.model_shape
+        for index in range(shape.slice_count):
+            data = get_parts(payload, shape.locate_slice(index))[0]
+            await self._workspace.call_method(Workspace.set_parent, index, data)
+        self._loaded.update(range(shape.slice_count))
+
     async def _load_whole_model(self) -> None:
         """Only model 0 and a version 1 model are verified whole."""
         context, shape = self._context, self._context.home.genesis.model_shape
         if self._round_number is None:
-            self._parents |= await asyncio.to_thread(_read_initial_model, context.home)
+            await self._set_whole_model(await asyncio.to_thread(_read_initial_model, context.home))
             return
         model, source = await self._locate_model(self._round_number)
         if isinstance(model.blob.header.size, int):
@@ -89,7 +94,7 @@ class ParentLoader:
             await try_content_keys(
                 content_keys, partial(reader.read_payload, source, model.fingerprint, payload)
             )
-            self._parents |= _split_model(shape, payload)
+            await self._set_whole_model(payload)
 
     async def _load_slices(self, slices: range) -> None:
         assert self._model
@@ -100,26 +105,33 @@ class ParentLoader:
         reader = await ForwardingReader.open(context, source, self._is_retry)
         table = await reader.read_table(source)
         cipher.verify_fingerprint(table.hashes, model.fingerprint)
-        hashes = {index: cipher.open_hash(table.hashes, index) for index in slices}
-        if all(item in self._known for item in hashes.values()):
-            self._parents |= {index: self._known[item] for index, item in hashes.items()}
-        else:
+        with suppress(KeyError, ShardHashError):
+            await gather_all(self._add_known_slice(cipher, table, index) for index in slices)
+        if not self._loaded.issuperset(slices):
             await reader.read_windows(source, slices, partial(self._add_window, cipher))
 
+    async def _add_known_slice(self, cipher: BlobCipher, table: VerifiedTable, index: int) -> None:
+        """Raise KeyError or ShardHashError unless the previous round has produced this slice here."""
+        chunks = cipher.geometry.split_chunks(self._known[index].chunks)[: cipher.geometry.data_shards]
+        stripes = range(index, index + 1)
+        await self._add_window(
+            cipher, [verify_shard(table, position, stripes, chunk) for position, chunk in enumerate(chunks)]
+        )
+
     async def _add_window(self, cipher: BlobCipher, shards: list[VerifiedShard]) -> None:
-        for index, (data, _) in (
-            await self._context.run_in_thread(partial(decode_slices, cipher, shards))
-        ).items():
-            self._parents[index] = np.frombuffer(data, "<f4")
+        for index in shards[0].stripes:
+            chunks = [select_stripe(shard, index) for shard in shards]
+            await self._workspace.call_method(Workspace.decode_parent, index, cipher, chunks)
+            self._loaded.add(index)
 
     async def load_slices(self, slices: range) -> None:
-        """Return once `parents` has `slices`; raise FedvaultError after one failed attempt."""
+        """Return once the workspace has `slices`; raise FedvaultError after one failed attempt."""
         try:
             async with self._locks[None]:
-                if not self._parents:
+                if not self._loaded:
                     await self._load_whole_model()
             async with self._locks[slices]:
-                if not all(index in self._parents for index in slices):
+                if not self._loaded.issuperset(slices):
                     await self._load_slices(slices)
         except FedvaultError:
             self._is_retry = True

@@ -3,10 +3,9 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 
-from fedvault.adapters.payload import Array
 from fedvault.aggregation.outcome import get_multiplier
 from fedvault.aggregation.partitions import Machine
 from fedvault.aggregation.rules import compute_divisor
@@ -17,7 +16,7 @@ from fedvault.formats.aggregator_requests import RoundReport
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import DecisionRecord, UpdateRecord
-from fedvault.formats.statements import StoredModel
+from fedvault.formats.statements import Statement, StoredModel
 from fedvault.ledger.authorization import check_statement
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.shard_writer import CANDIDATES_PER_SHARD, rank_upload_nodes
@@ -28,7 +27,8 @@ from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.parents import ParentLoader
 from fedvault.services.aggregator.publication import certify_model
 from fedvault.services.aggregator.slice_store import SliceStore
-from fedvault.services.aggregator.workspace import ModelSlice, Workspace
+from fedvault.services.aggregator.workers import WorkerObject
+from fedvault.services.aggregator.workspace import Formula, ModelSlice, UpdateKey, Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.hashes import compute_shard_root
@@ -51,23 +51,25 @@ def compute_poll_delay(cpu_seconds: float) -> float:
 class RoundRunner:
     """One round on this machine. It keeps its part of the model after `run` is cancelled at the round's end.
 
-    `known_slices` has the previous model's slices by hash. `progress` is notified after each poll.
+    `known_slices` has the previous model's slices by index. `progress` is notified after each poll.
     """
 
     def __init__(
         self,
         context: AggregatorContext,
         head: Head,
-        known_slices: Mapping[bytes, Array],
+        known_slices: Mapping[int, ModelSlice],
         progress: ConditionWaiters,
     ) -> None:
         genesis, parent = context.home.genesis, head.state.round.parent
         self._context, self._progress = context, progress
         self.coordinator = Coordinator(genesis, context.key, context.machine, head)
-        store = SliceStore(context.data_directory, context.slice_memory_bytes)
-        self._workspace = Workspace(genesis, self.coordinator.view.model_header, store)
+        create_store = partial(
+            SliceStore, context.data_directory, context.slice_memory_bytes // len(context.workers)
+        )
+        self._workspace = WorkerObject(context.workers, partial(Workspace, genesis.spec, create_store))
         self._parent = ParentLoader(
-            context, parent.round_number if parent else None, known_slices, self._workspace.parents
+            context, parent.round_number if parent else None, known_slices, self._workspace
         )
         self._inputs = InputReader(context, self._workspace)
         self._holder_probes = HolderProbes(context.pool)
@@ -132,27 +134,24 @@ class RoundRunner:
         else:
             self.coordinator.inputs.add_measurement(job, measurement, time.monotonic())
 
-    def _select_rule(self, job: jobs.ComputePartition) -> Callable[[int, Array], None]:
-        """Return the function that writes the model's elements of a slice."""
-        workspace, inputs = self._workspace, job.decision.inputs
-        if job.decision.parent is None:
-            return workspace.write_parent
-        if job.decision.rule == "trimmed_mean":
-            return partial(workspace.write_trimmed_mean, job.statements)
-        unclipped = [get_multiplier(self.coordinator.view.round_config, item.member) for item in inputs]
-        clipped = (value * item.clip_factor for value, item in zip(unclipped, inputs, strict=True))
-        return partial(
-            workspace.write_mean,
-            dict(zip(job.statements, clipped, strict=True)),
-            compute_divisor(unclipped),
-        )
+    def _get_multipliers(self, statements: tuple[Statement, ...]) -> dict[UpdateKey, float]:
+        config = self.coordinator.view.round_config
+        return {(item.member, item.fingerprint): get_multiplier(config, item.member) for item in statements}
+
+    def _create_formula(self, job: jobs.ComputePartition) -> Formula:
+        unclipped = self._get_multipliers(job.statements)
+        clipped = {
+            key: value * item.clip_factor
+            for (key, value), item in zip(unclipped.items(), job.decision.inputs, strict=True)
+        }
+        return Formula(clipped, compute_divisor(unclipped.values()), job.decision.rule == "trimmed_mean")
 
     async def _compute_partition(self, job: jobs.ComputePartition) -> None:
         await self._parent.load_slices(job.slices)
-        cipher = await self._wait_for_model_cipher()
-        compute_slice = partial(self._workspace.compute_slice, cipher, self._select_rule(job))
+        cipher, formula = await self._wait_for_model_cipher(), self._create_formula(job)
         results = await gather_all(
-            self._context.run_in_thread(partial(compute_slice, index)) for index in job.slices
+            self._workspace.call_method(Workspace.compute_slice, index, cipher, formula)
+            for index in job.slices
         )
         # Each revocation in a complete round outdates a candidate.
         self._results = {key: item for key, item in self._results.items() if key[0] == job.decision_digest}
@@ -171,9 +170,9 @@ class RoundRunner:
             case jobs.ReadInput():
                 await self._read_input(job)
             case jobs.SumInputs(slices, statements):
-                multipliers = {item: get_multiplier(view.round_config, item.member) for item in statements}
+                multipliers = self._get_multipliers(statements)
                 for index in slices:
-                    await self._context.run_in_thread(partial(self._workspace.set_sum, multipliers, index))
+                    await self._workspace.call_method(Workspace.set_sum, index, multipliers)
                 coordinator.add_sum(job)
             case jobs.FetchDecision(ledger_index):
                 record = (await ledger.get_record(ledger_index)).record
@@ -245,4 +244,4 @@ class RoundRunner:
                         await asyncio.sleep(delay)
                     await wait_at_most(self._is_changed.wait(), POLL_SECONDS)
         finally:
-            self._context.threads.submit(self._workspace.close)
+            self._workspace.close()

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
@@ -21,7 +20,6 @@ from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
 from fedvault.runtime.buffers import retain_freed_memory
-from fedvault.runtime.host_resources import count_usable_cores
 from fedvault.runtime.tasks import ConditionWaiters, open_task_group
 from fedvault.services.aggregator.absences import report_absences
 from fedvault.services.aggregator.context import AggregatorContext
@@ -31,6 +29,7 @@ from fedvault.services.aggregator.key_maintenance import maintain_group_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.slice_store import compute_slice_memory_limit
+from fedvault.services.aggregator.workers import Worker, compute_worker_count, start_workers, watch_workers
 from fedvault.services.lifecycle import (
     ServerIdentity,
     ServiceOptions,
@@ -40,8 +39,6 @@ from fedvault.services.lifecycle import (
 )
 
 RETRY_SECONDS = 1.0
-# More threads only contend for the interpreter lock. More machines, also on one host, use more cores.
-MAX_THREAD_COUNT = 2
 
 logger = logging.getLogger(__name__)
 
@@ -121,10 +118,7 @@ class AggregatorService:
         round_number = head.state.round.number
         for number in sorted(self._runners)[:-1]:
             del self._runners[number]
-        results = (
-            item for runner in self._runners.values() for item in runner.list_published_slices().values()
-        )
-        known_slices = {item.slice_hash: item.elements for item in results}
+        known_slices = next((runner.list_published_slices() for runner in self._runners.values()), {})
         runner = self._runners[round_number] = RoundRunner(context, head, known_slices, self._progress)
         async with open_task_group() as tasks:
             task = tasks.create_task(runner.run())
@@ -159,7 +153,9 @@ class AggregatorService:
                 tasks.create_task(self._submit_evidence(self._runners[max(self._runners)]))
 
 
-async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerClient) -> None:
+async def _serve(
+    options: ServiceOptions, pool: ConnectionPool, ledger: LedgerClient, workers: list[Worker]
+) -> None:
     def get_endpoint() -> Endpoint | None:
         member = ledger.head.config.members_by_name.get(options.home.name)
         endpoints = member.aggregator.endpoints if member and member.aggregator else ()
@@ -167,41 +163,44 @@ async def _serve(options: ServiceOptions, pool: ConnectionPool, ledger: LedgerCl
 
     identity = ServerIdentity(options, get_endpoint)
     home, key = options.home, identity.key
-    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, count_usable_cores())) as threads:
-        context = AggregatorContext(
-            home,
-            key,
-            pool,
-            ledger,
-            Keyring(home, "aggregator-decryption"),
-            Transfers(pool),
-            Transfers(pool, UPLOAD_SLACK_SECONDS),
-            threads,
-            Machine(home.name, options.machine_index),
-            options.data_directory,
-            compute_slice_memory_limit(options.process_count),
-        )
-        aggregator = AggregatorService(context, identity.notify_commit)
-        await run_server(
-            Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity),
-            identity,
-            identity.wait_for_replacement,
-            partial(maintain_group_keys, context, aggregator.wait_for_change),
-            partial(report_absences, context),
-            aggregator.run,
-        )
+    context = AggregatorContext(
+        home,
+        key,
+        pool,
+        ledger,
+        Keyring(home, "aggregator-decryption"),
+        Transfers(pool),
+        Transfers(pool, UPLOAD_SLACK_SECONDS),
+        workers,
+        Machine(home.name, options.machine_index),
+        options.data_directory,
+        compute_slice_memory_limit(options.process_count),
+    )
+    aggregator = AggregatorService(context, identity.notify_commit)
+    await run_server(
+        Server(key, aggregator.handle_call, AggregatorRequest, find_identity=aggregator.find_identity),
+        identity,
+        identity.wait_for_replacement,
+        partial(maintain_group_keys, context, aggregator.wait_for_change),
+        partial(report_absences, context),
+        partial(watch_workers, workers),
+        aggregator.run,
+    )
 
 
 async def run_aggregator(options: ServiceOptions) -> None:
     home = options.home
     retain_freed_memory()
-    with claim_directory(options, adopt=options.write_marker):
+    with (
+        start_workers(compute_worker_count(options.process_count)) as workers,
+        claim_directory(options, adopt=options.write_marker),
+    ):
         pool = ConnectionPool(home.load_signing_key(options.key_name), load_keys=options.load_keys)
         ledger = LedgerClient(home.genesis, pool, home.name, options.data_directory / "head")
         try:
             if options.listen_address is None:
                 # The address in the genesis or the cache may now belong to another machine.
                 await _wait_for_head(ledger, None)
-            await run_with_restarts(partial(_serve, options, pool, ledger))
+            await run_with_restarts(partial(_serve, options, pool, ledger, workers))
         finally:
             await pool.close()

@@ -2,7 +2,6 @@
 
 import os
 import tempfile
-import threading
 from collections.abc import Hashable
 from pathlib import Path
 from typing import IO
@@ -22,11 +21,10 @@ def compute_slice_memory_limit(process_count: int) -> int:
 
 
 class SliceStore:
-    """A thread-safe map to slices. Beyond its memory limit they go, encrypted, to an unnamed file."""
+    """A map to slices. Beyond its memory limit they go, encrypted, to an unnamed file."""
 
     def __init__(self, directory: Path, max_memory_bytes: int) -> None:
-        self._directory, self._lock = directory, threading.Lock()
-        self._free_bytes = max_memory_bytes
+        self._directory, self._free_bytes = directory, max_memory_bytes
         # A range is the slice's offsets in the file.
         self._slices: dict[Hashable, memoryview | range] = {}
         self._cipher, self._file_bytes = AESGCM(AESGCM.generate_key(256)), 0
@@ -44,21 +42,20 @@ class SliceStore:
 
     def put(self, key: Hashable, data: memoryview) -> None:
         """Keep `data`, unless `key` already has a slice. Raise OSError if the disk fails."""
-        with self._lock:
-            if key in self._slices:
-                return
-            if len(data) <= self._free_bytes:
-                self._free_bytes -= len(data)
-                self._slices[key] = data
-                return
-            nonce = os.urandom(NONCE_BYTES)
-            try:
-                self._slices[key] = self._append_to_file(nonce + self._cipher.encrypt(nonce, data, None))
-            except OSError as error:
-                raise OSError(
-                    f"the round's slices exceed the memory limit, and the write to {self._directory} "
-                    f"failed: {error.strerror}"
-                ) from error
+        if key in self._slices:
+            return
+        if len(data) <= self._free_bytes:
+            self._free_bytes -= len(data)
+            self._slices[key] = data
+            return
+        nonce = os.urandom(NONCE_BYTES)
+        try:
+            self._slices[key] = self._append_to_file(nonce + self._cipher.encrypt(nonce, data, None))
+        except OSError as error:
+            raise OSError(
+                f"the round's slices exceed the memory limit, and the write to {self._directory} "
+                f"failed: {error.strerror}"
+            ) from error
 
     def get(self, key: Hashable) -> memoryview:
         if isinstance(entry := self._slices[key], memoryview):
@@ -68,9 +65,6 @@ class SliceStore:
         return memoryview(self._cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None))
 
     def close(self) -> None:
-        """Free the slices one by one, so that other threads run in between."""
-        with self._lock:
-            while self._slices:
-                self._slices.popitem()
-            if self._file:
-                self._file.close()
+        self._slices.clear()
+        if self._file:
+            self._file.close()
