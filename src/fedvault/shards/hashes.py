@@ -3,7 +3,7 @@
 Unverified tables and shards are plain buffers. Only this module's functions construct the verified types.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from blake3 import blake3
 
@@ -36,7 +36,7 @@ def select_stripe(shard: VerifiedShard, stripe: int) -> VerifiedShard:
     """Return the shard's chunk of one of its stripes."""
     size, position = len(shard.data) // len(shard.stripes), shard.stripes.index(stripe)
     chunk = shard.data[position * size : (position + 1) * size]
-    return VerifiedShard(shard.table, shard.index, range(stripe, stripe + 1), chunk)
+    return replace(shard, stripes=range(stripe, stripe + 1), data=chunk)
 
 
 def hash_chunk(chunk: Buffer) -> bytes:
