@@ -7,7 +7,7 @@ from fedvault.formats.config import Endpoint
 
 SAMPLE_COUNT = 16
 # Transfers complete in bursts, so a shorter interval overestimates the rate.
-RATE_INTERVAL_SECONDS = 0.25
+RATE_INTERVAL_SECONDS = 0.5
 # A lower rate shrinks the window, which lowers the next rate, so the samples span more than a round.
 RATE_SAMPLE_COUNT = 256
 FAILURE_MEMORY_SECONDS = 30.0

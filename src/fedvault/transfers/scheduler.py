@@ -17,7 +17,8 @@ from fedvault.transfers.estimates import SAMPLE_COUNT, LinkEstimates
 # A connection's rate adapts slowly, so fewer transfers leave the link idle, whatever their size.
 # Transfers with a lower priority do not count towards this minimum, because a lying sender can stall them.
 MIN_TRANSFER_COUNT = 6
-QUEUE_SECONDS = 0.07
+# With more, the link's queue overflows, and a transfer that loses packets takes five times as long.
+QUEUE_SECONDS = 0.05
 INITIAL_WINDOW_BYTES = 12 * 10**6
 LATE_FACTOR = 2.0
 # This many last transfers of a priority are late sooner, because their duplicates displace little.
