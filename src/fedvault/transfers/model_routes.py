@@ -6,7 +6,6 @@ active storage node of each member is a relay: it reads a share of the slices on
 
 import math
 from bisect import bisect_right
-from collections import Counter
 from itertools import accumulate
 
 from fedvault.aggregation.partitions import Partition, plan_partitions
@@ -23,6 +22,8 @@ MAX_BYTES_PER_RELAY = 128 * 10**6
 AGGREGATOR_MODEL_COUNT = 6
 # Each fallback uses a link that has a full share of its own.
 SECOND_RELAY_COST, COMMITTEE_COST, STANDBY_COST = 3.0, 8.0, 64.0
+# The fractional parts of any run of its multiples are evenly spread.
+GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
 def list_committee_sources(config: Config, partition: Partition, rotation: int) -> list[Source]:
@@ -111,11 +112,9 @@ class ModelRoutes:
         return [Source(0, self.relays[index]), Source(0, fallback, SECOND_RELAY_COST), *sources]
 
     def order_slices(self, receiver: str) -> list[int]:
-        """Return the order of the reads: one slice from each relay in turn, from a start of its own."""
-        start = int(self._get_offset(receiver) * self._slice_count)
-        keys, counts = {}, Counter[int]()
-        for index in range(self._slice_count):
-            relay_index = self._find_relay(index, receiver) if self.relays else index
-            keys[index] = counts[relay_index], (index - start) % self._slice_count
-            counts[relay_index] += 1
-        return sorted(keys, key=keys.__getitem__)
+        """Return the order of the reads, in which consecutive ones have distant relays.
+
+        Relays or receivers that are neighbours often share a region, and their transfers would bunch up.
+        """
+        shift = self._receiver_indexes.get(receiver, 0)
+        return sorted(range(self._slice_count), key=lambda index: (index + shift) * GOLDEN_RATIO % 1)
