@@ -164,11 +164,13 @@ class InputTable:
                     if (priority := self._get_priority(demand, member, now)) is not None:
                         due.append(((member, demand.slices), item, item.reads[demand.slices], priority))
         running, self._running = self._running, set()
-        due.sort(key=lambda entry: (entry[0] not in running, entry[2].next_time))
+        due.sort(key=lambda entry: (entry[0] not in running, entry[3], entry[2].next_time))
         reading_bytes: Counter[int] = Counter()
         stalled_bytes: Counter[tuple[str, int]] = Counter()
+        has_backlog = False
         for key, item, read, priority in due:
-            if key in running or reading_bytes[priority] < MAX_READING_BYTES:
+            is_held_back = has_backlog and FIRST_STANDBY_PRIORITY <= priority < PROBE_PRIORITY
+            if key in running or (reading_bytes[priority] < MAX_READING_BYTES and not is_held_back):
                 self._running.add(key)
                 if key not in running:
                     read.start_time = now
@@ -178,3 +180,6 @@ class InputTable:
                     stalled_bytes[key[0], priority] += byte_count
                 reading_bytes[priority] += byte_count
                 yield ReadInput(item.statement, key[1], priority, read.first_failure_time is not None)
+            elif priority == CERTIFIED_PRIORITY and read.start_time == -math.inf:
+                # If the CPU is the limit, the link has room for a standby's reads, which would take a share.
+                has_backlog = True
