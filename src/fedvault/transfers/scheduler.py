@@ -20,6 +20,9 @@ MIN_TRANSFER_COUNT = 6
 # With more, the link's queue overflows, and a transfer that loses packets takes five times as long.
 QUEUE_SECONDS = 0.05
 INITIAL_WINDOW_BYTES = 12 * 10**6
+# A rate that was measured beside other traffic would limit a short download in many rounds. So for this long
+# after as long a pause, the window is doubled, up to INITIAL_WINDOW_BYTES.
+PROBE_SECONDS = 0.5
 LATE_FACTOR = 2.0
 # This many last transfers of a priority are late sooner, because their duplicates displace little.
 TAIL_TRANSFER_COUNT = 3
@@ -101,7 +104,7 @@ class Scheduler:
         self._in_flight_bytes = 0
         # During `poll`: the transfers in flight whose priority is at least that of the current job.
         self._preceding_count = 0
-        self._last_time = self._last_completion_time = -math.inf
+        self._last_time = self._last_completion_time = self._probe_end_time = -math.inf
 
     def add_job(self, job: Job) -> None:
         self._jobs[job] = None
@@ -115,6 +118,8 @@ class Scheduler:
     def _advance_clock(self, now: float) -> None:
         if self._in_flight:
             self.estimates.record_busy_time(now - self._last_time)
+        elif now > self._last_completion_time + PROBE_SECONDS:
+            self._probe_end_time = now + PROBE_SECONDS
         self._last_time = now
 
     def _release_window(self, job: Job, source: Source) -> None:
@@ -179,7 +184,10 @@ class Scheduler:
         if (byte_rate := self.estimates.byte_rate) is None:
             return self._in_flight_bytes < INITIAL_WINDOW_BYTES
         round_trip = sum(self._in_flight.values()) / len(self._in_flight)
-        return self._in_flight_bytes < byte_rate * (round_trip + QUEUE_SECONDS)
+        window_bytes = byte_rate * (round_trip + QUEUE_SECONDS)
+        if self._last_time < self._probe_end_time:
+            window_bytes = max(window_bytes, min(2 * window_bytes, INITIAL_WINDOW_BYTES))
+        return self._in_flight_bytes < window_bytes
 
     def _select_source(self, job: Job, covered: set[int], now: float) -> Source | None:
         """Return the untried source that is expected to finish first."""

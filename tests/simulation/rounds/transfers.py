@@ -29,7 +29,7 @@ class Transfers:
         self._process, self._clock, self._network = process, process.clock, process.network
         self._counters = process.simulation.counters
         self._scheduler = scheduler.Scheduler(self._get_round_trip, slack_seconds)
-        self._runs, self._poll_time = {}, math.inf
+        self._runs, self._poll_time, self._idle_time = {}, math.inf, -math.inf
 
     def _get_round_trip(self, peer):
         return 2 * get_delay(self._process, self._network.servers[peer])
@@ -42,6 +42,11 @@ class Transfers:
     def _poll_scheduler(self, time):
         if time != self._poll_time:
             return
+        running = (
+            item for job in self._runs if job.byte_count for item in job.running.values() if not item.is_late
+        )
+        if next(running, None) is None:
+            self._idle_time = self._clock.now
         self._poll_time, decisions = math.inf, self._scheduler.poll(self._clock.now)
         for job, source in decisions.started:
             self._start_transfer(job, source)
@@ -81,6 +86,8 @@ class Transfers:
         window_bytes = scheduler.INITIAL_WINDOW_BYTES
         if byte_rate := self._scheduler.estimates.byte_rate:
             window_bytes = byte_rate * (max(map(self._get_round_trip, peers)) + scheduler.QUEUE_SECONDS)
+            if self._clock.now < self._idle_time + scheduler.PROBE_SECONDS:
+                window_bytes = max(window_bytes, min(2 * window_bytes, scheduler.INITIAL_WINDOW_BYTES))
         assert count <= scheduler.MIN_TRANSFER_COUNT or sum(sizes) - max(sizes) <= window_bytes, (
             f"{self._process} exceeds its window of {window_bytes:.0f} bytes with {sum(sizes)}"
         )
