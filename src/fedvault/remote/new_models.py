@@ -23,8 +23,8 @@ from fedvault.transfers.scheduler import Job, Source
 
 T = TypeVar("T")
 
-# The table follows the decision by the computation and two messages between aggregators.
-TABLE_HEDGE_SECONDS = 0.3
+# The table follows the decision by two messages between aggregators, or much later where one is lost.
+TABLE_HEDGE_SECONDS = 0.1
 
 
 async def fetch_model_table(
