@@ -90,13 +90,10 @@ async def download_model(
             cipher.decrypt_stripe(table.hashes, index, geometry.split_chunks(data), parts)
             verified.add(index)
 
-    await gather_all(
-        fetch_slice(
-            transfers,
-            cipher.header,
-            index,
-            routes.list_sources(index, receiver),
-            partial(decrypt_slice, index),
-        )
-        for index in routes.order_slices(receiver)
-    )
+    async def fetch_remaining() -> None:
+        for index in remaining:
+            sources = routes.list_sources(index, receiver)
+            await fetch_slice(transfers, cipher.header, index, sources, partial(decrypt_slice, index))
+
+    remaining = iter(routes.order_slices(receiver))
+    await gather_all(fetch_remaining() for _ in range(routes.max_concurrent_reads))

@@ -6,6 +6,7 @@ active storage node of each member is a relay: it reads a share of the slices on
 
 import math
 from bisect import bisect_right
+from collections.abc import Sequence
 from itertools import accumulate
 
 from fedvault.aggregation.partitions import Partition, plan_partitions
@@ -22,6 +23,9 @@ MAX_BYTES_PER_RELAY = 128 * 10**6
 AGGREGATOR_MODEL_COUNT = 6
 # Each fallback uses a link that has a full share of its own.
 SECOND_RELAY_COST, COMMITTEE_COST, STANDBY_COST = 3.0, 8.0, 64.0
+# If the trainers' links exceed the senders' by this ratio, the reads of all of them together are limited to
+# this much of the senders' time.
+MAX_RECEIVER_CAPACITY_RATIO, SENDER_QUEUE_SECONDS = 2.0, 0.12
 # The fractional parts of any run of its multiples are evenly spread.
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
@@ -73,6 +77,17 @@ def _limit_shares(weights: dict[Endpoint, float], max_share: float) -> dict[Endp
     return shares
 
 
+def _limit_concurrent_reads(genesis: Genesis, config: Config, relays: Sequence[Endpoint]) -> int:
+    """Each trainer's scheduler would fill its own link, and so overflow the queues of the senders' links."""
+    shape, rates = genesis.model_shape, config.link_rates
+    senders = relays or [machine for item in config.active_aggregators.values() for machine in item.endpoints]
+    sender_mbit = sum(rates[config.identities[item.public_key].organization] for item in senders)
+    if sum(rates[name] for name in config.trainers) <= MAX_RECEIVER_CAPACITY_RATIO * sender_mbit:
+        return shape.slice_count
+    byte_count = sender_mbit * 10**6 / 8 * SENDER_QUEUE_SECONDS / len(config.trainers)
+    return min(math.ceil(byte_count / shape.length * shape.slice_count), shape.slice_count)
+
+
 class ModelRoutes:
     """The routes under one config. Each relay has a part of the line of all pairs (slice, receiver)."""
 
@@ -86,6 +101,7 @@ class ModelRoutes:
         self._bounds = [value / total_weight * self._slice_count for value in accumulate(weights.values())]
         self._bounds = [0.0, *self._bounds[:-1], self._slice_count]
         self._receiver_indexes = {name: index for index, name in enumerate(config.trainers)}
+        self.max_concurrent_reads = _limit_concurrent_reads(genesis, config, self.relays)
 
     def _get_offset(self, receiver: str) -> float:
         return self._receiver_indexes.get(receiver, 0) / len(self._receiver_indexes)
