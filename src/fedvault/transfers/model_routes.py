@@ -50,9 +50,11 @@ def _weigh_relays(genesis: Genesis, config: Config) -> dict[Endpoint, float]:
     machine_counts = {name: len(item.endpoints) for name, item in config.active_aggregators.items()}
     relay_rate = sum(rates[name] for name in relays)
     aggregator_rate = sum(rates[name] * count for name, count in machine_counts.items())
-    if relay_rate < MIN_RELAY_CAPACITY_RATIO * aggregator_rate or trainer_count * genesis.get_definition(
-        config
-    ).model_shape.length < MIN_RELAYED_BYTES_PER_MACHINE * sum(machine_counts.values()):
+    sent_bytes = trainer_count * genesis.get_definition(config).model_shape.length
+    if (
+        relay_rate < MIN_RELAY_CAPACITY_RATIO * aggregator_rate
+        or sent_bytes < MIN_RELAYED_BYTES_PER_MACHINE * sum(machine_counts.values())
+    ):
         return {}
     share, aggregator_share = (
         (trainer_count + AGGREGATOR_MODEL_COUNT) / relay_rate,
@@ -79,7 +81,7 @@ def _limit_shares(weights: dict[Endpoint, float], max_share: float) -> dict[Endp
 
 def _limit_concurrent_reads(genesis: Genesis, config: Config, relays: Sequence[Endpoint]) -> int:
     """Each trainer's scheduler would fill its own link, and so overflow the queues of the senders' links."""
-    shape, rates = genesis.model_shape, config.link_rates
+    shape, rates = genesis.get_definition(config).model_shape, config.link_rates
     senders = relays or [machine for item in config.active_aggregators.values() for machine in item.endpoints]
     sender_mbit = sum(rates[config.identities[item.public_key].organization] for item in senders)
     if sum(rates[name] for name in config.trainers) <= MAX_RECEIVER_CAPACITY_RATIO * sender_mbit:

@@ -296,6 +296,18 @@ def test_stalled_announcements_hold_up_no_certified_update(current):
     assert certified in [job.statement for job in select_reads(table, [certified.member])]
 
 
+def test_standby_reads_start_once_every_active_read_has(current):
+    table, priorities = inputs.InputTable(inputs.MAX_READING_BYTES), []
+    for update in current.updates.values():
+        table.add_certified(update.signed.statement)
+    demands = [inputs.Demand(range(1), 0, ()), inputs.Demand(range(1, 2), None, ())]
+    for _ in current.updates:
+        reads = list(table.select_reads(demands, current.updates, True, 0.0))
+        priorities.append([job.priority for job in reads])
+        table.add_measurement(reads[0], MEASUREMENT, 0.0)
+    assert priorities == [[0], [0], [0], [0], [0, inputs.FIRST_STANDBY_PRIORITY]]
+
+
 def test_failing_read_lets_the_other_inputs_go_first(current):
     table = inputs.InputTable(inputs.MAX_READING_BYTES)
     for update in current.updates.values():

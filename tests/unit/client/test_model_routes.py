@@ -36,6 +36,22 @@ def list_choices(genesis, routes, rank):
     ]
 
 
+def test_any_ten_consecutive_reads_reach_every_quarter_of_the_relays():
+    genesis, routes = create_routes(40)
+    for name in genesis.config.trainers:
+        peers = [routes.list_sources(index, name)[0].peer for index in routes.order_slices(name)]
+        quarters = [4 * routes.relays.index(peer) // len(routes.relays) for peer in peers]
+        assert all(len(set(quarters[start : start + 10])) == 4 for start in range(len(peers) - 9))
+
+
+@pytest.mark.parametrize(("trainer_count", "expected"), [(40, 77), (300, 3)])
+def test_trainers_that_outnumber_the_relays_read_few_slices_at_a_time(trainer_count, expected):
+    genesis = create_routes(trainer_count)[0]
+    members = genesis.config.members
+    members = (*members[:40], *(replace(item, storage_nodes=()) for item in members[40:]))
+    assert ModelRoutes(genesis, replace(genesis.config, members=members), ()).max_concurrent_reads == expected
+
+
 @pytest.mark.parametrize("member_count", [12, 40])
 def test_relays_send_every_slice_to_every_receiver_in_equal_shares(member_count):
     genesis, routes = create_routes(member_count)

@@ -4,7 +4,7 @@ import pytest
 
 from fedvault.formats.config import Endpoint
 from fedvault.transfers.estimates import SAMPLE_COUNT
-from fedvault.transfers.scheduler import MIN_TRANSFER_COUNT, Job, Scheduler, Source
+from fedvault.transfers.scheduler import INITIAL_WINDOW_BYTES, MIN_TRANSFER_COUNT, Job, Scheduler, Source
 
 PART_COUNT = 100
 
@@ -29,6 +29,23 @@ def test_stalled_transfers_hold_up_no_job_with_a_higher_priority(sample_count):
         scheduler.poll(now)
     certified = add_job(scheduler, 0)
     assert [job for job, _ in scheduler.poll(now + 5).started] == [certified] * MIN_TRANSFER_COUNT
+
+
+@pytest.mark.parametrize(
+    ("byte_rate", "expected_counts"),
+    [(10**7, (6, 6)), (5 * 10**7, (10, 6)), (8 * 10**7, (12, 8)), (2 * 10**8, (20, 20))],
+)
+def test_window_is_doubled_after_a_pause_up_to_the_initial_one(byte_rate, expected_counts):
+    scheduler, counts = Scheduler(lambda _: 0.049, 0.2), []
+    assert INITIAL_WINDOW_BYTES == 12 * 10**6
+    scheduler.estimates.byte_rate = byte_rate
+    job = add_job(scheduler, 0)
+    for now in (0.0, 1.0):
+        for source in list(job.running):
+            scheduler.record_completion(job, source, now)
+        scheduler.estimates.byte_rate = byte_rate
+        counts.append(len(scheduler.poll(now).started))
+    assert tuple(counts) == expected_counts
 
 
 def test_lower_priority_waits_for_a_full_window():
