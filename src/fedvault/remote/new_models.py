@@ -58,6 +58,7 @@ async def fetch_slice(
     slice_index: int,
     sources: Sequence[Source],
     verify: Callable[[memoryview], Awaitable[T]],
+    wait_seconds: float = 0.0,
 ) -> T:
     """Return `verify(data chunks)` for the first source whose chunks it accepts; raise FedvaultError."""
     size = header.code.data_shards * Geometry(header).chunk_bytes
@@ -69,7 +70,7 @@ async def fetch_slice(
         )
         return await verify(data)
 
-    return await transfers.fetch_one(Job(1, size, lambda _: sources), fetch)
+    return await transfers.fetch_one(Job(1, size, lambda _: sources, wait_seconds=wait_seconds), fetch)
 
 
 async def download_model(
@@ -92,8 +93,8 @@ async def download_model(
 
     async def fetch_remaining() -> None:
         for index in remaining:
-            sources = routes.list_sources(index, receiver)
-            await fetch_slice(transfers, cipher.header, index, sources, partial(decrypt_slice, index))
+            sources, verify = routes.list_sources(index, receiver), partial(decrypt_slice, index)
+            await fetch_slice(transfers, cipher.header, index, sources, verify, routes.max_wait_seconds)
 
     remaining = iter(routes.order_slices(receiver))
     await gather_all(fetch_remaining() for _ in range(routes.max_concurrent_reads))

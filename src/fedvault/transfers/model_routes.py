@@ -79,15 +79,14 @@ def _limit_shares(weights: dict[Endpoint, float], max_share: float) -> dict[Endp
     return shares
 
 
-def _limit_concurrent_reads(genesis: Genesis, config: Config, relays: Sequence[Endpoint]) -> int:
-    """Each trainer's scheduler would fill its own link, and so overflow the queues of the senders' links."""
-    shape, rates = genesis.get_definition(config).model_shape, config.link_rates
+def _estimate_sending_seconds(genesis: Genesis, config: Config, relays: Sequence[Endpoint]) -> float:
+    """Return the time in which all trainers get the model if the senders' links are the limit, or else 0."""
+    rates, length = config.link_rates, genesis.get_definition(config).model_shape.length
     senders = relays or [machine for item in config.active_aggregators.values() for machine in item.endpoints]
     sender_mbit = sum(rates[config.identities[item.public_key].organization] for item in senders)
     if sum(rates[name] for name in config.trainers) <= MAX_RECEIVER_CAPACITY_RATIO * sender_mbit:
-        return shape.slice_count
-    byte_count = sender_mbit * 10**6 / 8 * SENDER_QUEUE_SECONDS / len(config.trainers)
-    return min(math.ceil(byte_count / shape.length * shape.slice_count), shape.slice_count)
+        return 0.0
+    return len(config.trainers) * length * 8 / (sender_mbit * 10**6)
 
 
 class ModelRoutes:
@@ -103,7 +102,12 @@ class ModelRoutes:
         self._bounds = [value / total_weight * self._slice_count for value in accumulate(weights.values())]
         self._bounds = [0.0, *self._bounds[:-1], self._slice_count]
         self._receiver_indexes = {name: index for index, name in enumerate(config.trainers)}
-        self.max_concurrent_reads = _limit_concurrent_reads(genesis, config, self.relays)
+        # Each trainer would fill its own link, and duplicate the reads that wait behind the other trainers'.
+        seconds = _estimate_sending_seconds(genesis, config, self.relays)
+        self.max_wait_seconds = seconds / 2
+        self.max_concurrent_reads = math.ceil(
+            shape.slice_count * (SENDER_QUEUE_SECONDS / max(seconds, SENDER_QUEUE_SECONDS))
+        )
 
     def _get_offset(self, receiver: str) -> float:
         return self._receiver_indexes.get(receiver, 0) / len(self._receiver_indexes)

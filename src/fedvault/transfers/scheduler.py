@@ -56,7 +56,7 @@ class Job:
     `list_sources(job)` returns the candidates; among equals, the first is preferred. The job fails once each
     has been tried, unless it `expects_sources`. A lower priority goes first, and then an older job. A job
     with a `byte_count` of 0 is not limited by the link, and its transfers are late after `hedge_seconds`.
-    Without `uses_link`, the peer moves the bytes over other links.
+    Without `uses_link`, the peer moves the bytes over other links. A transfer is late `wait_seconds` later.
     """
 
     required_count: int
@@ -66,6 +66,7 @@ class Job:
     get_priority: Callable[[], int] = int
     expects_sources: Callable[[], bool] = bool
     uses_link: bool = True
+    wait_seconds: float = 0.0
     tried: set[Source] = field(default_factory=set)
     running: dict[Source, Transfer] = field(default_factory=dict)
     completed: set[int] = field(default_factory=set)
@@ -176,7 +177,7 @@ class Scheduler:
             for source, transfer in job.running.items():
                 if not transfer.is_late:
                     is_tail = job.uses_link and counts[job.get_priority()] <= TAIL_TRANSFER_COUNT
-                    yield self._compute_deadline(job, transfer, is_tail), job, source
+                    yield self._compute_deadline(job, transfer, is_tail) + job.wait_seconds, job, source
 
     def _has_window(self) -> bool:
         if self._preceding_count < MIN_TRANSFER_COUNT:

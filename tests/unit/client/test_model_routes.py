@@ -44,12 +44,15 @@ def test_any_ten_consecutive_reads_reach_every_quarter_of_the_relays():
         assert all(len(set(quarters[start : start + 10])) == 4 for start in range(len(peers) - 9))
 
 
-@pytest.mark.parametrize(("trainer_count", "expected"), [(40, 77), (300, 3)])
+@pytest.mark.parametrize(
+    ("trainer_count", "expected"), [(40, (77, 0)), (300, (3, pytest.approx(1.8, abs=0.01)))]
+)
 def test_trainers_that_outnumber_the_relays_read_few_slices_at_a_time(trainer_count, expected):
     genesis = create_routes(trainer_count)[0]
     members = genesis.config.members
     members = (*members[:40], *(replace(item, storage_nodes=()) for item in members[40:]))
-    assert ModelRoutes(genesis, replace(genesis.config, members=members), ()).max_concurrent_reads == expected
+    routes = ModelRoutes(genesis, replace(genesis.config, members=members), ())
+    assert (routes.max_concurrent_reads, routes.max_wait_seconds) == expected
 
 
 @pytest.mark.parametrize("member_count", [12, 40])
