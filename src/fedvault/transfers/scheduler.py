@@ -176,7 +176,7 @@ class Scheduler:
         for job in self._jobs:
             for source, transfer in job.running.items():
                 if not transfer.is_late:
-                    is_tail = job.uses_link and counts[job.get_priority()] <= TAIL_TRANSFER_COUNT
+                    is_tail = counts[job.get_priority()] <= TAIL_TRANSFER_COUNT
                     yield self._compute_deadline(job, transfer, is_tail) + job.wait_seconds, job, source
 
     def _has_window(self) -> bool:
