@@ -70,7 +70,8 @@ class Session:
             self.genesis, self.query_pool, home.name, home.directory / "cache" / "head"
         ).for_task(task)
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
-        self.downloads, self.uploads = Transfers(self.pool), Transfers(self.pool, UPLOAD_SLACK_SECONDS)
+        self.downloads = Transfers(self.pool)
+        self.uploads = Transfers(self.pool, UPLOAD_SLACK_SECONDS, reverse=self.downloads)
         self.reader = ShardReader(self.downloads, self.genesis.consortium_id)
         self.keyring = Keyring(home, "decryption")
         # True until a submission has used its buffers, or they have been mapped for it.

@@ -20,6 +20,8 @@ DOWNLOAD_SLACK_SECONDS = 0.2
 # An upload includes the holder's write to its disk.
 UPLOAD_SLACK_SECONDS = 0.5
 MIN_TRANSFER_BYTES_PER_SECOND = 100_000
+# Downloads reach every host in every round, and uploads few. Distance or a lost packet explains less than this.
+MIN_REVERSE_SLOWNESS = 4.0
 # The event loop rounds its timers to this.
 TIMER_RESOLUTION_SECONDS = 0.001
 
@@ -39,15 +41,16 @@ class _Run:
 
 
 class Transfers:
-    """The transfers of one process in one direction."""
+    """The transfers of one process in one direction. `reverse` has those in the other."""
 
     def __init__(
         self,
         pool: ConnectionPool,
         slack_seconds: float = DOWNLOAD_SLACK_SECONDS,
         read_clock: Callable[[], float] = time.monotonic,
+        reverse: "Transfers | None" = None,
     ) -> None:
-        self._read_clock = read_clock
+        self._read_clock, self._reverse = read_clock, reverse
         self.pool, self._scheduler = pool, Scheduler(pool.get_round_trip, slack_seconds)
         self._runs: dict[Job, _Run] = {}
         self._timer: asyncio.Handle | None = None
@@ -60,7 +63,10 @@ class Transfers:
         return self._scheduler.estimates.has_failed(peer, self._read_clock())
 
     def is_slow(self, peer: Endpoint) -> bool:
-        return self._scheduler.estimates.get_cost(peer, self._read_clock()) > 1
+        now, reverse = self._read_clock(), self._reverse
+        if reverse and reverse._scheduler.estimates.get_slowness(peer, now) >= MIN_REVERSE_SLOWNESS:
+            return True
+        return self._scheduler.estimates.get_cost(peer, now) > 1
 
     def request_poll(self) -> None:
         """Call when the sources or the priority of a running job have changed."""

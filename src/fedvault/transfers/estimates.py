@@ -51,7 +51,7 @@ class LinkEstimates:
     def record_duration(self, peer: Endpoint, byte_count: int, seconds: float, now: float) -> None:
         """Compare a transfer that has taken at least `seconds` with the typical one."""
         if len(self.samples) >= SAMPLE_COUNT // 2 and (typical := self.get_typical_seconds(byte_count)):
-            average = self._get_slowness(peer, now)
+            average = self.get_slowness(peer, now)
             average += SLOWNESS_SAMPLE_WEIGHT * (seconds / typical - average)
             self._slowness[_get_host(peer)] = now, average
 
@@ -75,13 +75,13 @@ class LinkEstimates:
         failure_time = self._failure_times.get(peer)
         return failure_time is not None and now < failure_time + FAILURE_MEMORY_SECONDS
 
-    def _get_slowness(self, peer: Endpoint, now: float) -> float:
+    def get_slowness(self, peer: Endpoint, now: float) -> float:
         sample_time, slowness = self._slowness.get(_get_host(peer), (now, 1.0))
         return slowness if now < sample_time + SLOWNESS_MEMORY_SECONDS else 1.0
 
     def get_cost(self, peer: Endpoint, now: float) -> float:
         """Return the expected duration of a transfer with `peer`, relative to the typical one."""
-        slowness = self._get_slowness(peer, now)
+        slowness = self.get_slowness(peer, now)
         cost = slowness if slowness >= MIN_SLOWNESS else 1.0
         # A silent peer makes its whole host look slow, and must still cost more than the host's other peers.
         return cost * FAILURE_COST if self.has_failed(peer, now) else cost
