@@ -1,8 +1,11 @@
 """The scheduler's window with jobs of two priorities, and a manual clock."""
 
+from unittest.mock import MagicMock
+
 import pytest
 
 from fedvault.formats.config import Endpoint
+from fedvault.remote.transfers import Transfers
 from fedvault.transfers.estimates import SAMPLE_COUNT
 from fedvault.transfers.scheduler import INITIAL_WINDOW_BYTES, MIN_TRANSFER_COUNT, Job, Scheduler, Source
 
@@ -54,3 +57,12 @@ def test_lower_priority_waits_for_a_full_window():
     certified = add_job(scheduler, 0)
     assert {job for job, _ in scheduler.poll(0.0).started} == {certified}
     assert scheduler.poll(1.0).started == []
+
+
+@pytest.mark.parametrize(("seconds", "expected"), [(0.5, False), (1.0, True)])
+def test_uploads_avoid_a_host_whose_downloads_are_far_slower_than_the_others(seconds, expected):
+    downloads = Transfers(MagicMock(), read_clock=lambda: 0.0)
+    uploads = Transfers(MagicMock(), read_clock=lambda: 0.0, reverse=downloads)
+    for address, duration in [*SAMPLE_COUNT * [("fast:1", 0.1)], ("slow:1", seconds)]:
+        downloads._scheduler.estimates.record_completion(Endpoint(address, bytes(32)), 10**6, duration, 0.0)
+    assert [uploads.is_slow(Endpoint(item, bytes(32))) for item in ("fast:2", "slow:2")] == [False, expected]

@@ -148,13 +148,14 @@ async def _serve(
 
     identity = ServerIdentity(options, get_endpoint)
     home, key = options.home, identity.key
+    downloads = Transfers(pool)
     context = AggregatorContext(
         home,
         key,
         pool,
         ledger,
         Keyring(home, "aggregator-decryption"),
-        downloads := Transfers(pool),
+        downloads,
         Transfers(pool, UPLOAD_SLACK_SECONDS, reverse=downloads),
         workers,
         Machine(home.name, options.machine_index),
