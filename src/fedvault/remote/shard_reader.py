@@ -17,7 +17,7 @@ from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
-from fedvault.transfers.scheduler import Job, Source
+from fedvault.transfers.scheduler import QUEUE_SECONDS, Job, Source
 
 T = TypeVar("T")
 
@@ -141,6 +141,10 @@ class ShardReader:
         """Pass the shards of each window of `stripes` to `consume`, a few windows at a time."""
         header = blob_source.blob.header
         window_bytes = min(max(header.length // WINDOWS_PER_BLOB, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
+        # On a fast link, Python's work for each request is the limit.
+        window_bytes = max(
+            window_bytes, min(int(self._transfers.byte_rate * QUEUE_SECONDS), 2 * MAX_WINDOW_BYTES)
+        )
         windows = Geometry(header).split_stripes(stripes, window_bytes)
         remaining = iter(windows)
 

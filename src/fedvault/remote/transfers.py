@@ -59,6 +59,10 @@ class Transfers:
     def record_failure(self, peer: Endpoint) -> None:
         self._scheduler.estimates.record_failure(peer, self._read_clock())
 
+    @property
+    def byte_rate(self) -> float:
+        return self._scheduler.estimates.byte_rate or 0.0
+
     def is_suspect(self, peer: Endpoint) -> bool:
         return self._scheduler.estimates.has_failed(peer, self._read_clock())
 

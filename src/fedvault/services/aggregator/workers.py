@@ -23,7 +23,7 @@ P = ParamSpec("P")
 # The event loop receives about as fast as three workers decode and sum (journal/220).
 MAX_WORKER_COUNT = 4
 # The calls that one worker has at a time, so that it has work while the event loop is busy.
-SLOT_COUNT = 4
+SLOT_COUNT = 8
 # Above the largest stripe, which is a slice of 2 MiB in 33 shards. Only pages that are written use memory.
 SLOT_BYTES = 2**27
 
@@ -46,6 +46,8 @@ def _write_slot(slot: mmap.mmap, value: object) -> None:
 def _serve_calls(stream: socket.socket, slots: Sequence[mmap.mmap]) -> NoReturn:
     """A worker's main function. It ends when the parent closes `stream` or dies."""
     try:
+        # A worker that is woken must not preempt the event loop.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         signal.set_wakeup_fd(-1)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, signal.SIG_IGN)
@@ -85,19 +87,23 @@ class Worker:
     def submit_call(self, function: Callable[..., R], *arguments: object) -> "asyncio.Future[R]":
         """Cancelling the result prevents the call only while it waits for a slot."""
         future: asyncio.Future[R] = self._loop.create_future()
+        if not self._queued:
+            self._loop.call_soon(self._start_calls)
         self._queued.append((future, (function, arguments)))
-        self._start_calls()
         return future
 
     def _start_calls(self) -> None:
+        indexes = bytearray()
         while self._queued and len(self._running) < SLOT_COUNT:
             future, call = self._queued.popleft()
             if not future.cancelled():
                 index = next(index for index in range(SLOT_COUNT) if index not in self._running)
                 _write_slot(self._slots[index], call)
                 self._running[index] = future
-                with suppress(ConnectionError):
-                    self._stream.sendall(bytes([index]))
+                indexes.append(index)
+        if indexes:
+            with suppress(OSError):
+                self._stream.sendall(indexes)
 
     def _receive_results(self) -> None:
         indexes = b""
