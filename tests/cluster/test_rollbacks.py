@@ -118,6 +118,40 @@ def test_reading_the_restored_model_does_not_clear_an_older_update(incident, tmp
         )
 
 
+@pytest.mark.parametrize("is_file", [False, True])
+def test_update_that_is_finished_after_a_read_of_the_restored_model_is_refused(incident, tmp_path, is_file):
+    with open_home_copy(incident, "training-home", tmp_path) as client:
+        assert client.get_model().next_round == client.get_model().next_round == 4
+        adapter = incident.cluster.create_update("member-00", 10, incident.models[2])
+        if is_file:
+            adapter = shutil.copytree(
+                incident.directory / "adapter", tmp_path / "copy", copy_function=shutil.copy
+            )
+        assert_refused_as_abandoned(client, adapter)
+        assert_refused_as_abandoned(client, adapter)
+
+
+def test_refused_update_stays_refused_after_a_read_of_the_restored_model(incident, tmp_path):
+    updates = [incident.cluster.create_update("member-00", seed, incident.models[2]) for seed in (11, 12)]
+    with open_home_copy(incident, "training-home", tmp_path) as client:
+        for _ in range(2):
+            for tensors in updates:
+                assert_refused_as_abandoned(client, tensors)
+            client.get_model()
+
+
+def test_loop_with_round_numbers_continues_after_a_rollback(cluster):
+    cluster.run_round()
+    client = cluster.get_client("member-00")
+    abandoned = client.get_model()
+    execute_proposal(cluster, "--rollback", 0)
+    with pytest.raises(RefusedError, match="round 2 is closed"):
+        client.submit_update(cluster.create_update("member-00", 2, abandoned), 2, timeout=TIMEOUT)
+    # Training from the restored model can lead to the abandoned one again.
+    certificate = client.submit_update(abandoned.tensors, client.get_model().next_round, timeout=TIMEOUT)
+    assert certificate.round_number == 3
+
+
 def test_update_of_the_restored_model_is_saved_even_if_it_equals_an_abandoned_model(incident):
     client = incident.cluster.get_client("member-01")
     round_number = client.get_model().next_round

@@ -4,10 +4,10 @@ from datetime import date
 
 import pytest
 
-from fedvault import RefusedError
+from fedvault import Client, InvalidInputError, RefusedError
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, run_cli
-from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, create_task
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli
+from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 
 
 @pytest.fixture(scope="module")
@@ -38,6 +38,45 @@ def test_refusal_of_another_tasks_adapter_or_parent_names_the_selected_task(clus
     cluster.run_cli("round", "show", home="member-00")
     error = cluster.run_cli("submit", OTHER_MODEL, "--round", 1, home="member-00", expected_status=2)
     assert error["message"].endswith(expected)
+
+
+def test_update_without_a_task_name_does_not_reach_the_readers_of_default(create_cluster, tmp_path):
+    cluster, member = create_cluster(), PARTICIPANTS[0]
+    create_task(cluster, "private", *PARTICIPANT_OPTIONS, model=SMALL_MODEL)
+
+    def save_model(task):
+        cluster.run_cli("model", "get", "--task", task, "--output", tmp_path / task, home=member)
+
+    def submit_adapter(*options, expected_status=2):
+        adapter = SMALL_MODEL.parent / "trained"
+        return cluster.run_cli("submit", adapter, *options, home=member, expected_status=expected_status)
+
+    save_model("private")
+    assert "--task private" in submit_adapter("--round", 1)["message"]
+    save_model("default")
+    assert "--task private" in submit_adapter("--parent", tmp_path / "private")["message"]
+    with Client(cluster.get_home(member)) as client:
+        parent = cluster.get_client(member, "private").get_model()
+        with pytest.raises(InvalidInputError, match="--task private"):
+            client.submit_update(cluster.create_update(member, 1, parent), parent=parent)
+        cluster.run_round(PARTICIPANTS, "private")
+        parent = cluster.get_client(member, "private").get_model()
+        with pytest.raises(InvalidInputError, match="--task private"):
+            client.submit_update({name: values + 1e-6 for name, values in parent.tensors.items()}, 1)
+    assert cluster.get_client().get_round().updates == []
+    assert (
+        submit_adapter("--parent", tmp_path / "private", "--task", "default", expected_status=0)["round"] == 1
+    )
+
+
+def test_loop_without_a_task_name_runs_beside_a_task_with_the_same_model(create_cluster):
+    cluster, member = create_cluster(), PARTICIPANTS[0]
+    create_task(cluster, "private", *PARTICIPANT_OPTIONS, model=SMALL_MODEL)
+    with Client(cluster.get_home(member)) as client:
+        parent = client.get_model()
+        cluster.get_client(member, "private").get_model()
+        client.submit_update(cluster.create_update(member, 1, parent), parent.next_round, timeout=TIMEOUT)
+    assert [item.member for item in cluster.get_client().get_round().updates] == [member]
 
 
 def test_refused_reader_learns_that_it_is_no_participant(cluster):

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fedvault.cli.options import get_selected_task
+from fedvault.cli.options import find_task_option
 from fedvault.cli.output import escape_text, print_progress
 
 if TYPE_CHECKING:
@@ -55,7 +55,7 @@ def open_client(home: Path, *, shows_stages: bool = True, task: str | None = Non
     gc.enable()
     with (
         _show_stages(shows_stages) as on_progress,
-        Client(home, on_progress, task=task or get_selected_task()) as client,
+        Client(home, on_progress, task=task or find_task_option()) as client,
     ):
         # A command uses each buffer once. A virtual machine may have to fetch every new huge page from its
         # host, which more than doubled the time of `submit` (journal/52-command-start-up.md).

@@ -89,20 +89,18 @@ def client_options(default_timeout: float = 60.0) -> Callable[[F], F]:
     return lambda function: home_option(timeout_option(default_timeout)(json_option(function)))
 
 
-def _store_task(context: click.Context, parameter: click.Parameter, value: str) -> None:
+def _store_task(context: click.Context, parameter: click.Parameter, value: str | None) -> None:
     context.meta[_TASK_KEY] = value
 
 
 task_option = click.option(
     "--task",
     metavar="NAME",
-    default="default",
     envvar="FEDVAULT_TASK",
-    show_default=True,
     show_envvar=True,
     expose_value=False,
     callback=_store_task,
-    help="The task whose rounds are meant.",
+    help="The task whose rounds are meant. Default: `default`.",
 )
 
 
@@ -113,9 +111,15 @@ task_filter_option = click.option(
 )
 
 
+def find_task_option() -> str | None:
+    """Return --task, which is None if it is omitted, or `default` in a command that has no such option."""
+    task: str | None = click.get_current_context().meta.get(_TASK_KEY, "default")
+    return task
+
+
 def get_selected_task() -> str:
-    """Return --task, or `default` in a command that has no such option."""
-    return str(click.get_current_context().meta.get(_TASK_KEY, "default"))
+    """Like `find_task_option`, but an omitted --task is `default`."""
+    return "default" if (task := find_task_option()) is None else task
 
 
 def round_options(default_timeout: float = 60.0) -> Callable[[F], F]:

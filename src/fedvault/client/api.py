@@ -25,6 +25,7 @@ from fedvault.client import (
     results,
     round_times,
     submission,
+    task_selection,
     tasks,
     training_rounds,
 )
@@ -48,7 +49,6 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 300.0
-TASK_VARIABLE = "FEDVAULT_TASK"
 MAX_NAME_BYTES = 96
 
 # On a thread of `call_async`: a future that is done once its caller no longer waits.
@@ -86,7 +86,9 @@ class Client:
         *,
         task: str | None = None,
     ) -> None:
-        self.task = (os.environ.get(TASK_VARIABLE) or DEFAULT_TASK) if task is None else task
+        task = task_selection.find_named_task(task)
+        self._is_task_named = task is not None
+        self.task = DEFAULT_TASK if task is None else task
         check_name(self.task, "task")
         self.home = Home(Path(home).expanduser())
         self._on_progress = on_progress
@@ -219,11 +221,15 @@ class Client:
             payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
         except InvalidInputError as error:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
-        origin = Origin(parent is not None, read_modification_time(adapter), reference)
+        known_task = self.task if self._is_task_named else task_selection.find_parent_task(parent)
+        origin = Origin(
+            parent is not None, read_modification_time(adapter), reference, known_task == self.task
+        )
 
         async def submit() -> results.Certificate:
             if (number := round_number) is None:
                 number = await submission.find_round_of_parent(session, payload, parents)
+                task_selection.check_parent_task(self.task, known_task)
             return await submission.submit_update(session, payload, number, skip_checks, origin)
 
         return self.run(submit(), timeout)

@@ -200,9 +200,7 @@ async def _complete_model_read(
         next_state = (await ledger.get_opening_state(number + 1, located.proof.header)).for_task(ledger.task)
     next_config = head.round_config if is_parent else await ledger.get_config(next_state.round.config_digest)
     if session.home.identity.kind == "member":
-        TrainingLog(session.home, state.task).record_read(
-            number, state.rollbacks[-1] if is_parent and state.rollbacks else None
-        )
+        TrainingLog(session.home, state.task).record_read(number, state.rollbacks, is_parent)
     # One lying auditor must not stop the training, so a dispute does not refuse the model.
     disputes = list_model_disputes(state, manifest.round_id)
     for dispute in disputes:

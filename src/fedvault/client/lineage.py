@@ -4,9 +4,10 @@ An adapter does not name its parent. The home's training log decides where it ca
 rest, because new training from the restored model can resemble an abandoned one.
 
 An update is always refused if it was first submitted on an abandoned model, or if the home last read one and
-has not read the latest model since the rollback. The distances decide if the adapter's file is older than
-that read, if the home's last read is an abandoned model again, or if it has read no model. That can refuse a
-new update too, as when another copy of the home read the model; naming the parent then submits it.
+has not read the latest model since the rollback. The distances decide if it is the first update since the
+home read an abandoned model, if its file is older than the home's read of the latest model, if the last read
+is an abandoned model again, or if the home has read no model. That can refuse a new update too, as when a
+trainer was restarted; naming the parent then submits it.
 """
 
 import math
@@ -16,6 +17,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
+from typing import TypeGuard
 
 from fedvault.client.blob_reads import fetch_update, read_model
 from fedvault.client.ledger_reads import get_round_state
@@ -40,11 +42,15 @@ NEAR_COPY_FRACTION = 0.1
 
 @dataclass(frozen=True, slots=True)
 class Origin:
-    """What the caller knows of an update: whether it named the parent, its file time and its reference."""
+    """What the caller knows of an update: whether it named the parent, its file time and its reference.
+
+    `has_known_task` is false if neither the caller nor the parent names the task.
+    """
 
     has_known_parent: bool
     modification_time: float
     reference: str = ""
+    has_known_task: bool = True
 
 
 def read_modification_time(adapter: Adapter) -> float:
@@ -66,7 +72,7 @@ def _compute_distance(session: Session, payload: Buffer, other: Buffer, *, is_mo
     return math.inf if exclusion_reason else norm
 
 
-async def _measure_distance(session: Session, payload: Buffer, round_number: int) -> float:
+async def measure_distance(session: Session, payload: Buffer, round_number: int) -> float:
     return _compute_distance(session, payload, (await read_model(session, round_number))[1], is_model=True)
 
 
@@ -101,7 +107,7 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
         assert head.state.round.parent is not None
         try:
             earlier = (await fetch_update(session, number, session.home.name, retries=False)).payload
-            limit = NEAR_COPY_FRACTION * await _measure_distance(
+            limit = NEAR_COPY_FRACTION * await measure_distance(
                 session, earlier, head.state.round.parent.round_number
             )
         except FedvaultError:
@@ -115,50 +121,62 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
             )
 
 
-async def _find_nearer_model(session: Session, head: Head, payload: memoryview) -> int | None:
-    """Return the round of an abandoned model that is nearer to `payload` than the current parent is."""
-    rollbacks, parent, parent_distance = head.state.rollbacks, head.state.round.parent, None
-    assert parent is not None
-    numbers = reversed(range(rollbacks[-1].ended_round))
-    abandoned = (number for number in numbers if find_rollback_index(rollbacks, number) is not None)
-    for number in islice(abandoned, MAX_COMPARED_MODELS):
-        if parent_distance is None:
-            parent_distance = await _measure_distance(session, payload, parent.round_number)
+async def _find_nearer_model(
+    session: Session, head: Head, payload: memoryview, round_numbers: list[int]
+) -> int | None:
+    """Return the first of `round_numbers` whose model is nearer to `payload` than the current parent is."""
+    assert head.state.round.parent is not None
+    parent_distance = await measure_distance(session, payload, head.state.round.parent.round_number)
+    for number in dict.fromkeys(round_numbers):
         # The round may have no model, or one from before this member joined.
         with suppress(RefusedError):
-            if await _measure_distance(session, payload, number) < parent_distance:
+            if await measure_distance(session, payload, number) < parent_distance:
                 return number
     return None
 
 
-def _create_refusal(cause: str, round_number: int) -> RefusedError:
-    return RefusedError(
-        f"{cause} model {round_number}, which a rollback abandoned; read the latest model and train from it, "
-        "or name the model that the update was trained from with --parent",
-        "replay",
+async def _find_abandoned_parent(
+    session: Session, head: Head, payload: memoryview, fingerprint: bytes, origin: Origin
+) -> tuple[str, int] | None:
+    """Return why the update appears to start from an abandoned model, and that model's round."""
+    log = TrainingLog(session.home, head.state.task)
+    rollbacks, current = head.state.rollbacks, head.state.round.number
+
+    def is_abandoned(round_number: int | None) -> TypeGuard[int]:
+        return round_number is not None and find_rollback_index(rollbacks, round_number) is not None
+
+    if (attempted := log.read_attempted_round(fingerprint)) is not None and attempted < current:
+        parent = (await get_round_state(session.ledger, head, attempted)).parent
+        if parent and is_abandoned(parent.round_number):
+            return f"the update was first submitted to round {attempted}, on", parent.round_number
+    last_read, resume_time = log.read_last_model_round(), log.read_resume_time(rollbacks[-1])
+    if resume_time is not None:
+        needs_comparison = origin.modification_time < resume_time
+    elif is_abandoned(last_read):
+        return "this home last read", last_read
+    else:
+        needs_comparison = current <= rollbacks[-1].ended_round + COMPARISON_ROUNDS
+    candidates = list(filter(is_abandoned, (log.read_candidate_parent(fingerprint), last_read)))
+    if not (candidates or needs_comparison):
+        return None
+    candidates += islice(
+        filter(is_abandoned, reversed(range(rollbacks[-1].ended_round))), MAX_COMPARED_MODELS
     )
+    if candidates and (nearer := await _find_nearer_model(session, head, payload, candidates)) is not None:
+        return f"the update is farther from the parent of round {current} than from", nearer
+    return None
 
 
 async def check_lineage(
     session: Session, head: Head, payload: memoryview, fingerprint: bytes, origin: Origin
 ) -> None:
     """Raise RefusedError if the update appears to start from a model that a rollback of `head` abandoned."""
-    log = TrainingLog(session.home, head.state.task)
-    rollbacks, current = head.state.rollbacks, head.state.round.number
-    if (attempted := log.read_attempted_round(fingerprint)) is not None and attempted < current:
-        parent = (await get_round_state(session.ledger, head, attempted)).parent
-        if parent and find_rollback_index(rollbacks, parent.round_number) is not None:
-            raise _create_refusal(
-                f"the update was first submitted to round {attempted}, on", parent.round_number
-            )
-    last_read, resume_time = log.read_last_model_round(), log.read_resume_time(rollbacks[-1])
-    if last_read is not None and find_rollback_index(rollbacks, last_read) is not None:
-        if resume_time is None:
-            raise _create_refusal("this home last read", last_read)
-    elif resume_time is None:
-        if current > rollbacks[-1].ended_round + COMPARISON_ROUNDS:
-            return
-    elif origin.modification_time >= resume_time:
-        return
-    if (nearer := await _find_nearer_model(session, head, payload)) is not None:
-        raise _create_refusal(f"the update is farther from the parent of round {current} than from", nearer)
+    if found := await _find_abandoned_parent(session, head, payload, fingerprint, origin):
+        cause, round_number = found
+        # Otherwise a read of the latest model, or a new file time, would let a retry skip the comparison.
+        TrainingLog(session.home, head.state.task).record_candidate_parent(fingerprint, round_number)
+        raise RefusedError(
+            f"{cause} model {round_number}, which a rollback abandoned; read the latest model and train from "
+            "it, or name the model that the update was trained from with --parent",
+            "replay",
+        )

@@ -1,9 +1,14 @@
 """The README.md of a saved model."""
 
 import json
+import re
+from contextlib import suppress
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedvault.adapters.base_model import get_base_digest, get_base_name
+from fedvault.adapters.directory import find_adapter_directory
+from fedvault.adapters.writer import CARD_FILE
 from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
@@ -49,6 +54,15 @@ def _quote_text(text: str) -> str:
         item if item.isprintable() and item not in "`|<" else f"\\u{ord(item):04x}" for item in characters
     )
     return f"`{''.join(escaped)}`"
+
+
+def read_card_task(adapter_path: Path) -> str | None:
+    """Return the task that a saved model's card names, if it has one."""
+    with suppress(OSError):
+        card = (find_adapter_directory(adapter_path) / CARD_FILE).read_text(errors="replace")
+        if match := re.search(r"^# Model \d+ of the task `(.+)`$", card, re.MULTILINE):
+            return match[1]
+    return None
 
 
 def format_model_card(model: "Model") -> str:

@@ -12,6 +12,7 @@ from fedvault.client import results
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
 from fedvault.client.lineage import Origin, check_lineage, check_near_copies
 from fedvault.client.session import Session
+from fedvault.client.task_selection import check_other_tasks
 from fedvault.client.tasks import describe_task_selection
 from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
@@ -233,6 +234,8 @@ class _Submission:
         self._key = load_submit_key(session, head)
         if not self.skip_checks:
             await self._check_replay(head)
+            if not self.origin.has_known_task and not read_reserved_fingerprint(session.home, self._round_id):
+                await check_other_tasks(session, head, self.payload, fingerprint)
         loop = asyncio.get_running_loop()
         reservation = loop.run_in_executor(None, reserve_round, session.home, self._round_id, fingerprint)
         header = BlobHeader(self._round_id, self.member, self._shape, round_config.storage.code)

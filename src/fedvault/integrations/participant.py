@@ -15,10 +15,12 @@ from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client.api import Client
 from fedvault.client.results import Model
+from fedvault.client.task_selection import find_named_task
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.plans import Plan, parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
+from fedvault.home.training_log import TrainingLog
 from fedvault.integrations.deadlines import Deadline, RoundTime
 from fedvault.integrations.updates import Tensors, add_momentum, check_changed
 from fedvault.ledger.heads import Head
@@ -61,7 +63,9 @@ class Participant:
     ) -> None:
         self._timeout = timeout
         self._before_attempt = before_attempt
-        self._client = Client(home, task=task)
+        # Each update starts from this task's model, so the client need not infer the task.
+        task = find_named_task(task)
+        self._client = Client(home, task=DEFAULT_TASK if task is None else task)
         suffix = "" if self._client.task == DEFAULT_TASK else f"-{self._client.task}"
         self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
@@ -190,6 +194,8 @@ class Participant:
 
     def _submit_pending_update(self, round_number: int) -> None:
         path = self._get_pending_path(round_number)
+        # The update starts from the round's parent, whichever model an earlier process was training.
+        TrainingLog(self._client.home, self._client.task).delete_pending_round()
         try:
             self._retry(lambda timeout: self._client.submit_update(path, round_number, timeout=timeout))
             _logger.info("round %d: the update is saved", round_number)
