@@ -2,23 +2,44 @@
 
 import json
 import re
+import subprocess
 import tarfile
+from hashlib import sha256
+from itertools import product
 
 import pytest
 
 from fedvault import RefusedError
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, run_cli
-from tests.compatibility.write_fixture import FIXTURE_DIRECTORY, describe_history, open_cluster
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.task_support import PARTICIPANTS
+from tests.compatibility.write_fixture import (
+    ENCRYPTED_MEMBER,
+    FIXTURE_DIRECTORY,
+    SLICED_TASK,
+    describe_history,
+    open_cluster,
+    run_with_passphrase,
+    verify_exports,
+)
+from tests.support.faulty_servers import count_faults, spawn_faulty
+from tests.support.interrupted_upgrades import exit_at_commit
+from tests.support.storage import get_shard_root, list_shard_files, locate_shards
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
+REJECTED_FILE_PATTERN = "discarding|is damaged"
+FIRST_FIXTURE_SHA256 = "da0582357049b7bba7a01d73e27efb9c355c3a02e0d2eddd3b111fc9afbbb468"
 
 
-@pytest.fixture(params=FIXTURE_PATHS, ids=lambda path: path.name)
+def extract_fixture(version, directory):
+    with tarfile.open(FIXTURE_DIRECTORY / f"{version}.tar.xz") as archive:
+        archive.extractall(directory, filter="tar")
+    return directory
+
+
+@pytest.fixture(params=[path.name.removesuffix(".tar.xz") for path in FIXTURE_PATHS])
 def directory(request, tmp_path):
-    with tarfile.open(request.param) as archive:
-        archive.extractall(tmp_path, filter="tar")
-    return tmp_path
+    return extract_fixture(request.param, tmp_path)
 
 
 def read_expected(directory):
@@ -30,50 +51,118 @@ def list_rejected_files(cluster):
     for name in cluster.list_names("storage"):
         cluster.run_cli("storage", "scrub", "--node", name)
     lines = (line for name in cluster.list_names() for line in cluster.read_log(name).splitlines())
-    return [line for line in lines if re.search("discarding|is damaged", line)]
+    return [line for line in lines if re.search(REJECTED_FILE_PATTERN, line)]
 
 
-def test_first_release_has_a_fixture():
-    assert FIXTURE_DIRECTORY / "0.1.0.tar.xz" in FIXTURE_PATHS
+def remove_added_keys(actual, expected):
+    """Return the JSON value `actual` without the keys that the release which wrote `expected` lacked."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        return {key: remove_added_keys(actual[key], value) for key, value in expected.items()}
+    if isinstance(actual, list) and isinstance(expected, list):
+        return [remove_added_keys(*pair) for pair in zip(actual, expected, strict=True)]
+    return actual
+
+
+def test_fixture_of_each_published_release_is_unchanged():
+    assert [path.name for path in FIXTURE_PATHS] == ["0.1.0.tar.xz", "0.2.0.tar.xz"]
+    assert sha256(FIXTURE_PATHS[0].read_bytes()).hexdigest() == FIRST_FIXTURE_SHA256
 
 
 def test_exports_verify(directory):
-    def verify_export(name):
-        genesis_path = directory / "cluster" / "genesis.json"
-        return run_cli(
-            "audit", "verify", directory / "exports" / name, "--genesis", genesis_path, "--json"
-        ).json
-
-    fingerprints = [model["fingerprint"] for model in read_expected(directory)["models"]]
-    assert [item["fingerprint"] for item in verify_export("rounds")["rounds"]] == fingerprints
-    assert verify_export("ledger")["epoch_count"] == 2
-    assert verify_export("evidence")["member"] == "member-00"
+    expected, reports = read_expected(directory), verify_exports(directory)
+    fingerprints = [model["fingerprint"] for model in expected["models"]]
+    assert [item["fingerprint"] for item in reports["rounds"]["rounds"]] == fingerprints
+    assert reports["ledger"]["epoch_count"] == 2
+    assert reports["evidence"]["member"] == "member-00"
+    for name, report in expected.get("exports", {}).items():
+        assert remove_added_keys(reports[name], report) == report
 
 
-def test_cluster_serves_its_history_and_runs_another_round(directory):
+def test_cluster_serves_and_repairs_its_history_and_runs_another_round(directory):
     expected = read_expected(directory)
-    last_round = len(expected["models"]) - 1
+    expected.pop("exports", None)
     with open_cluster(directory / "cluster") as cluster:
         cluster.start()
-        expected["rounds"] = [
-            {
-                "rolled_back_index": None,
-                "closed_at": None,
-                "audits": [],
-                "parent_round": item["round"] - 1 if item["round"] else None,
-            }
-            | item
-            | {"updates": [{"erased_index": None} | update for update in item["updates"]]}
-            for item in expected["rounds"]
-        ]
-        history = describe_history(cluster, last_round, len(expected["records"]))
-        pairs = zip(history["records"], expected["records"], strict=True)
-        expected["records"] = [{"details": actual["details"]} | item for actual, item in pairs]
-        assert history == expected
-        manifest = cluster.run_round().manifest
-        assert (manifest.parent, len(manifest.inputs)) == (expected["models"][-1]["fingerprint"], 4)
-        assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", last_round + 2)["matches"]
+        history = describe_history(cluster, len(expected["models"]) - 1, len(expected["records"]))
+        assert remove_added_keys(history, expected) == expected
+        model, parent = cluster.run_round(), history["tasks"]["default"]["models"][-1]
+        assert (model.manifest.parent, len(model.manifest.inputs)) == (parent["fingerprint"], 4)
         assert list_rejected_files(cluster) == []
+
+        node = "member-01-storage-0"
+        shards = {path: path.read_bytes() for path in list_shard_files(cluster, node)}
+        held_roots = [
+            get_shard_root(cluster, item["round"], item["member"])
+            for item in expected["updates"]
+            if node in locate_shards(cluster, item["round"], item["member"])
+        ]
+        paths = [path for path in shards if any(root in path.name for root in held_roots)]
+        cluster.wipe(node)
+        cluster.start(node)
+        wait_until(lambda: all(path.exists() for path in paths))
+        assert paths and all(path.read_bytes() == shards[path] for path in paths)
+
+        replayed = cluster.run_cli("audit", "replay", "--round", 1, "--last-round", model.round_number)
+        outcomes = [item["outcome"] for item in replayed["rounds"]]
+        third = "erased_input" if cluster.genesis.version == 2 else "model"
+        assert outcomes == ["model", "model", third, "cancelled", *["model"] * (model.round_number - 4)]
+
+
+def test_tasks_tags_and_keys_of_release_0_2_continue(tmp_path):
+    with open_cluster(extract_fixture("0.2.0", tmp_path) / "cluster") as cluster:
+        cluster.start()
+        client = cluster.get_client("auditor-1")
+        assert (client.get_model(tag="kept").round_number, client.get_model().plan.steps) == (2, 30)
+        assert client.get_update(1, "member-00").tensors
+        with pytest.raises(RefusedError, match="is withdrawn"):
+            client.get_model(tag="withdrawn")
+        with pytest.raises(RefusedError, match="has erased"):
+            client.get_update(3, "member-01")
+
+        # The home and the ledger have the first participant's update for the open round.
+        trainer = cluster.get_client(PARTICIPANTS[0], SLICED_TASK)
+        with pytest.raises(RefusedError) as refusal:
+            trainer.submit_update(cluster.create_update(PARTICIPANTS[0], 9, trainer.get_model()), 2)
+        assert refusal.value.code == "conflict"
+        model = cluster.run_round(PARTICIPANTS[1:], SLICED_TASK)
+        assert [item.member for item in model.manifest.inputs] == PARTICIPANTS
+        results = cluster.run_cli("audit", "watch", "--once", "--task", SLICED_TASK)
+        assert [(item["round"], item["result"]) for item in results] == [(2, "confirmed")]
+
+        home = cluster.get_home(ENCRYPTED_MEMBER)
+        command = ("keys", "rotate", "submit")
+        result = run_cli(*command, "--home", home, stdin=subprocess.DEVNULL, expected_status=2)
+        assert "is encrypted" in result.stderr
+        run_with_passphrase(cluster, *command)
+        assert len(cluster.run_round().manifest.inputs) == 4
+
+
+def test_upgrade_that_is_interrupted_around_each_commit_loses_nothing(tmp_path):
+    expected = read_expected(extract_fixture("0.1.0", tmp_path))
+    with open_cluster(tmp_path / "cluster") as cluster:
+        validators = cluster.list_names("validator")
+        for step in product(("upgrade", "key_generation"), ("before", "after")):
+            spawn_faulty(cluster, exit_at_commit, validators, step)
+            cluster.start(*cluster.list_names("storage"), *cluster.list_names("aggregator"), wait=False)
+            wait_until(lambda: count_faults(cluster, *validators))
+            cluster.kill()
+            for name in validators:
+                assert not re.search(REJECTED_FILE_PATTERN, cluster.read_log(name))
+                cluster.get_log_path(name).unlink()
+        cluster.start()
+        history = describe_history(cluster, 3, len(expected["records"]))
+        assert remove_added_keys(history, expected) == expected
+        assert cluster.run_round().round_number == 5
+        assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
+        assert list_rejected_files(cluster) == []
+
+
+def test_rounds_of_version_1_have_empty_values_in_the_added_fields(upgraded_cluster):
+    for number in range(4):
+        item = upgraded_cluster.get_client().get_round(number).to_json()
+        assert (item["rolled_back_index"], item["closed_at"], item["audits"]) == (None, None, [])
+        assert item["parent_round"] == (number - 1 if number else None)
+        assert all(update["erased_index"] is None for update in item["updates"])
 
 
 def test_watch_and_dates_cover_the_rounds_of_version_1(upgraded_cluster):
@@ -88,9 +177,7 @@ def test_watch_and_dates_cover_the_rounds_of_version_1(upgraded_cluster):
 
 @pytest.fixture
 def upgraded_cluster(tmp_path):
-    with tarfile.open(FIXTURE_DIRECTORY / "0.1.0.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="tar")
-    with open_cluster(tmp_path / "cluster") as cluster:
+    with open_cluster(extract_fixture("0.1.0", tmp_path) / "cluster") as cluster:
         cluster.start()
         yield cluster
 

@@ -1,36 +1,27 @@
 """A chain that release 0.1 wrote, with every kind of record, executes and upgrades."""
 
-import lzma
-from contextlib import closing
-from pathlib import Path
-
 import pytest
 from msgspec.structs import replace
 
-from fedvault.audit.chain import ChainReplay, create_genesis_opening
 from fedvault.doctor.checks import check_risks
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Code
-from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.config import GroupKey
-from fedvault.formats.encoding import decode, encode
-from fedvault.formats.genesis import Genesis
 from fedvault.formats.governance import ApprovalRecord, RevokeUpdate, RollBack, SetParameters
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.retractions import iterate_revocations
-from fedvault.ledger.rules import RULES_BY_VERSION
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
+from tests.compatibility.stored_chains import read_chain
 from tests.support.consortium import Consortium, create_member, get_key
 from tests.support.governance import commit_changes, create_key_rotation
 from tests.support.memory_store import MemoryStore
 from tests.support.repair import get_entry
 
-CHAIN_BYTES = lzma.decompress((Path(__file__).parent / "chains" / "0.1.0.msgpack.xz").read_bytes())
-GENESIS, BATCH = decode(CHAIN_BYTES, tuple[Genesis, BlockBatch])
+GENESIS, BATCH = read_chain("0.1.0")
 
 
 @pytest.fixture
@@ -51,20 +42,6 @@ def ledger():
 
 def create_upgrade(ledger):
     return derive_upgrade_record(Tables(ledger.tables.read_value), ledger.head.state.round)
-
-
-def test_chain_has_every_kind_of_record_and_keeps_its_encoding():
-    assert {type(record) for block in BATCH.blocks for record in block.records} == {*RULES_BY_VERSION[1]} - {
-        UpgradeRecord
-    }
-    assert encode((GENESIS, BATCH)) == CHAIN_BYTES
-
-
-def test_audit_executes_the_chain_with_its_signatures():
-    with closing(ChainReplay(GENESIS, create_genesis_opening(GENESIS))) as replay:
-        for block in BATCH.blocks:
-            replay.apply_block(block)
-        assert replay.head.header == BATCH.anchor.commit.header
 
 
 def test_validator_accepts_no_new_version_1_block():
