@@ -15,21 +15,21 @@ class FedvaultError(Exception):
 
 
 class IntegrityError(FedvaultError):
-    """Stored, received or exported data failed a check."""
+    """The error for wrong data. Stored, received or exported data failed a check."""
 
     codes = ("integrity",)
     exit_status = 1
 
 
 class InvalidInputError(FedvaultError):
-    """A file, option, configuration or message is malformed."""
+    """The error for invalid input. A file, option, configuration or message is malformed."""
 
     codes = ("invalid_input",)
     exit_status = 2
 
 
 class RefusedError(FedvaultError):
-    """The ledger's rules forbid the request; a retry gets the same answer."""
+    """The error for a refusal. The ledger's rules forbid the request; a retry gets the same answer."""
 
     codes = (
         "unauthorized",
@@ -45,14 +45,20 @@ class RefusedError(FedvaultError):
 
 
 class UnavailableError(FedvaultError):
-    """The request did not complete. It may still take effect, and a retry is safe."""
+    """The error for a temporary failure.
+
+    The request did not complete. It may still take effect, and a retry is safe.
+    """
 
     codes = ("unavailable", "timeout", "no_quorum", "no_capacity")
     exit_status = 4
 
 
 class DurabilityError(Exception):
-    """A write or fsync left the disk in an unknown state. No handler catches this: the process stops."""
+    """The error for a failed durable write.
+
+    A write or fsync left the disk in an unknown state. No handler catches this: the process stops.
+    """
 
 
 def create_error(code: str, message: str) -> FedvaultError:

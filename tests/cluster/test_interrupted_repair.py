@@ -36,24 +36,24 @@ def check_every_shard(cluster, expected):
 
 
 @pytest.mark.parametrize("is_restarted_at_once", [False, True])
-@pytest.mark.parametrize("victim_role", ["repairer", "new_holder"])
-def test_repair_survives_a_kill_in_mid_transfer(create_cluster, tmp_path, victim_role, is_restarted_at_once):
+@pytest.mark.parametrize("target_role", ["repairer", "new_holder"])
+def test_repair_survives_a_kill_in_mid_transfer(create_cluster, tmp_path, target_role, is_restarted_at_once):
     cluster, expected = create_store(create_cluster, layout=write_small_layout(tmp_path, column_count=2**16))
     lost, report_path = locate_shards(cluster, 1)[-1], tmp_path / "kill.json"
     behavior = interrupted_repairs.kill_in_first_transfer
-    start_faulty(cluster, behavior, cluster.list_names("storage"), victim_role, report_path)
+    start_faulty(cluster, behavior, cluster.list_names("storage"), target_role, report_path)
     cluster.wipe(lost)
     set_node_states(cluster, [lost], "lost")
     report = json.loads(wait_until(lambda: report_path.exists() and report_path.read_text()))
     assert 0 < report["received_bytes"] < report["shard_bytes"]
-    victim = report[victim_role]
-    wait_until(lambda: cluster.get_pid(victim) is None)
+    target = report[target_role]
+    wait_until(lambda: cluster.get_pid(target) is None)
 
     if is_restarted_at_once:
-        cluster.start(victim)
+        cluster.start(target)
     for subject in [(0, ""), *expected]:
         wait_until(lambda: lost not in locate_shards(cluster, *subject), interval=0.2)  # noqa: B023
-    cluster.start(victim)
+    cluster.start(target)
     check_every_shard(cluster, expected)
 
 

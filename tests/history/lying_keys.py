@@ -144,19 +144,19 @@ class LyingKeys:
             await own_keys.rotate_keys(self.session, {key_name: new_key})
 
     async def _report_honest_node(self, head):
-        victim = head.config.members_by_name[self.generator.choice(self.honest_members)]
-        sender = self.generator.choice([MODEL_MEMBER, self.name, victim.name])
+        target = head.config.members_by_name[self.generator.choice(self.honest_members)]
+        sender = self.generator.choice([MODEL_MEMBER, self.name, target.name])
         blob = BlobName(self.generator.randint(0, head.state.round.number), sender)
-        request = ReportNode(self.generator.choice(victim.storage_nodes).node_id, blob)
+        request = ReportNode(self.generator.choice(target.storage_nodes).node_id, blob)
         endpoints = [member.validator for member in head.config.validators]
         async with self._open_pool("storage-0") as pool:
             await _call_servers(pool, endpoints, request, LossVote | None)
 
     async def _forge_evidence(self, head):
         """Attach an honest party's signature from the previous round to a changed value."""
-        victim, number = self.generator.choice([MODEL_MEMBER, *self.honest_members]), head.state.round.number
-        record = (await find_certified(self.ledger, number - 1, victim)).proof.record
-        if victim == MODEL_MEMBER:
+        target, number = self.generator.choice([MODEL_MEMBER, *self.honest_members]), head.state.round.number
+        record = (await find_certified(self.ledger, number - 1, target)).proof.record
+        if target == MODEL_MEMBER:
             manifest, attestations = record.attested.manifest, record.attested.attestations
             attestation = next(item for item in attestations if item.member in self.honest_members)
             forged = AttestationEvidenceRecord(replace(manifest, inputs=manifest.inputs[1:]), attestation)

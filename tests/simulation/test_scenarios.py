@@ -106,17 +106,17 @@ def measure_reachable_bytes(root):
 def test_100_000_future_votes_take_bounded_memory():
     simulation = Simulation(Scenario(4, 1100, behaviors={0: "withholding"}), 0)
     simulation.advance_time(1000)
-    sender, victim = simulation.nodes[:2]
-    view, size = victim.replica.view, measure_reachable_bytes(victim.replica)
+    sender, target = simulation.nodes[:2]
+    view, size = target.replica.view, measure_reachable_bytes(target.replica)
     for index in range(100_000):
         # In turn: a new future view, a new digest for a near view, and a future epoch.
         epoch, offset = [(0, index), (0, index % 30), (1 + index % 5, index)][index % 3]
         kind, digest = VoteKind(index // 3 % 3), index.to_bytes(32)
-        sender.behavior.transmit_vote([victim.key.public_key], kind, epoch, view + offset, digest)
+        sender.behavior.transmit_vote([target.key.public_key], kind, epoch, view + offset, digest)
     step_count = simulation.step_count
     simulation.advance_time(1050)
     assert sender.is_ready and simulation.step_count > step_count
-    assert measure_reachable_bytes(victim.replica) - size < 200_000
+    assert measure_reachable_bytes(target.replica) - size < 200_000
     simulation.run()
 
 

@@ -51,7 +51,7 @@ def find_checkpoint(name: str | os.PathLike[str], revision: str | None = None) -
     for file_name in (_WEIGHTS_FILE, _INDEX_FILE) if os.fspath(name) else ():
         if os.path.isfile(directory / file_name):
             return directory
-        # ValueError: `name` is not a repository id.
+        # ValueError means that `name` is not a repository id.
         with suppress(ImportError, ValueError):
             from huggingface_hub import try_to_load_from_cache
 

@@ -46,7 +46,7 @@ _IGNORED_FIELDS = frozenset(
     {
         # One selection of modules has many spellings, so the tensor names are compared instead.
         *("target_modules", "exclude_modules", "layers_to_transform", "layers_pattern", "modules_to_save"),
-        # These do not change what the tensors mean.
+        # The following fields do not change what the tensors mean.
         *("peft_version", "inference_mode", "lora_dropout", "task_type", "auto_mapping", "fan_in_fan_out"),
         *("megatron_core", "qalora_group_size", "velora_config", "runtime_config"),
         *("eva_config", "loftq_config", "corda_config", "lora_ga_config", "astra_config"),

@@ -7,7 +7,7 @@ from fedvault.aggregation.outcome import Assessment
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.statements import ExclusionReason
 
-# A wrong shape comes before all of them: every partition sees it in the statement, and reads nothing.
+# A wrong shape precedes all of these verdicts: every partition sees it in the statement, and reads nothing.
 VERDICT_PRECEDENCE: tuple[ExclusionReason, ...] = (
     "corrupt_payload",
     "spec_mismatch",

@@ -33,7 +33,7 @@ RECORD_MAGIC = b"fedvault record 1\n"
 
 # At 40 members an epoch takes 3.4 KB, so one member's key rotations fill this after 2.8 million rounds.
 MAX_PROOF_BYTES = 64 * 2**20
-# The records, plus the header and the array markers.
+# A block's size limit covers the records, plus the header and the array markers.
 MAX_FRAME_BYTES = MAX_BLOCK_BYTES + 1024
 FRAME_LENGTH_BYTES = 4
 

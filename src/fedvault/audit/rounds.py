@@ -20,10 +20,11 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.state import RevocationEntry
 from fedvault.formats.statements import Manifest, ManifestInput
 
-# A bundle has no plaintext for these, and without a key nobody can check ciphertext.
+# A bundle has no plaintext for an update with one of these reasons, and without a key nobody can check
+# ciphertext.
 ATTESTED_REASONS = ("unreadable", "corrupt_payload")
 
-# A round and a member.
+# The key of a payload is its round and its member.
 PayloadKey: TypeAlias = tuple[int, str]
 
 

@@ -33,7 +33,7 @@ def _convert_date(context: click.Context, parameter: click.Parameter, text: str 
 
 _date_option = partial(click.option, metavar="DATE", callback=_convert_date)
 
-# A command receives each as a Unix time, or None.
+# A command receives each date option as a Unix time, or None.
 at_option = _date_option(
     "--at", help='As of this time, or the end of this day: "3 March 14:00". Default zone: UTC.'
 )

@@ -196,7 +196,7 @@ async def _find_validator(ledger: LedgerClient, name: str) -> Endpoint:
     try:
         await ledger.validators.pool.connect(endpoint)
     except UnavailableError:
-        # Its key or address may have changed.
+        # The validator's key or address may have changed.
         await wait_at_most(ledger.wait_for_head(), HEAD_TIMEOUT_SECONDS)
     return find_endpoint() or endpoint
 

@@ -75,7 +75,7 @@ class Session:
         self.uploads = Transfers(self.pool, UPLOAD_SLACK_SECONDS, reverse=self.downloads)
         self.reader = ShardReader(self.downloads, self.genesis.consortium_id)
         self.keyring = Keyring(home, "decryption")
-        # True until a submission has used its buffers, or they have been mapped for it.
+        # `needs_buffers` is true until a submission has used its buffers, or they have been mapped for it.
         self.needs_buffers = home.identity.kind == "member"
         self._connector: asyncio.Task[None] | None = None
 

@@ -136,7 +136,8 @@ def _create_scan_request(head: Head, reports: dict[int, storage.NodeReport]) -> 
     counts = {node_id: max(item.damaged_count, len(item.damaged)) for node_id, item in reports.items()}
     for node_id in sorted(counts, key=counts.__getitem__):
         if len(damaged) + counts[node_id] > storage.MAX_LISTED_SHARDS:
-            # Too many to list: the node is rebuilding an empty disk, and all its shards count as missing.
+            # The damaged shards are too many to list: the node is rebuilding an empty disk, and all its
+            # shards count as missing.
             unavailable.append(node_id)
         else:
             damaged += [(node_id, name) for name in reports[node_id].damaged]

@@ -49,7 +49,7 @@ class RoundCloser:
         self._required_durations_ms = deque[int](maxlen=USUAL_DURATION_ROUNDS)
         self._cutoffs_ms: dict[bool, int] = {}
         self._own_votes: dict[bool, CloseVote] = {}
-        # By (round number, is_complete).
+        # The keys of the signatures and of the records are (round number, is_complete).
         self._signatures: dict[tuple[int, bool], dict[int, tuple[bytes, int]]] = {}
         self._records: dict[tuple[int, bool], CloseRecord] = {}
         self.apply_commit()
@@ -157,7 +157,7 @@ class RoundCloser:
             value = (self._epoch, self._head.state.round.round_id, is_complete, time_ms)
             vote = CloseVote(*value, context.signing_key.sign(Tag.CLOSE, context.consortium_id, value))
             self._own_votes[is_complete] = vote
-            # It need not be durable, but this way it shares a frame with the notarize vote.
+            # A close vote need not be durable, but this way it shares a frame with the notarize vote.
             context.send_after_log(context.validators.peers, vote)
             self.receive_vote(own_index, vote)
 

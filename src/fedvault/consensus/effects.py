@@ -26,33 +26,42 @@ class Send:
 
 @dataclass(frozen=True, slots=True)
 class AppendLog:
-    """Append `entries` to the vote log, all or none. The log may then apply `compact_entries`."""
+    """The effect that extends the vote log.
+
+    Append `entries` to the vote log, all or none. The log may then apply `compact_entries`.
+    """
 
     entries: tuple[LogEntry, ...]
 
 
 @dataclass(frozen=True, slots=True)
 class CreateLog:
-    """Atomically create the vote log with `entries`."""
+    """The effect that atomically creates the vote log with `entries`."""
 
     entries: tuple[LogEntry, ...]
 
 
 @dataclass(frozen=True, slots=True)
 class DiscardLog:
-    """Remove the vote log: it lacks a vote that this validator has sent."""
+    """The effect for an outdated vote log.
+
+    Remove the vote log: it lacks a vote that this validator has sent.
+    """
 
 
 @dataclass(frozen=True, slots=True)
 class BlocksCommitted:
-    """`snapshots` are now in the ledger, oldest first."""
+    """The effect that reports a commit. `snapshots` are now in the ledger, oldest first."""
 
     snapshots: tuple[Snapshot, ...]
 
 
 @dataclass(frozen=True, slots=True)
 class RecordCommitted:
-    """The submitted record `record_digest`, or an equivalent one, is committed at `ledger_index`."""
+    """The effect that confirms a submission.
+
+    The submitted record `record_digest`, or an equivalent one, is committed at `ledger_index`.
+    """
 
     record_digest: bytes
     ledger_index: int
@@ -60,7 +69,10 @@ class RecordCommitted:
 
 @dataclass(frozen=True, slots=True)
 class RecordRefused:
-    """The submitted record is invalid after the committed head, or its sender's quota is used up."""
+    """The effect that refuses a submission.
+
+    The submitted record is invalid after the committed head, or its sender's quota is used up.
+    """
 
     record_digest: bytes
     error: FedvaultError
@@ -68,14 +80,20 @@ class RecordRefused:
 
 @dataclass(frozen=True, slots=True)
 class BarrierReached:
-    """The committed head satisfies every barrier up to `barrier_id`."""
+    """The effect that answers read barriers.
+
+    The committed head satisfies every barrier up to `barrier_id`.
+    """
 
     barrier_id: int
 
 
 @dataclass(frozen=True, slots=True)
 class SetTimer:
-    """Call `handle_events` again at `time_ms` at the latest. It ends every list, replacing the last timer."""
+    """The effect that sets the replica's timer.
+
+    Call `handle_events` again at `time_ms` at the latest. It ends every list, replacing the last timer.
+    """
 
     time_ms: int
 

@@ -68,7 +68,8 @@ ROUND_RECORD_TYPES = (
     KeyGenerationRecord,
     UpgradeRecord,
 )
-# A round has a bounded number of these, so a member cannot use them to keep relocations postponed.
+# A round has a bounded number of records of these types, so a member cannot use them to keep relocations
+# postponed.
 ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, DecisionRecord, ModelRecord)
 POSTPONED_TYPES = (RelocationRecord,)
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 # Votes and proposals are buffered for this many views on each side of the current view.
 VIEW_WINDOW = 32
-# A message or envelope beyond one of these three is invalid.
+# A message or envelope beyond one of these three limits is invalid.
 MAX_CERTIFICATES_PER_MESSAGE = 128
 MAX_BLOCKS_PER_MESSAGE = 2
 MAX_MESSAGES_PER_ENVELOPE = 16

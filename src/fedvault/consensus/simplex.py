@@ -45,7 +45,7 @@ from fedvault.formats.records import Record
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.proofs import verify_certificate
 
-# Returns the records for a block, given the digests of those in its uncommitted ancestors.
+# A CandidateSource returns the records for a block, given the digests of those in its uncommitted ancestors.
 CandidateSource: TypeAlias = Callable[[set[bytes]], list[Record]]
 
 

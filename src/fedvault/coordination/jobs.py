@@ -14,14 +14,16 @@ from fedvault.formats.statements import Manifest, Statement
 
 @dataclass(frozen=True, slots=True)
 class LocateInput:
-    """Fetch the member's certified statement: `add_certified`."""
+    """A job for one input. Fetch the member's certified statement: `add_certified`."""
 
     member: str
 
 
 @dataclass(frozen=True, slots=True)
 class ReadInput:
-    """Read, keep and measure those slices: `add_measurement`, or `add_read_failure` if the store fails.
+    """A job for one input in one partition.
+
+    Read, keep and measure those slices: `add_measurement`, or `add_read_failure` if the store fails.
 
     A lower `priority` goes first. With `is_retry`, other aggregators may forward the shards.
     """
@@ -34,7 +36,10 @@ class ReadInput:
 
 @dataclass(frozen=True, slots=True)
 class SumInputs:
-    """Make the slices' running sums those of exactly `statements`, unclipped: `add_sum`."""
+    """A job for one partition.
+
+    Make the slices' running sums those of exactly `statements`, unclipped: `add_sum`.
+    """
 
     slices: range
     statements: tuple[Statement, ...] = field(compare=False)
@@ -42,14 +47,17 @@ class SumInputs:
 
 @dataclass(frozen=True, slots=True)
 class FetchDecision:
-    """Fetch the DecisionRecord at `ledger_index`: `add_decision`."""
+    """A job of a decided round. Fetch the DecisionRecord at `ledger_index`: `add_decision`."""
 
     ledger_index: int
 
 
 @dataclass(frozen=True, slots=True)
 class ComputePartition:
-    """Compute, encode and keep the model's slices: `add_rows`. `statements` are those of the inputs."""
+    """A job for one partition.
+
+    Compute, encode and keep the model's slices: `add_rows`. `statements` are those of the inputs.
+    """
 
     slices: range
     decision_digest: bytes
@@ -59,21 +67,27 @@ class ComputePartition:
 
 @dataclass(frozen=True, slots=True)
 class DescribeModel:
-    """Derive the StoredModel from the model's complete hash table: `add_model`."""
+    """A job of a decided round. Derive the StoredModel from the model's complete hash table: `add_model`."""
 
     hashes: bytes
 
 
 @dataclass(frozen=True, slots=True)
 class CertifyModel:
-    """Have holders store the model, if there is one, and submit the ModelRecord."""
+    """The job that ends a round.
+
+    Have holders store the model, if there is one, and submit the ModelRecord.
+    """
 
     table: ModelTable = field(compare=False)
 
 
 @dataclass(frozen=True, slots=True)
 class SubmitRecord:
-    """Submit `record`. Records with one `subject` are equivalent, whoever has signed them."""
+    """A job for one ledger record.
+
+    Submit `record`. Records with one `subject` are equivalent, whoever has signed them.
+    """
 
     subject: object
     record: Record = field(compare=False)

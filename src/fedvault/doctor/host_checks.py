@@ -9,7 +9,7 @@ from fedvault.network.sockets import describe_loopback_name, is_bbr_allowed, par
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.multiply import load_isal
 
-# With half of them for incoming connections, a server has 13 for each of 300 members.
+# With half of the file descriptors for incoming connections, a server has 13 for each of 300 members.
 MIN_DESCRIPTOR_LIMIT = 8192
 
 

@@ -11,7 +11,7 @@ from fedvault.formats.sizes import divide_rounding_up
 
 MODEL_MEMBER = ""
 MAX_SHARD_COUNT = 64
-# All three are part of the definition of the fingerprint, and the first also of the norm.
+# All three constants are part of the definition of the fingerprint, and the first also of the norm.
 SEGMENT_ELEMENTS = 32768
 TARGET_SLICE_COUNT = 80
 MAX_SLICE_SEGMENTS = 16

@@ -8,7 +8,7 @@ from blake3 import blake3
 from fedvault.errors import IntegrityError
 from fedvault.formats.encoding import ZERO_DIGEST, Tag
 
-# Returns the root of the complete subtree with 2**level leaves at (level, index).
+# A NodeGetter returns the root of the complete subtree with 2**level leaves at (level, index).
 NodeGetter: TypeAlias = Callable[[int, int], bytes]
 
 _NODE_PREFIX = Tag.MERKLE_NODE.value

@@ -9,7 +9,8 @@ from fedvault.formats.encoding import Signature, Struct, Unsigned
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import ValidatorSignatures
 
-# Bounds the time that a validator spends on one record, and so the delay of a round's records behind it.
+# This limit bounds the time that a validator spends on one record, and so the delay of a round's records
+# behind it.
 MAX_RECORD_MOVES = 64
 
 NodeState: TypeAlias = Literal["active", "draining", "lost"]

@@ -11,7 +11,7 @@ Dtype: TypeAlias = Literal["float32", "float16", "bfloat16"]
 
 DATA_ALIGNMENT = 64
 HEADER_LENGTH_BYTES = 8
-# A spec has one of the first three. Only an update that skips the client's checks can stay float64.
+# A spec has one of the first three dtypes. Only an update that skips the client's checks can stay float64.
 SAFETENSORS_DTYPES = {"float32": "F32", "float16": "F16", "bfloat16": "BF16", "float64": "F64"}
 ELEMENT_BYTES: dict[str, Literal[2, 4, 8]] = {"F32": 4, "F16": 2, "BF16": 2, "F64": 8}
 

@@ -8,7 +8,8 @@ from fedvault.formats.config import Config
 # Estimates of the sequential message delays, in round trips between the most distant hosts.
 CLOSE_TO_MODEL_ROUND_TRIPS = 6
 BURST_ROUND_TRIPS = CLOSE_TO_MODEL_ROUND_TRIPS + 3
-# A genesis states neither, so a prediction assumes a wide-area network with packets of 1,500 bytes.
+# A genesis states no round trip or packet size, so a prediction assumes a wide-area network with packets of
+# 1,500 bytes.
 ASSUMED_ROUND_TRIP_SECONDS = 0.09
 ASSUMED_PAYLOAD_FRACTION = 1448 / 1514
 

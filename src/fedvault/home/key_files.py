@@ -29,7 +29,7 @@ class PassphraseState:
 
 
 passphrase_state = PassphraseState()
-# By block and passphrase, so that each block costs a process one key derivation.
+# Secrets are cached by block and passphrase, so that each block costs a process one key derivation.
 _known_secrets: dict[tuple[str, bytes], bytes] = {}
 
 

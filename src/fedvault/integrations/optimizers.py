@@ -10,7 +10,8 @@ import torch
 from fedvault.errors import InvalidInputError
 
 _SAMPLED_ELEMENTS_PER_TENSOR = 256
-# Relative to the weights' norm. Moments and other gradient statistics have a distance of about 1 or more.
+# The distance is relative to the weights' norm. Moments and other gradient statistics have a distance of
+# about 1 or more.
 _MAX_COPY_DISTANCE = 0.25
 
 

@@ -1,6 +1,6 @@
 """Rules for evidence: signed proof that a member or an aggregator misbehaved.
 
-Only a current key's signatures count, because a replaced key may be a thief's.
+Only a current key's signatures count, because a replaced key may have been stolen.
 """
 
 from collections import Counter

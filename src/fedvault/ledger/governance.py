@@ -169,7 +169,8 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
             _roll_back(transition, rollbacks[name])
         elif config.version > 1 and not transition.state.is_finished:
             _end_unfinishable_round(transition, previous)
-    # These depend on the rounds that the proposal has ended, and on the auditors that it has suspended.
+    # The following changes depend on the rounds that the proposal has ended, and on the auditors that it has
+    # suspended.
     for change in proposal.changes:
         if isinstance(change, formats.EraseUpdate):
             revocations.erase_update(transition, change, proposal.reason)

@@ -11,7 +11,8 @@ from fedvault.formats.encoding import ZERO_DIGEST, Tag, encode
 from fedvault.formats.signatures import SigningKey, is_signature_valid
 from fedvault.ledger.governance_changes import Organization
 
-# A refused proposal is charged to no budget, so these two bound the time that a validator spends on it.
+# A refused proposal is charged to no budget, so these two limits bound the time that a validator spends on
+# it.
 MAX_PROPOSAL_BYTES = 2**16
 MAX_PROPOSAL_EDITS = 128
 # A node never leaves the config, because blobs and bundles name it.

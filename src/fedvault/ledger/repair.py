@@ -33,7 +33,8 @@ from fedvault.ledger.transition import Transition
 # A member takes no more shards of a blob once this many, times `member_cap`, have moved off its nodes.
 # Otherwise it could drain and reinstate its nodes in turn, and have every shard relocated each time.
 MAX_DEPARTURES_PER_SLOT = 4
-# The limit while no member below the first has a slot. Disk replacements reach that in a small consortium.
+# This higher limit applies while no member below the first limit has a slot. Disk replacements lead to that
+# state in a small consortium.
 MAX_FORCED_DEPARTURES_PER_SLOT = 32
 
 

@@ -49,7 +49,8 @@ def revoke_update(
 ) -> None:
     """Mark a certified update as revoked. The caller has checked the authority."""
     if transition.config.version > 1:
-        # Also for a proposal that repeats a revocation: without history, a replay could not tell.
+        # The chain also grows for a proposal that repeats a revocation: without history, a replay could not
+        # tell.
         _extend_chain(transition, revocation, kind)
     round_state = transition.find_round(revocation.round_id)
     # The same update may have been certified again after a round without a model.

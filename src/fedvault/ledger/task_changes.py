@@ -22,7 +22,7 @@ from fedvault.formats.spec import AdapterSpec
 
 # The count includes `default`, even if it has finished. Every head has each task's current round.
 MAX_TASK_COUNT = 16
-# A float32 model of 2 GiB.
+# This element count gives a float32 model of 2 GiB.
 MAX_ELEMENT_COUNT = 2**29
 MAX_TENSOR_DIMENSIONS = 8
 

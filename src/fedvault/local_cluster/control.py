@@ -90,7 +90,7 @@ def create_connection_pool(cluster: ClusterDirectory) -> ConnectionPool:
 
 
 class StatusProbe:
-    """A client for the status of a local cluster's servers. Asks running processes for their status."""
+    """A client for the status of a local cluster's servers."""
 
     def __init__(self, cluster: ClusterDirectory) -> None:
         self._pool = create_connection_pool(cluster)

@@ -65,7 +65,7 @@ def update_processes(cluster: ClusterDirectory) -> None:
     processes = {process.name: replace(process, autostart=False) for process in previous}
     for process in _list_local_processes(cluster, config, set(map(_get_host, previous))):
         if process.name in processes and cluster.get_pid(process.name):
-            # It listens on the address that it was started with.
+            # The process listens on the address that it was started with.
             process = replace(process, address=processes[process.name].address)
         processes[process.name] = process
     if list(processes.values()) != previous:

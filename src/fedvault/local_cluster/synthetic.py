@@ -20,8 +20,8 @@ from fedvault.adapters.sources import MAX_DIMENSIONS
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
 
-# Its Cython modules discard an exception at one point of their import, so on the main thread they could
-# discard the KeyboardInterrupt of a signal.
+# The Cython modules of numpy.random discard an exception at one point of their import, so on the main thread
+# they could discard the KeyboardInterrupt of a signal.
 with ThreadPoolExecutor(1) as _executor:
     _executor.submit(importlib.import_module, "numpy.random").result()
 

@@ -5,7 +5,7 @@ import json
 from fedvault.monitor.conditions import Condition
 
 SEVERITIES = {"error": "critical", "warning": "warning", "notice": "info"}
-# Either of these two explains why the other conditions are unknown.
+# Either of `no_quorum` and `access_refused` explains why the other conditions are unknown.
 UNKNOWN_EXPRESSION = (
     "sum without (condition) (fedvault_condition_unknown) > 0 unless ignoring (condition) "
     'fedvault_condition{condition=~"no_quorum|access_refused"} > 0'

@@ -17,18 +17,25 @@ from fedvault.network.resolver import Resolver
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import TlsContext
 
-# As an endpoint's public_key, accepts any server. Only for replies that verify themselves (epoch proofs).
+# As an endpoint's public_key, this value accepts any server. It is only for replies that verify themselves
+# (epoch proofs).
 ANY_SERVER_KEY = b"any server key"
 # A busy server prolongs a handshake, which is the only sample of a tunnel's round trip.
 MAX_TUNNEL_ROUND_TRIP_SECONDS = 0.3
 
 
 class UnexpectedServerKeyError(UnavailableError):
-    """The server at the endpoint's address has another key, which may be newer than the caller's config."""
+    """The error for an unexpected server.
+
+    The server at the endpoint's address has another key, which may be newer than the caller's config.
+    """
 
 
 class KeyRefusedError(UnavailableError):
-    """The server refused one of the identity's keys, and the next call uses another."""
+    """The error for a refused client key.
+
+    The server refused one of the identity's keys, and the next call uses another.
+    """
 
 
 @dataclass(slots=True)

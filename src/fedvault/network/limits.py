@@ -3,7 +3,7 @@
 import resource
 from dataclasses import dataclass, replace
 
-# Both peers must agree on these two, so a change needs a new protocol version.
+# Both peers must agree on these two limits, so a change needs a new protocol version.
 MAX_MESSAGE_BYTES = 16 << 20
 # Request body bytes that a client may send on one connection before the server has accepted those bodies.
 # It covers the round trip of the acceptance, and bounds what a server buffers during `allocate_body`.
@@ -58,8 +58,8 @@ class Limits:
     # RFC 8446 section 5.5 allows 2**24.5 full records (388 GB) per AES-GCM key. The binding cannot start a
     # key update, so a connection is closed once it has received this much; the next call opens another.
     max_connection_bytes: int = 1 << 38
-    # Beyond each of these four, the organization, key or source address with the most connections loses its
-    # oldest one. So neither dead connections nor another peer's can lock a peer out.
+    # Beyond each of these four limits, the organization, key or source address with the most connections
+    # loses its oldest one. So neither dead connections nor another peer's can lock a peer out.
     max_connections: int = 16384
     max_connections_per_organization: int = 256
     max_handshakes: int = 512

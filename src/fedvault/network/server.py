@@ -67,7 +67,8 @@ class Server:
         self.request_type = request_type
         self.find_identity = find_identity
         self.explain_refusal = explain_refusal
-        # Called with the key, the IP address and the error of each refused connection and failed request.
+        # `on_refusal` is called with the key, the IP address and the error of each refused connection and
+        # failed request.
         self.on_refusal: Callable[[bytes, str, FedvaultError], object] | None = None
         self.allocate_body = allocate_body
         self.on_body_abandoned = on_body_abandoned
@@ -123,7 +124,8 @@ class Server:
             except (BlockingIOError, ConnectionError):
                 return
             except OSError as error:
-                # Out of file descriptors: the listener stays readable, so polling it would spin.
+                # The process has no free file descriptor: the listener stays readable, so polling it would
+                # spin.
                 logger.warning("cannot accept a connection: %s", error)
                 loop = asyncio.get_running_loop()
                 loop.remove_reader(listener.fileno())

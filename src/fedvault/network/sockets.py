@@ -99,7 +99,8 @@ def configure_socket(stream: socket.socket, limits: Limits) -> None:
     stream.setblocking(False)
     _request_bbr(stream)
     _enlarge_receive_buffer(stream)
-    # On a client too, so that a restarting server can bind a port that the kernel chose as a source port.
+    # A client's socket gets this option too, so that a restarting server can bind a port that the kernel
+    # chose as a source port.
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)

@@ -52,7 +52,10 @@ _accept_any_issuer = _VerifyCallback(lambda is_verified, store: 1)
 
 
 class ProtocolVersionError(InvalidInputError):
-    """The two ends run releases that have no protocol version in common."""
+    """The error for an incompatible peer.
+
+    The two ends run releases that have no protocol version in common.
+    """
 
 
 def _create_tls_error() -> UnavailableError:

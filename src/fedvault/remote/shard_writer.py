@@ -157,7 +157,7 @@ class Upload:
 
         def record_error(source: Source, error: FedvaultError) -> None:
             errors[source] = error
-            # Also after a refusal: a retry with the same nodes would end before any receipt.
+            # A refusal also counts as a failure: a retry with the same nodes would end before any receipt.
             self.transfers.record_failure(source.peer)
             if (
                 sum(isinstance(item, RefusedError | InvalidInputError) for item in errors.values())

@@ -22,7 +22,7 @@ UPLOAD_SLACK_SECONDS = 0.5
 MIN_TRANSFER_BYTES_PER_SECOND = 100_000
 # Downloads reach every host in each round, and uploads few. Distance or a lost packet explains less.
 MIN_REVERSE_SLOWNESS = 4.0
-# The event loop rounds its timers to this.
+# The event loop rounds its timers to this resolution.
 TIMER_RESOLUTION_SECONDS = 0.001
 
 

@@ -52,7 +52,7 @@ class BufferPool:
         self._idle: list[mmap.mmap] = []
         self.used_bytes = 0
         self._collection_threshold = max(max_idle_bytes, MIN_COLLECTION_BYTES)
-        # Reentrant, because the garbage collector can run `_release` inside `allocate`.
+        # The lock is reentrant, because the garbage collector can run `_release` inside `allocate`.
         self._lock = threading.RLock()
 
     def allocate(self, size: int) -> memoryview:

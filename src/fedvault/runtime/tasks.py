@@ -68,7 +68,7 @@ class ConditionWaiters:
 
     def __init__(self) -> None:
         self._predicates: dict[asyncio.Future[None], Callable[[], bool]] = {}
-        # Set while some task's predicate is false.
+        # `is_waiting` is set while some task's predicate is false.
         self.is_waiting = asyncio.Event()
 
     async def wait_until(self, predicate: Callable[[], bool], timeout: float | None) -> bool:

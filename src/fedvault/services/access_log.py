@@ -84,7 +84,8 @@ class AccessLog:
     ) -> None:
         self._get_config, self._read_clock = get_config, read_clock
         self._config: Config | None = None
-        # Also the keys that the ledger has replaced, and those of suspended and removed organizations.
+        # `_owners` includes the keys that the ledger has replaced, and those of suspended and removed
+        # organizations.
         self._owners: dict[bytes, tuple[str, str]] = {}
         self._budgets: defaultdict[tuple[str, str], _LineBudget] = defaultdict(_LineBudget)
         self._logged_events: set[Hashable] = set()

@@ -31,7 +31,7 @@ class DirectoryOwner(NamedTuple):
 
 
 class ForeignDirectoryError(InvalidInputError):
-    """A data directory belongs to another process, which `owner` describes."""
+    """The error for a wrong disk. A data directory belongs to another process, which `owner` describes."""
 
     def __init__(self, directory: Path, owner: object) -> None:
         super().__init__(f"{directory} belongs to {owner}; check which disk is mounted there")

@@ -7,7 +7,7 @@ from collections.abc import Callable, Hashable
 
 from fedvault.errors import RefusedError
 
-# For example a relay, a client, its retry and a second client.
+# The limit allows, for example, a relay, a client, its retry and a second client.
 MAX_READS_PER_PERIOD = 4
 PERIOD_SECONDS = 60.0
 

@@ -5,11 +5,17 @@ from fedvault.formats.blobs import BlobHeader
 
 
 class ShardHashError(IntegrityError):
-    """Bytes do not match the shard root. Their holder is at fault, and another holder may have good ones."""
+    """The error for a wrong shard.
+
+    Bytes do not match the shard root. Their holder is at fault, and another holder may have good ones.
+    """
 
 
 class InvalidBlobError(IntegrityError):
-    """Verified shards do not form a valid blob. The sender is at fault, and every reader gets this error."""
+    """The error for a wrongly encoded blob.
+
+    Verified shards do not form a valid blob. The sender is at fault, and every reader gets this error.
+    """
 
 
 def describe_blob(header: BlobHeader) -> str:

@@ -27,7 +27,7 @@ SECOND_RELAY_COST, COMMITTEE_COST, STANDBY_COST = 3.0, 8.0, 64.0
 # If the trainers' links exceed the senders' by this ratio, the reads of all of them together are limited to
 # this much of the senders' time.
 MAX_RECEIVER_CAPACITY_RATIO, SENDER_QUEUE_SECONDS = 2.0, 0.12
-# The fractional parts of any run of its multiples are evenly spread.
+# The fractional parts of consecutive multiples of the golden ratio are evenly spread.
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 

@@ -20,7 +20,6 @@ class ClosedRound(Scenario):
     def __init__(self):
         super().__init__(8, aggregator_count=8, slice_count=8)
         self.updates = commit_updates(self.consortium, self.ledger, self.config.trainers)
-        self.open_head = self.ledger.head
         self.commit(self.consortium.create_close(self.ledger.head))
         self.committee = sorted(self.list_committees()[0])
         self.outsiders = sorted(set(self.config.aggregators) - set(self.committee))

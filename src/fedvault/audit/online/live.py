@@ -44,7 +44,7 @@ class LiveCluster:
     ) -> None:
         self._client, self.report_progress = client, on_progress
         deadline = None if total_timeout is None else time.monotonic() + total_timeout
-        # Picklable, for worker processes, which have the same monotonic clock.
+        # `get_timeout` is picklable, for worker processes, which have the same monotonic clock.
         self.get_timeout = partial(_compute_timeout, read_timeout, deadline)
         self.session, self.ledger, self.genesis = (
             client.session,

@@ -232,7 +232,7 @@ def _test_exclusion(cluster: LiveCluster, round_number: int, exclusion: Exclusio
     except (IntegrityError, UnavailableError):
         return exclusion
     if exclusion.reason == "unreadable":
-        # Its holders may have been down during the round.
+        # The update's holders may have been down during the round.
         return replace(exclusion, status="readable")
     raise CheckError(
         Check.EXCLUSIONS,

@@ -75,7 +75,7 @@ class RoundRunner:
         )
         self._inputs = InputReader(context, self._workspace)
         self._holder_probes = HolderProbes(context.pool)
-        # By decision digest and partition.
+        # The computed slices, by decision digest and partition.
         self._results: dict[tuple[bytes, range], list[ModelSlice]] = {}
         self._tasks: dict[jobs.Job, asyncio.Task[None]] = {}
         self._is_changed = asyncio.Event()

@@ -20,7 +20,7 @@ T = TypeVar("T")
 R = TypeVar("R")
 P = ParamSpec("P")
 
-# More would not read faster, because the event loop's receiving is then the limit (journal/220).
+# More workers would not read faster, because the event loop's receiving is then the limit (journal/220).
 MAX_WORKER_COUNT = 4
 # The calls that one worker has at a time, so that it has work while the event loop is busy.
 SLOT_COUNT = 8

@@ -118,7 +118,8 @@ class Challenger:
         if candidates:
             node_id = secrets.choice(candidates)
             probes[node_id] = self._select_shared_blob(node_id)
-        # Its own pool, because kept connections between all pairs of nodes would cost memory for nothing.
+        # The probes have their own pool, because kept connections between all pairs of nodes would cost
+        # memory for nothing.
         pool = ConnectionPool(node.key)
         try:
             await asyncio.gather(*(self._probe(pool, node_id, entry) for node_id, entry in probes.items()))

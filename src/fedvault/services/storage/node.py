@@ -32,7 +32,7 @@ from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 T = TypeVar("T")
 
 QUERY_TIMEOUT_SECONDS = 30.0
-# Six repairs' windows of ten sources, and the replies to other repairers.
+# The idle buffers suffice for six repairs' windows of ten sources, and the replies to other repairers.
 MAX_IDLE_WINDOW_BYTES = 140 * 2**20
 
 logger = logging.getLogger(__name__)

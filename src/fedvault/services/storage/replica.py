@@ -29,7 +29,7 @@ from fedvault.services.storage.shard_files import ShardKey, compute_file_size
 
 
 class ForeignDatabaseError(InvalidInputError):
-    """The database is that of another node, which the message names."""
+    """The error for a wrong database. The database is that of another node, which the message names."""
 
 
 def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> int | None:
@@ -64,7 +64,7 @@ class LedgerReplica(ChainHead):
         self._node_name, self._get_file_size = node_name, get_file_size
         self._set_head(proofs.create_genesis_head(genesis))
         self._finished_tasks: dict[str, FinishedTask] = {}
-        # Only a committed block adds one, so no peer's claim deletes a shard.
+        # Only a committed block adds an erased blob, so no peer's claim deletes a shard.
         self.erased_blobs: set[Blob] = set()
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)

@@ -17,7 +17,8 @@ from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, DamagedShardError, compute_file_size
 from fedvault.shards.geometry import Geometry
 
-# The pauses add up to this. It leaves a day of the promised 14 for the reads and for round traffic.
+# The pauses of one pass add up to this period. It leaves a day of the promised 14 for the reads and for round
+# traffic.
 SCRUB_PERIOD_SECONDS = 13 * 86_400
 # A small store is scrubbed sooner, at a rate that costs nothing.
 MIN_SCRUB_BYTES_PER_SECOND = 65_536

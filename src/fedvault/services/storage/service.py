@@ -29,14 +29,18 @@ from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServe
 from fedvault.services.storage.shard_files import ShardFiles
 
 DATABASE_FILE_NAME = "assignments.sqlite"
-# Ten shards of a 60 MB update: fresh pages for the next round would cost more than the transfers.
+# The idle buffers hold ten shards of a 60 MB update: fresh pages for the next round would cost more than the
+# transfers.
 MAX_IDLE_BUFFER_BYTES = 64 * 2**20
 
 logger = logging.getLogger(__name__)
 
 
 class _NodeStoppedError(Exception):
-    """Cancels the tasks of a node whose identity is outdated."""
+    """An internal exception that ends a node's task group.
+
+    The node's identity is outdated.
+    """
 
 
 def _get_endpoint(replica: LedgerReplica) -> Endpoint | None:

@@ -96,7 +96,10 @@ class ShardKey(NamedTuple):
 
 
 class DamagedShardError(UnavailableError):
-    """The shard's file is missing, unreadable or different from what its shard root commits to."""
+    """The error for a damaged shard.
+
+    The shard's file is missing, unreadable or different from what its shard root commits to.
+    """
 
 
 @contextlib.contextmanager

@@ -72,7 +72,7 @@ class Uploads:
     def __init__(self, node: NodeContext) -> None:
         self._node, self._replica = node, node.replica
         self._move_admission = MoveAdmission(node)
-        # By the id of the body buffer, which the server passes back.
+        # The uploads in progress, by the id of the body buffer, which the server passes back.
         self._uploads: dict[int, _Upload] = {}
         self._upload_counts: Counter[str] = Counter()
         self._writing: dict[ShardKey, asyncio.Event] = {}

@@ -63,7 +63,8 @@ def _decode_log(data: bytes) -> list[LogEntry]:
             sector, _CHECKSUM_SIZE
         )
         if version != FORMAT_VERSION:
-            # Not an IntegrityError: a downgrade that discarded more than f logs would halt the ledger.
+            # An unknown version is not an IntegrityError: a downgrade that discarded more than f logs would
+            # halt the ledger.
             raise InvalidInputError(
                 f"{VOTE_LOG_NAME} has format version {version}, expected {FORMAT_VERSION}"
             )
