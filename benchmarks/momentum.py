@@ -20,8 +20,8 @@ import torch
 from peft import LoraConfig, get_peft_model, get_peft_model_state_dict
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from fedvault.adapters.peft_models import load_adapter_tensors
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.peft import load_adapter_tensors
 from tests.cluster.harness import run_cluster
 
 BASE_MODEL = "EleutherAI/pythia-14m"

@@ -12,8 +12,8 @@ from transformers import Trainer, TrainingArguments
 from transformers.distributed import DistributedConfig
 
 from fedvault import InvalidInputError
+from fedvault.adapters.base_weights import check_base_model
 from fedvault.cli.model_options import load_pinned_model
-from fedvault.integrations.base_weights import check_base_model
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import SMALL_MODEL
 from tests.integrations.training import CrashCallback, CrashError, create_tiny_dataset, load_tiny_model

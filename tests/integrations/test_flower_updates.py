@@ -8,12 +8,12 @@ pytest.importorskip("peft")
 import numpy as np
 import torch
 from flwr.client import NumPyClient
-from peft import get_peft_model_state_dict, set_peft_model_state_dict
+from peft import LoraConfig, get_peft_model_state_dict, set_peft_model_state_dict
 
 from fedvault import InvalidInputError
+from fedvault.adapters.peft_models import load_adapter_tensors
 from fedvault.integrations.flower import run_flower_client
-from fedvault.integrations.peft import load_adapter_tensors
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT
 from tests.integrations import training
 
 MEMBER = "member-00"
@@ -44,8 +44,9 @@ def assert_refused(cluster, flower_client, message, accepted_round_count=0):
 class TrainingClient(NumPyClient):
     """A PEFT client that loads the parameters correctly in its first `load_count` calls."""
 
-    def __init__(self, load_count=float("inf"), learning_rate=1e-3):
-        self.model, self.call_count = training.load_tiny_model(), 0
+    def __init__(self, load_count=float("inf"), learning_rate=1e-3, **options):
+        self.model, self.call_count = training.load_tiny_model(**options), 0
+        self.forward = self.model
         self.load_count, self.learning_rate = load_count, learning_rate
 
     def fit(self, parameters, config):
@@ -60,7 +61,7 @@ class TrainingClient(NumPyClient):
         optimizer = torch.optim.AdamW(self.model.parameters(), self.learning_rate)
         for row in training.create_tiny_dataset():
             optimizer.zero_grad()
-            self.model(input_ids=row["input_ids"][None], labels=row["labels"][None]).loss.backward()
+            self.forward(input_ids=row["input_ids"][None], labels=row["labels"][None]).loss.backward()
             optimizer.step()
         tensors = get_peft_model_state_dict(self.model)
         return [tensors[name].numpy() for name in names], 8, {}
@@ -112,3 +113,39 @@ def test_client_that_repeats_its_direction_is_probed_once_and_accepted(cluster, 
     flower_client = ElementwiseClient(lambda array: array + generator.normal(0.2, noise_scale, array.shape))
     run_rounds(cluster, flower_client, 3)
     assert flower_client.call_count == 4
+
+
+class ReorderingClient(TrainingClient):
+    """A client whose arrays have the two layers, which have equal shapes, in the other order."""
+
+    def __init__(self, reorders_input):
+        super().__init__()
+        self.reorders_input = reorders_input
+
+    def fit(self, parameters, config):
+        middle = len(parameters) // 2
+        if self.reorders_input:
+            parameters = parameters[middle:] + parameters[:middle]
+        arrays, example_count, metrics = super().fit(parameters, config)
+        return arrays[middle:] + arrays[:middle], example_count, metrics
+
+
+@pytest.mark.parametrize("reorders_input", [False, True])
+def test_other_order_of_equal_shapes_is_refused(cluster, reorders_input):
+    assert_refused(cluster, ReorderingClient(reorders_input), "in the order of tensor_names")
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_client_is_refused_once_its_base_model_differs(cluster, is_compiled):
+    flower_client = TrainingClient()
+    if is_compiled:
+        flower_client.forward = torch.compile(flower_client.model, backend="eager")
+    run_rounds(cluster, flower_client, 1)
+    flower_client.model.get_base_model().model.norm.weight.data *= 2
+    assert_refused(cluster, flower_client, "model.norm.weight differs")
+
+
+def test_other_lora_alpha_is_refused(cluster):
+    config = LoraConfig.from_pretrained(SMALL_MODEL)
+    config.lora_alpha *= 2
+    assert_refused(cluster, TrainingClient(config=config), "lora_alpha")

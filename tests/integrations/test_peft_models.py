@@ -9,11 +9,11 @@ from peft import LoraConfig, PeftModel, get_peft_model
 from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForSequenceClassification
 
 from fedvault import InvalidInputError
+from fedvault.adapters.base_weights import check_base_model
 from fedvault.adapters.payload import PayloadLayout
+from fedvault.adapters.peft_models import check_model, get_adapter_tensors, load_adapter_tensors
 from fedvault.adapters.reader import build_payload, create_spec
 from fedvault.cli.model_options import load_pinned_model
-from fedvault.integrations.base_weights import check_base_model
-from fedvault.integrations.peft import check_model, get_adapter_tensors, load_adapter_tensors
 from tests.cluster.harness import SMALL_MODEL
 from tests.integrations import training
 
@@ -122,3 +122,28 @@ def test_tensor_that_the_model_lacks_is_refused():
         load_adapter_tensors(
             training.load_tiny_model("llama_f32/attention_only"), PayloadLayout(spec).get_tensors(payload)
         )
+
+
+def test_unpinned_spec_is_checked_by_the_name_of_its_base(tmp_path):
+    create_pinned_spec(tmp_path, load_base_model())
+    spec = create_spec(tmp_path)[0]
+    check_base_model(PeftModel.from_pretrained(load_base_model(), tmp_path), spec)
+    training.load_tiny_model("llama_f32/trained").merge_and_unload().save_pretrained(tmp_path / "other")
+    other = PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(tmp_path / "other"), tmp_path)
+    with pytest.raises(InvalidInputError, match="differs from the named checkpoint"):
+        check_base_model(other, spec)
+    with pytest.raises(InvalidInputError, match="expected 'example-org/tiny-llama'"):
+        check_base_model(training.create_pretrained_model(), create_spec(SMALL_MODEL)[0])
+
+
+def test_client_checks_a_submitted_model(cluster):
+    client, config = cluster.get_client("member-00"), LoraConfig.from_pretrained(SMALL_MODEL)
+    parent = client.get_model()
+    config.lora_alpha *= 2
+    modified = training.load_tiny_model()
+    modified.get_base_model().model.norm.weight.data *= 2
+    for model, message in ((training.load_tiny_model(config=config), "lora_alpha"), (modified, "differs")):
+        with pytest.raises(InvalidInputError, match=message):
+            client.submit_update(model, parent=parent)
+    certificate = client.submit_update(training.load_tiny_model("llama_f32/trained"), parent=parent)
+    assert client.submit_update(SMALL_MODEL.parent / "trained", parent=parent) == certificate

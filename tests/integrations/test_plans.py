@@ -15,8 +15,8 @@ from flwr.clientapp import ClientApp
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault import Client, InvalidInputError
+from fedvault.adapters.peft_models import get_adapter_tensors, load_adapter_tensors
 from fedvault.integrations.flower import run_flower_client
-from fedvault.integrations.peft import get_adapter_tensors, load_adapter_tensors
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training

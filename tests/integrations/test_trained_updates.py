@@ -11,7 +11,7 @@ import torch
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault import InvalidInputError
-from fedvault.integrations.peft import get_adapter_tensors, load_adapter_tensors
+from fedvault.adapters.peft_models import get_adapter_tensors, load_adapter_tensors
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training

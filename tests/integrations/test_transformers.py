@@ -14,8 +14,8 @@ from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault import InvalidInputError
 from fedvault.adapters.payload import PayloadLayout
+from fedvault.adapters.peft_models import check_model, get_adapter_tensors, load_adapter_tensors
 from fedvault.adapters.reader import build_payload, create_spec
-from fedvault.integrations.peft import check_model, get_adapter_tensors, load_adapter_tensors
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import ADAPTERS, TIMEOUT
 from tests.integrations import training

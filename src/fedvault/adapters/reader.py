@@ -2,6 +2,7 @@
 
 import json
 import os
+import sys
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,7 +16,7 @@ from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.adapters.sources import TensorSource, open_tensor_file, wrap_tensors
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
-from fedvault.runtime.arguments import Adapter
+from fedvault.runtime.arguments import Adapter, TorchModule
 
 _LISTED_NAME_COUNT = 3
 _DOUBLED_PREFIX = "base_model.model.base_model.model."
@@ -163,21 +164,32 @@ def _locate_adapter(adapter: str | os.PathLike[str]) -> Path:
 
 
 def build_payload(
-    adapter: Adapter, spec: AdapterSpec, *, skip_checks: bool = False, output: memoryview | None = None
+    adapter: Adapter | TorchModule,
+    spec: AdapterSpec,
+    *,
+    skip_checks: bool = False,
+    output: memoryview | None = None,
 ) -> memoryview:
-    """Return the canonical payload of a PEFT directory, or of a mapping of numpy arrays or torch tensors.
+    """Return the canonical payload of a PeftModel, a PEFT directory, or a mapping of arrays or tensors.
 
     The values are copied once, into `output` if its length equals the payload's. With `skip_checks`, the
     payload holds whichever tensors `adapter` has, unrounded, and the config is not read.
     Raises InvalidInputError if `adapter` cannot be read or does not meet `spec`.
     """
+    if isinstance(adapter, TorchModule) and "peft" in sys.modules:
+        from fedvault.adapters import peft_models
+
+        export_tensors = (
+            peft_models.get_adapter_tensors if skip_checks else peft_models.export_checked_tensors
+        )
+        adapter = export_tensors(peft_models.unwrap_model(adapter), spec)
     if isinstance(adapter, Mapping):
         with prefix_errors("adapter"):
             return _build_from_sources(wrap_tensors(adapter), spec, skip_checks, output)
     if not isinstance(adapter, str | os.PathLike):
         raise InvalidInputError(
             f"adapter has type {type(adapter).__name__}, expected a path or a mapping from name to tensor, "
-            "such as peft.get_peft_model_state_dict(model)"
+            "or a PeftModel"
         )
     directory = _locate_adapter(adapter)
     if not skip_checks:

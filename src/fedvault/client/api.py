@@ -39,7 +39,7 @@ from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.statements import MAX_REFERENCE_BYTES
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import check_name
-from fedvault.runtime.arguments import Adapter, RoundNumber, check_arguments
+from fedvault.runtime.arguments import Adapter, RoundNumber, TorchModule, check_arguments
 from fedvault.runtime.dates import Date, convert_date
 from fedvault.runtime.loop import create_event_loop
 from fedvault.runtime.tasks import cancel_tasks
@@ -185,7 +185,7 @@ class Client:
     @check_arguments
     def submit_update(
         self,
-        adapter: Adapter,
+        adapter: Adapter | TorchModule,
         round_number: RoundNumber | None = None,
         *,
         parent: Adapter | results.Model | None = None,
@@ -195,6 +195,7 @@ class Client:
     ) -> results.Certificate:
         """Return the certificate once `adapter` is saved. A retry with the same adapter is safe.
 
+        `adapter` is a PeftModel, whose config and base weights are checked, a directory or a mapping.
         Give `round_number`, or `parent`: the global model that `adapter` was trained from. `skip_checks`
         signs and sends what the client would refuse; a second update then becomes evidence. `reference`,
         such as the id of a data set, is signed with the update, and every organization can read it.

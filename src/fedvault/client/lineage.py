@@ -30,7 +30,6 @@ from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head
-from fedvault.runtime.arguments import Adapter
 
 # A home that reads no models compares its updates for this many rounds after a rollback.
 COMPARISON_ROUNDS = 16
@@ -53,7 +52,7 @@ class Origin:
     has_known_task: bool = True
 
 
-def read_modification_time(adapter: Adapter) -> float:
+def read_modification_time(adapter: object) -> float:
     """Return when the adapter's tensors were written; infinity if they are in memory."""
     if isinstance(adapter, str | os.PathLike):
         path = Path(adapter).expanduser()

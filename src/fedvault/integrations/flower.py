@@ -6,8 +6,9 @@ import re
 import time
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import closing
+from contextlib import AbstractContextManager, closing, nullcontext
 from functools import partial
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
 
@@ -20,8 +21,11 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.flower_messages import FlowerNode
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.updates import Tensors, check_dependence, is_nearest_to_parent
+from fedvault.integrations.updates import Tensors, check_dependence, check_order, is_nearest_to_parent
 from fedvault.runtime.arguments import check_arguments
+
+if _HAS_PEFT := find_spec("peft") is not None:
+    from fedvault.integrations.model_observer import observe_models
 
 _logger = logging.getLogger(__name__)
 
@@ -64,9 +68,16 @@ def _check_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> None:
 class _FlowerMember:
     """The rounds of one call of run_flower_client."""
 
-    def __init__(self, node: FlowerNode, participant: Participant, tensor_names: Sequence[str]) -> None:
+    def __init__(
+        self,
+        node: FlowerNode,
+        participant: Participant,
+        tensor_names: Sequence[str],
+        base_model_directory: str | os.PathLike[str] | None,
+    ) -> None:
         _check_tensor_names(tensor_names, participant.spec)
         self._node, self._participant, self._tensor_names = node, participant, tensor_names
+        self._base_model_directory = base_model_directory
         self._previous_update: Tensors | None = None
         self._is_client_checked = False
         self._evaluated_round: int | None = None
@@ -91,17 +102,26 @@ class _FlowerMember:
                 _logger.warning("round %d: only %d steps fit before it closes", model.next_round, steps)
             values["steps"] = steps
         config = {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
-        start_time = time.monotonic()
-        update = self._call_train(config, start)
+        with self._observe_models(start) as model_errors:
+            start_time = time.monotonic()
+            update = self._call_train(config, start)
         self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
+        check_order(update, start)
         if not self._is_client_checked and self._needs_dependence_check(model, start, update):
             _logger.info(
                 "round %d: training again to check that the client loads the model", model.next_round
             )
             check_dependence(partial(self._call_train, config), start, update)
             self._is_client_checked = True
+        if model_errors:
+            raise InvalidInputError(f"the Flower client's PeftModel: {model_errors[0]}")
         self._previous_update = update
         return update
+
+    def _observe_models(self, start: Tensors) -> AbstractContextManager[list[str]]:
+        if not _HAS_PEFT:
+            return nullcontext([])
+        return observe_models(self._participant.spec, start, self._base_model_directory)
 
     def _order_tensors(self, tensors: Tensors) -> Tensors:
         return {name: tensors[normalize_name(name)] for name in self._tensor_names}
@@ -134,6 +154,7 @@ def run_flower_client(
     app_directory: str | os.PathLike[str] | None = None,
     run_config: Mapping[str, Any] | None = None,
     node_config: Mapping[str, Any] | None = None,
+    base_model_directory: str | os.PathLike[str] | None = None,
     timeout: float | None = None,
 ) -> Model:
     """Train `flower_client` until the task or `last_round` ends, and return the last global model.
@@ -148,7 +169,7 @@ def run_flower_client(
     node = FlowerNode(flower_client, node_config or {})
     run_config = _read_app_config(app_directory) | dict(run_config or {})
     with closing(Participant(home, task=task, timeout=timeout)) as participant:
-        member = _FlowerMember(node, participant, tensor_names)
+        member = _FlowerMember(node, participant, tensor_names, base_model_directory)
         model = participant.join()
         while True:
             node.run_config = _override_values(run_config, model.plan.hyperparameters)

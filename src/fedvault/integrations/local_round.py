@@ -7,10 +7,10 @@ import msgspec
 import torch
 
 from fedvault.adapters.payload import Array
+from fedvault.adapters.peft_models import check_adapter_active, get_adapter_parameters, load_adapter_tensors
 from fedvault.errors import InvalidInputError
 from fedvault.integrations import optimizers
 from fedvault.integrations.optimizers import sample_elements
-from fedvault.integrations.peft import check_adapter_active, get_adapter_parameters, load_adapter_tensors
 
 # An optimizer creates a copy of the weights within its first steps; later the two can be far apart.
 _COPY_SEARCH_STEP_COUNT = 32

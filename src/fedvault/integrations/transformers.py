@@ -10,16 +10,16 @@ from typing import Any, Literal
 import msgspec
 from transformers import TrainerCallback
 
+from fedvault.adapters.base_weights import check_base_model
+from fedvault.adapters.peft_models import check_model, get_update_tensors, unwrap_model
 from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import Plan
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations import trainer_plan
-from fedvault.integrations.base_weights import check_base_model
 from fedvault.integrations.local_round import LocalRound, Progress
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.peft import check_model, get_update_tensors, unwrap_model
 from fedvault.integrations.ranks import SharedParticipant
 from fedvault.integrations.updates import Tensors, UnchangedUpdateError
 from fedvault.runtime.arguments import check_arguments

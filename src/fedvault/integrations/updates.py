@@ -13,6 +13,9 @@ Tensors = Mapping[str, Array]
 _MIN_RETAINED_FRACTION = 0.1
 # A smaller offset, relative to the parent, would be lost when a trainer rounds its input to bfloat16.
 _MIN_RELATIVE_OFFSET = 0.01
+# With fewer elements, noise can bring a tensor near another one by chance.
+_MIN_ORDER_ELEMENTS, _MAX_ORDER_ELEMENTS = 64, 256
+_MAX_ORDER_DISTANCE_RATIO = 0.5
 
 
 class UnchangedUpdateError(InvalidInputError):
@@ -32,6 +35,25 @@ def check_changed(update: Tensors, parent: Tensors) -> None:
             raise UnchangedUpdateError(
                 "the update equals the global model that it starts from, expected the tensors after training"
             )
+
+
+def check_order(update: Tensors, parent: Tensors) -> None:
+    """Raise InvalidInputError if a lora_A tensor is much nearer to another of `parent` than to its own.
+
+    Each lora_A has its own random initialization, which identifies it.
+    """
+    names = [name for name in parent if ".lora_A." in name and parent[name].size >= _MIN_ORDER_ELEMENTS]
+    for shape in {parent[name].shape for name in names}:
+        group = [name for name in names if parent[name].shape == shape]
+        samples = np.stack([parent[name].flat[:_MAX_ORDER_ELEMENTS] for name in group])
+        for index, name in enumerate(group):
+            sample = update[name].flat[:_MAX_ORDER_ELEMENTS].astype(np.float64)
+            distances = np.linalg.norm(samples - sample, axis=1)
+            if distances.min() < _MAX_ORDER_DISTANCE_RATIO * distances[index]:
+                raise InvalidInputError(
+                    f"the result has the values of tensor {group[distances.argmin()]} as {name}, expected "
+                    "the arrays in the order of tensor_names"
+                )
 
 
 def add_momentum(parent: Tensors, previous: Tensors, momentum: float) -> Tensors:

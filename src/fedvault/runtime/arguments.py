@@ -10,7 +10,7 @@ import typing
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import wraps
-from typing import Annotated, Any, ParamSpec, TypeAlias, TypeVar
+from typing import Annotated, Any, ParamSpec, Protocol, TypeAlias, TypeVar, runtime_checkable
 
 import msgspec
 
@@ -23,6 +23,13 @@ MAX_ROUND_NUMBER = 2**48
 
 RoundNumber: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_ROUND_NUMBER)]
 Adapter: TypeAlias = str | os.PathLike[str] | Mapping[str, Any]
+
+
+@runtime_checkable
+class TorchModule(Protocol):
+    """A torch module, such as a PeftModel, recognized without importing torch."""
+
+    def named_children(self) -> Any: ...
 
 
 def _get_class(annotation: Any) -> Any:

@@ -1,12 +1,14 @@
 """Transfer of tensors between a live PeftModel and the consortium's spec."""
 
 import json
+import os
 from collections.abc import Mapping
 from typing import Any
 
 import torch
 from peft import PeftModel, get_peft_model_state_dict, set_peft_model_state_dict
 
+from fedvault.adapters.base_weights import check_base_model
 from fedvault.adapters.config import check_config
 from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import Array
@@ -61,11 +63,25 @@ def get_update_tensors(model: Any, spec: AdapterSpec, start_tensors: Mapping[str
     return tensors
 
 
-def check_model(model: Any, spec: AdapterSpec) -> None:
-    """Raise InvalidInputError if the updates of a PeftModel would not meet `spec`, before any training."""
+def _check_lora_config(model: Any, spec: AdapterSpec) -> None:
     config = model.peft_config[model.active_adapter].to_dict()
     with prefix_errors("the model's LoraConfig"):
         check_config(json.loads(json.dumps(config, default=list)), spec)
+
+
+def export_checked_tensors(
+    model: Any, spec: AdapterSpec, base_model_directory: str | os.PathLike[str] | None = None
+) -> dict[str, Any]:
+    """Return a PeftModel's adapter; raise InvalidInputError if its tensors mean something else in `spec`."""
+    check_adapter_active(model, model.active_adapter)
+    _check_lora_config(model, spec)
+    check_base_model(model, spec, base_model_directory)
+    return get_adapter_tensors(model, spec)
+
+
+def check_model(model: Any, spec: AdapterSpec) -> None:
+    """Raise InvalidInputError if the updates of a PeftModel would not meet `spec`, before any training."""
+    _check_lora_config(model, spec)
     tensors = get_adapter_tensors(model, spec)
     build_payload(tensors, spec)
     for name, tensor in tensors.items():
