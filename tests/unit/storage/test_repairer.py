@@ -198,3 +198,27 @@ def test_scan_reaches_the_last_blob_while_the_config_keeps_changing(setup):
     setup.node.pacer.wait_for_budget = change_config
     setup.runner.run(setup.repairer.update_queue())
     assert database.find_assignment((round_number, "member-00")).redundancy == 1
+
+
+@pytest.mark.parametrize(
+    ("is_elected", "blob_megabytes", "expected_count"),
+    [(True, 60, 6), (False, 8, 60), (False, 60, 39), (False, 600, 6)],
+)
+def test_restorations_are_limited_by_the_bytes_that_this_node_receives(
+    setup, is_elected, blob_megabytes, expected_count
+):
+    """Each repairer paces its rebuild during a round, so an empty node needs many of them at once."""
+    setup.is_elected, jobs = is_elected, []
+    setup.node.start_task = lambda job: (jobs.append(job), job.close())
+    for round_number in range(1, 100):
+        blob = Blob(BlobHeader(round_number, "member-00", blob_megabytes * 10**6, Code(10, 4)), bytes(32))
+        entry = BlobEntry(0, bytes(32), blob, (0, 2) * 7, (0,) * 14)
+        setup.node.database.put_assignment(Assignment(entry, 0, True, 3))
+
+    async def run_until_blocked():
+        async with start_tasks(setup.repairer.run_pass()):
+            for _ in range(100):
+                await asyncio.sleep(0)
+
+    setup.runner.run(run_until_blocked())
+    assert len(jobs) == expected_count

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from fractions import Fraction
 
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.state import BlobEntry
@@ -24,6 +25,8 @@ from fedvault.shards.errors import InvalidBlobError
 # With several repairs, the scheduler has reads to start while other blobs wait for a table, a last source or
 # an upload. Each costs about 20 MB with 60 MB blobs (journal/205).
 CONCURRENT_REPAIRS = 6
+# Restorations whose shards have this size together count as one repair, which bounds their memory.
+RESTORATION_BYTES_PER_REPAIR = 40 * 10**6
 # A pass starts again after this long, because this node may have been elected for a more urgent blob.
 MAX_PASS_SECONDS = 30.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
@@ -58,7 +61,8 @@ class Repairer:
         self.relocator = Relocator(node)
         self.restorer = Restorer(node, self.rebuilder)
         self.election = RepairerElection(node)
-        self._running: set[Position] = set()
+        # The part of one of the CONCURRENT_REPAIRS that each job takes.
+        self._running: dict[Position, Fraction] = {}
         self._job_ended = asyncio.Event()
         self._planned_digest = b""
         self._config_changed = asyncio.Event()
@@ -208,7 +212,7 @@ class Repairer:
                     logger.warning("cannot repair round %s, member=%r yet: %s", *position, error)
                     self._postpone(position, self._get_retry_time())
         finally:
-            self._running.remove(position)
+            del self._running[position]
             self.relocator.has_more_work = bool(self._running)
             self._job_ended.set()
 
@@ -226,13 +230,22 @@ class Repairer:
         # Unreadable blobs are first in the queue, so attempts at them would starve the others.
         return is_responsible and self._node.has_enough_sources(assignment.entry)
 
-    async def _start_job(self, position: Position) -> None:
-        while len(self._running) >= CONCURRENT_REPAIRS:
+    def _compute_job_cost(self, entry: BlobEntry) -> Fraction:
+        """A move reads `data_shards` shards, and a restoration receives only one (journal/315)."""
+        if self.election.is_elected(entry):
+            return Fraction(1)
+        header = entry.blob.header
+        memory_cost = Fraction(compute_file_size(header), RESTORATION_BYTES_PER_REPAIR)
+        return min(Fraction(1), max(Fraction(1, header.code.data_shards), memory_cost))
+
+    async def _start_job(self, assignment: Assignment) -> None:
+        position, cost = assignment.position, self._compute_job_cost(assignment.entry)
+        while sum(self._running.values(), cost) > CONCURRENT_REPAIRS:
             self._job_ended.clear()
             await self._job_ended.wait()
         while len(self.relocator.pending) >= MAX_PENDING_RELOCATIONS:
             await asyncio.sleep(MIN_PASS_INTERVAL_SECONDS)
-        self._running.add(position)
+        self._running[position] = cost
         self.relocator.has_more_work = True
         self._node.start_task(self._run_job(position))
 
@@ -246,12 +259,12 @@ class Repairer:
             # CPU time: a pause of the process during the scan must not multiply into the sleep below.
             start_time = time.thread_time()
             page = self._database.list_repair_queue(last)
-            due = [assignment.position for assignment in page if self._is_due(assignment)]
+            due = [assignment for assignment in page if self._is_due(assignment)]
             scan_seconds += time.thread_time() - start_time
             if not page:
                 break
-            for position in due:
-                await self._start_job(position)
+            for assignment in due:
+                await self._start_job(assignment)
                 if self._pass_outdated.is_set() or self._read_clock() > deadline:
                     return
             last = page[-1]
