@@ -12,6 +12,11 @@ PATH = click.Path(path_type=Path)
 home_option = click.option("--home", type=PATH, required=True)
 history_option = click.option("--history", type=PATH, required=True, help="The history's directory.")
 task_option = click.option("--task", default="default", help="Each task needs its own history.")
+burst_option = click.option(
+    "--burst-interval",
+    type=click.FloatRange(0, min_open=True),
+    help="Submit together with all other members, at multiples of this many seconds.",
+)
 
 
 def check_directory(*histories, clock_skew=0.0):
@@ -50,6 +55,7 @@ def main():
 @click.option("--audit-watch", "has_audit_watch", is_flag=True, help="Also run the continuous audit.")
 @click.option("--erasure", "allows_erasure", is_flag=True, help="With lying members: also erase updates.")
 @click.option("--update-megabytes", type=click.FloatRange(0.01), help="The size of an update and of a model.")
+@burst_option
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
     from tests.history.run import Scenario, run_scenario
@@ -67,11 +73,7 @@ def run_all(directory, seed, members, **options):
 @task_option
 @click.option("--seed", default=0, help="A restarted process needs the same seed.")
 @click.option("--until-stdin-closes", is_flag=True, help="End with the parent process.")
-@click.option(
-    "--burst-interval",
-    type=click.FloatRange(0, min_open=True),
-    help="Submit together with all other members, at multiples of this many seconds.",
-)
+@burst_option
 def send_load(home, history, task, seed, until_stdin_closes, burst_interval):
     """Send one member's or auditor's traffic until SIGTERM."""
     from tests.history.load import run_load

@@ -52,6 +52,7 @@ class Scenario:
     has_audit_watch: bool = False
     allows_erasure: bool = False
     update_megabytes: float = DEFAULT_UPDATE_MEGABYTES
+    burst_interval: float | None = None
 
     def create_settings(self):
         rounds = {"deadline_seconds": self.deadline_seconds, "grace_seconds": 1.0}
@@ -140,7 +141,7 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             if scenario.has_second_task:
                 layout = write_layout(directory / "second.json", scenario.update_megabytes / 2)
                 system.create_task("second", layout)
-            system.start_load()
+            system.start_load(scenario.burst_interval)
             if scenario.has_audit_watch:
                 system.start_audit_watch()
             injector = _run_phases(system, scenario, report_progress)

@@ -43,7 +43,7 @@ class System:
         self.clients, self.running, self.restart_times = {}, set(), {}
         self.damaged_nodes, self.lying_members = set(), []
         self.executor, self.pending = ThreadPoolExecutor(8), []
-        self._observed_at = 0.0
+        self._observed_at, self._burst_interval = 0.0, None
 
     def __enter__(self):
         return self
@@ -61,6 +61,7 @@ class System:
 
     def start_client(self, name):
         command = ["tests.history", "load", "--home", self.cluster.get_home(name), "--seed", self.seed]
+        command += ["--burst-interval", self._burst_interval] if self._burst_interval else []
         self.clients[name] = [
             self._spawn_module(
                 f"{name}-load", *command, "--task", task, "--history", directory, "--until-stdin-closes"
@@ -82,7 +83,8 @@ class System:
         execute_proposal(self.cluster, "--create-task", task, "--layout", layout)
         self.history_directories[task] = self.writer.directory.with_name(f"history-{task}")
 
-    def start_load(self):
+    def start_load(self, burst_interval=None):
+        self._burst_interval = burst_interval
         for name in (*self.cluster.members, AUDITOR_NAME):
             self.start_client(name)
 
