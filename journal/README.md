@@ -188,7 +188,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [261 Following a plan](261-following-a-plan.md) | The callback sets the Trainer's length at its construction, and submits when the validators' time runs out. | Holds |
 | [262 Pinning the base model](262-pinning-the-base-model.md) | The spec has a digest of the checkpoint's tensors, and the callback compares the live weights with them. | Holds |
 | [263 FSDP, 16-bit adapters and Flower](263-sharding-rounding-and-flower.md) | A base that is sharded at load is supported; rounding at load is not submitted; Flower is called by public names. | Holds |
-| [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Revised by [164](164-operator-check.md) (the documented loop passes `parent`) |
+| [335 Warnings for trainers](335-warnings-for-trainers.md) | Every warning and caveat has a verdict. Five covered for a wrong result or a leak. | Holds |
+| [336 Inferring the parent and the task](336-inferring-the-parent-and-the-task.md) | A model is pending from its read until the next update. That exposes an abandoned parent or a forgotten task. | Holds |
+| [337 Checking live models](337-checking-live-models.md) | The client takes a `PeftModel`, a forward hook finds a Flower client's, and an unpinned base is checked by its name. | Holds |
+| [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Revised by [164](164-operator-check.md) (the documented loop passes `parent`), [336](336-inferring-the-parent-and-the-task.md) |
 | [240 Tasks as views](240-tasks-as-views.md) | A config, state or head selects one task, and a round's id is its number in `default`. A map has at most 15 fields. | Holds |
 | [241 Initial models](241-initial-models.md) | The proposer sends model 0 to the aggregators before it proposes. | Holds |
 | [242 Periods](242-periods.md) | Budgets and proposals follow the rounds of `default`, and a validators' tick when it stalls. | Holds |
