@@ -1,6 +1,6 @@
 """Offline verification of any export. It needs the genesis file, and no network, home or key."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
@@ -42,17 +42,14 @@ def derive_rounds(directory: Path, genesis: Genesis, proof: bundle.BundleProof) 
     """Run the checks that need no payload on a bundle of rounds, and return those rounds."""
     rounds: list[EndedRound] = []
     events: list[EventReport] = []
-    # The retractions check verifies these before any report exists.
-    entries = (
-        [item for item in proof.retractions.revocations if item.kind == "erasure"]
-        if proof.retractions
-        else []
-    )
+    # The retractions check verifies these entries before any report exists.
+    entries_by_round = defaultdict(list)
+    for entry in proof.retractions.revocations if proof.retractions else ():
+        entries_by_round[entry.round_id].append(entry)
 
     def add_round(ended: EndedRound) -> None:
-        rounds.append(
-            replace(ended, erasures=find_erasures(entries, ended.state.round_id), events=list(events))
-        )
+        erasures = find_erasures(entries_by_round[ended.state.round_id], ended.state.round_id)
+        rounds.append(replace(ended, erasures=erasures, events=list(events)))
         events.clear()
 
     verify_chain(genesis, proof, partial(bundle.read_blocks, directory), add_round, events.extend)

@@ -12,20 +12,15 @@ from fedvault.formats.audits import (
     AuditEntry,
     AuditRecord,
     AuditResult,
-    AuditsQuery,
     Dispute,
 )
 from fedvault.formats.config import Config
-from fedvault.formats.encoding import Tag, decode
+from fedvault.formats.encoding import Tag
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
 from fedvault.formats.state import State
 from fedvault.ledger.retractions import find_rollback_index
-from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
-
-# The limit exceeds the rows that any query can cover, so that no answer is truncated.
-_MAX_ROW_COUNT = 2**30
 
 
 def get_auditor_keys(config: Config) -> dict[str, bytes]:
@@ -127,10 +122,3 @@ def check_confirmed(transition: Transition, round_id: RoundId) -> None:
         raise RefusedError(
             f"no active auditor has confirmed round {round_id} with `fedvault audit watch`", "not_found"
         )
-
-
-def read_audits(store: LedgerStore, query: AuditsQuery, record_count: int) -> list[AuditEntry]:
-    end_id = build_round_id(query.task, query.round_number + query.round_count)
-    start, end = build_key(Table.AUDIT, query.round_id), build_key(Table.AUDIT, end_id)
-    entries = (decode(value, AuditEntry) for _, value in store.scan_values(start, end, _MAX_ROW_COUNT))
-    return [entry for entry in entries if entry.ledger_index < record_count]

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedvault.formats.audits import AuditsQuery, Dispute
 from fedvault.formats.governance import AddAuditor, DismissDispute, RollBack, SetState, TagModel
 from fedvault.formats.round_ids import TaskRound
-from fedvault.ledger.audits import read_audits
+from fedvault.services.validator.round_pages import read_audits
 from tests.support.audits import create_audit
 from tests.support.consortium import create_digest
 from tests.support.governance import commit_changes, create_auditor, create_proposal
@@ -57,9 +57,9 @@ def test_result_is_only_replaced_by_a_more_final_one(consortium, ledger):
         outcomes = [get_outcome(ledger, create_audit(consortium, 3, item, detail="new")) for item in results]
         assert outcomes == ["duplicate"] * count + ["valid"] * (3 - count)
         assert ledger.head.state.audited_round == (None if committed == "incomplete" else 3)
-    entries = read_audits(ledger.store, AuditsQuery(2, 2), ledger.head.state.record_count - 1)
+    entries = read_audits(ledger, AuditsQuery(2, 2), ledger.head.state.record_count - 1)
     assert [entry.audit.result for entry in entries] == results[:2]
-    assert read_audits(ledger.store, AuditsQuery(0, 3), ledger.head.state.record_count) == []
+    assert read_audits(ledger, AuditsQuery(0, 3), ledger.head.state.record_count) == []
 
 
 def test_auditor_has_one_range_however_many_rounds_it_disputes(consortium, ledger):

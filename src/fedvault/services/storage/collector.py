@@ -118,7 +118,7 @@ class Collector:
     async def _is_erased(self, key: ShardKey) -> bool:
         """Lying holders can certify a blob with another's shard root, so the file's own header decides."""
         node = self._node
-        if all(key.shard_root != blob.shard_root for blob in node.replica.erased_blobs):
+        if key.shard_root not in node.replica.erased_roots:
             return False
         # A file that cannot be read or deleted must not stay first in the queue.
         self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS)
@@ -137,8 +137,7 @@ class Collector:
         """It runs between two passes, so that no move to the trash is in progress."""
         node = self._node
         if (erasure_count := len(node.replica.erased_blobs)) > self._purged_erasure_count:
-            shard_roots = frozenset(blob.shard_root for blob in node.replica.erased_blobs)
-            await asyncio.to_thread(node.files.erase_trash, shard_roots)
+            await asyncio.to_thread(node.files.erase_trash, frozenset(node.replica.erased_roots))
             await node.quota.purge_trash(TRASH_SECONDS)
             node.cache.repeated_reads.trim(0)
             self._purged_erasure_count = erasure_count

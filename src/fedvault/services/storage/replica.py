@@ -66,6 +66,7 @@ class LedgerReplica(ChainHead):
         self._finished_tasks: dict[str, FinishedTask] = {}
         # Only a committed block adds an erased blob, so no peer's claim deletes a shard.
         self.erased_blobs: set[Blob] = set()
+        self.erased_roots: set[bytes] = set()
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)
         self.node_id = self._find_node_id(self.config)
@@ -85,7 +86,7 @@ class LedgerReplica(ChainHead):
             self._add_finished_tasks(
                 decode(row, FinishedTask) for row in self.database.list_properties("task/")
             )
-            self.erased_blobs = {decode(row, Blob) for row in self.database.list_properties("erased/")}
+            self._add_erased_blobs([decode(row, Blob) for row in self.database.list_properties("erased/")])
             if is_own := owner == (self.genesis.consortium_id, self._node_name):
                 self._set_head(
                     create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
@@ -153,8 +154,12 @@ class LedgerReplica(ChainHead):
                 self.database.put_property("configs", head.list_configs())
         self._set_head(head)
         self._add_finished_tasks(finished_tasks)
-        self.erased_blobs.update(erased_blobs)
+        self._add_erased_blobs(erased_blobs)
         self.node_id = node_id
+
+    def _add_erased_blobs(self, blobs: list[Blob]) -> None:
+        self.erased_blobs.update(blobs)
+        self.erased_roots.update(blob.shard_root for blob in blobs)
 
     def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:
         database, header = self.database, entry.blob.header

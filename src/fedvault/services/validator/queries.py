@@ -21,14 +21,13 @@ from fedvault.formats.state import (
     TagEntry,
 )
 from fedvault.ledger import prover
-from fedvault.ledger.audits import read_audits
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.ledger.transition import find_config
 from fedvault.runtime.tasks import ConditionWaiters
-from fedvault.services.validator.round_pages import read_evaluations, read_models
+from fedvault.services.validator.round_pages import read_audits, read_evaluations, read_models
 
 EVIDENCE_PAGE_SIZE = 10_000
 GROUP_KEY_PAGE_BYTES = 2**18
@@ -164,7 +163,7 @@ class LedgerQueries:
                 rows = self.ledger.store.scan_values(start, end, requests.TAG_PAGE_SIZE)
                 return [decode(value, TagEntry) for _, value in rows]
             case AuditsQuery():
-                return read_audits(self.ledger.store, query, record_count)
+                return read_audits(self.ledger, query, record_count)
             case requests.GroupKeyQuery():
                 return self._read_group_keys(query)
             case requests.EvidenceQuery(first_index):

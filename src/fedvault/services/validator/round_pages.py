@@ -1,8 +1,10 @@
 """Pages of the rows that consecutive rounds have. Every correct validator gives the same page."""
 
 from collections.abc import Iterator
+from typing import TypeVar
 
 from fedvault.formats import requests
+from fedvault.formats.audits import AuditEntry, AuditsQuery
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
 from fedvault.formats.evaluations import EvaluationEntry
@@ -16,8 +18,10 @@ EVALUATION_PAGE_SIZE = 500
 # truncated.
 _MAX_ROWS_PER_ROUND = 2**20
 
+_Entry = TypeVar("_Entry", AuditEntry, EvaluationEntry)
 
-def _iterate_round_ids(query: requests.RoundRangeQuery) -> Iterator[RoundId]:
+
+def _iterate_round_ids(query: requests.RoundRangeQuery | AuditsQuery) -> Iterator[RoundId]:
     for number in range(query.round_number, query.round_number + query.round_count):
         yield build_round_id(query.task, number)
 
@@ -32,15 +36,23 @@ def read_models(ledger: Ledger, query: requests.ModelsQuery, record_count: int) 
     return models
 
 
+def _read_entries(ledger: Ledger, prefix: bytes, entry_type: type[_Entry], record_count: int) -> list[_Entry]:
+    rows = ledger.store.scan_values(prefix, prefix + b"\xff", _MAX_ROWS_PER_ROUND)
+    entries = (decode(value, entry_type) for _, value in rows)
+    return [entry for entry in entries if entry.ledger_index < record_count]
+
+
+def read_audits(ledger: Ledger, query: AuditsQuery, record_count: int) -> list[AuditEntry]:
+    prefixes = (build_key(Table.AUDIT, round_id) for round_id in _iterate_round_ids(query))
+    return [entry for prefix in prefixes for entry in _read_entries(ledger, prefix, AuditEntry, record_count)]
+
+
 def read_evaluations(
     ledger: Ledger, query: requests.EvaluationsQuery, record_count: int
 ) -> tuple[list[EvaluationEntry], int]:
     entries: list[EvaluationEntry] = []
     for count, round_id in enumerate(_iterate_round_ids(query), 1):
-        prefix = build_key(Table.EVALUATION, round_id)
-        for _, value in ledger.store.scan_values(prefix, prefix + b"\xff", _MAX_ROWS_PER_ROUND):
-            if (entry := decode(value, EvaluationEntry)).ledger_index < record_count:
-                entries.append(entry)
+        entries += _read_entries(ledger, build_key(Table.EVALUATION, round_id), EvaluationEntry, record_count)
         if len(entries) >= EVALUATION_PAGE_SIZE:
             return entries, count
     return entries, query.round_count
