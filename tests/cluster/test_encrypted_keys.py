@@ -75,7 +75,8 @@ def test_commands_need_the_passphrase_only_to_sign_with_the_admin_key(cluster, t
     assert all(key["is_in_home"] for key in run_unattended(home, "keys", "list"))
     findings = run_unattended(home, "doctor", "--timeout", TIMEOUT, expected_status=None)["findings"]
     # Another test's rotation adds a notice to the check `keys`.
-    assert {item["level"] for item in findings if item["check"] == "keys"} - {"notice"} == {"ok"}
+    findings = [item for item in findings if item.get("condition") != "peer_key_changed"]
+    assert {item["level"] for item in findings if item["check"] == "keys"} == {"ok"}
 
     before = {item: item.read_bytes() for item in path.parent.iterdir()}
     rotate = ["keys", "rotate", "submit", "admin"]

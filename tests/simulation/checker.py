@@ -44,7 +44,7 @@ class Checker:
         self.revoked, self.input_sets = set(), {}
         # By task: when its latest model committed.
         self._opened_ms = defaultdict(int)
-        # For the open round's records: the (node, start count) pairs that accepted one before any cutoff.
+        # For the open rounds' records: the (node, start count) pairs that accepted one before any cutoff.
         self.acceptors = defaultdict(set)
         self._votes, self._required_heights, self._nonce_heights = defaultdict(dict), {}, {}
 
@@ -167,14 +167,13 @@ class Checker:
             and len(certified) >= config.rounds.min_updates
         ), f"early close: round {round_number} with {len(certified)} updates"
         self.input_sets[round_number] = set(certified.items()) - self.revoked
-        if parent.state.task == "default":
-            self._check_accepted_records(round_number, parent)
+        self._check_accepted_records(round_number, parent)
 
     def _check_accepted_records(self, round_number, parent):
         certified = self.certified[round_number]
         # Every quorum of close votes includes one of any f + 1 validators.
-        for record, acceptors in self.acceptors.items():
-            member = get_record_subject(record)[1]
+        for record in [item for item in self.acceptors if get_record_subject(item)[0] == round_number]:
+            member, acceptors = get_record_subject(record)[1], self.acceptors.pop(record)
             is_settled = member in certified and (
                 isinstance(record, UpdateRecord) or (member, record.revocation.fingerprint) in self.revoked
             )
@@ -182,7 +181,6 @@ class Checker:
             assert is_settled or count <= count_tolerated_faults(len(parent.config.validators)), (
                 f"censored record: {type(record).__name__} of {member} in round {round_number}"
             )
-        self.acceptors.clear()
 
     def check_committed_result(self, record, ledger_index):
         committed = self.records[ledger_index]

@@ -64,6 +64,7 @@ class SecondTask:
                 variant = self._simulation.generator.random() < 0.1
                 if variant:
                     self._checker.conflicting_slots.add((round_state.round_id, member))
+                self._simulation.workload.submitters[round_state.round_id].add(member)
                 self._submit(consortium.create_update(head, member, variant))
 
     def _poll(self):

@@ -1,5 +1,6 @@
 """Members, aggregators, governance and readers. They react to the committed chain and retry until done."""
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 
 from fedvault.consensus.effects import RecordCommitted
 from fedvault.consensus.events import BarrierRequested, RecordSubmitted
-from fedvault.formats.records import compute_record_digest, get_record_subject
+from fedvault.formats.records import compute_record_digest, get_record_round, get_record_subject
 from fedvault.formats.round_records import RevocationRecord, UpdateRecord
 from tests.simulation.checker import count_tolerated_faults
 
@@ -32,7 +33,8 @@ class Workload:
         # By (node, start count, record digest).
         self.unanswered = {}
         self.barriers, self._barrier_requests, self._barrier_count = {}, [], 0
-        self._submitters = set()
+        # The members that have begun to submit, by round id.
+        self.submitters = defaultdict(set)
 
     def _schedule_call(self, max_delay_ms, function, *arguments):
         time_ms = self.simulation.now_ms + 1 + self.generator.randrange(max_delay_ms)
@@ -66,11 +68,9 @@ class Workload:
         members = [
             name for name in snapshot.round_config.active_members if name in snapshot.config.active_members
         ]
-        if is_new_round:
-            self._submitters = set()
-            if self.generator.random() < 0.5:
-                minimum = min(len(members), snapshot.round_config.rounds.min_updates)
-                members = self.generator.sample(members, self.generator.randint(minimum, len(members)))
+        if is_new_round and self.generator.random() < 0.5:
+            minimum = min(len(members), snapshot.round_config.rounds.min_updates)
+            members = self.generator.sample(members, self.generator.randint(minimum, len(members)))
         spread_ms = self.generator.choice((20, self.simulation.scenario.deadline_ms * 5 // 4))
         for member in members:
             for variant in range(1 + (self.generator.random() < 0.4 / len(members))):
@@ -93,9 +93,12 @@ class Workload:
         head = self.checker.head
         if head.state.round.number != round_number or member not in head.config.active_members:
             return
-        if len(self._submitters) == len(head.config.members) - 1 and self.generator.random() < 0.3:
+        if (
+            len(self.submitters[round_number]) == len(head.config.members) - 1
+            and self.generator.random() < 0.3
+        ):
             self._revoke_before_close()
-        self._submitters.add(member)
+        self.submitters[round_number].add(member)
         if variant:
             self.checker.conflicting_slots.add((round_number, member))
         self.submit_until(
@@ -177,17 +180,20 @@ class Workload:
 
     def _is_in_time(self, node, record):
         """Return whether `record` has reached `node` before any correct validator's cutoff."""
-        head = self.checker.head
+        if not isinstance(record, UpdateRecord | RevocationRecord):
+            return False
+        task, round_id = get_record_round(record)[0], get_record_subject(record)[0]
+        head = self.checker.head.find_task(task)
         return (
-            isinstance(record, UpdateRecord | RevocationRecord)
-            and get_record_subject(record)[0] == head.state.round.number
+            head is not None
+            and round_id == head.state.round.round_id
             and head.state.round.phase == "open"
             and not head.round_config.awaits_keys
             and node.is_ready
             and node.replica.ledger.head.state.config_digest == head.state.config_digest
-            and self.simulation.now_ms < self.checker.get_earliest_deadline()
-            and not self._submitters
-            >= head.round_config.active_members.keys() & head.config.active_members.keys()
+            and self.simulation.now_ms < self.checker.get_earliest_deadline(task)
+            and not self.submitters[round_id]
+            >= head.round_config.trainers.keys() & head.config.trainers.keys()
         )
 
     def receive_result(self, node, effect):

@@ -25,6 +25,7 @@ from nacl.signing import VerifyKey
 EPOCH, VIEW, HEIGHT, PARENT = range(4)
 RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = range(6, 11)
 FIRST_INDEX = 4
+STATE_FIELD_COUNT = 15
 SEGMENT_ELEMENTS = 32768
 DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2)}
 # The types of changes that affect no weight, committee or aggregator key.
@@ -138,10 +139,10 @@ def read_committed_records(directory, header, history_path, committed):
 
 
 def verify_state(state, header, subject):
-    """Return at least 11 fields of the state: an export has only six while the others are empty."""
+    """Return all fields of the state: an export has only six while the others are empty."""
     require(compute_digest("state", state) == header[STATE_DIGEST], subject)
-    require(any(state[6:]) or len(state) == 6, subject)
-    return state if len(state) > 6 else [*state, None, [], None, [], []]
+    require(len(state) == (STATE_FIELD_COUNT if any(state[6:]) else 6), subject)
+    return state if len(state) > 6 else [*state, None, [], None, [], [], 0, [], [], None]
 
 
 def report_retractions(retractions, committed, first_index):

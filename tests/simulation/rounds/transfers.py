@@ -30,6 +30,7 @@ class Transfers:
         self._counters = process.simulation.counters
         self._scheduler = scheduler.Scheduler(self._get_round_trip, slack_seconds)
         self._runs, self._poll_time, self._idle_time = {}, math.inf, -math.inf
+        self._completion_time = -math.inf
 
     def _get_round_trip(self, peer):
         return 2 * get_delay(self._process, self._network.servers[peer])
@@ -39,14 +40,18 @@ class Transfers:
             self._poll_time = time
             self._process.schedule_call(delay, self._poll_scheduler, time)
 
-    def _poll_scheduler(self, time):
-        if time != self._poll_time:
-            return
+    def _detect_pause(self):
+        """Only PROBE_SECONDS without a completion, and nothing in flight, permit a doubled window."""
         running = (
             item for job in self._runs if job.byte_count for item in job.running.values() if not item.is_late
         )
-        if next(running, None) is None:
+        if next(running, None) is None and self._clock.now > self._completion_time + scheduler.PROBE_SECONDS:
             self._idle_time = self._clock.now
+
+    def _poll_scheduler(self, time):
+        if time != self._poll_time:
+            return
+        self._detect_pause()
         self._poll_time, decisions = math.inf, self._scheduler.poll(self._clock.now)
         for job, source in decisions.started:
             self._start_transfer(job, source)
@@ -115,11 +120,14 @@ class Transfers:
     def _finish_transfer(self, job, run, source, task):
         if run.tasks.pop(source, None) is None:
             return
+        self._detect_pause()
         if task.error or task.result is CORRUPT_REPLY:
             is_peer_at_fault = not isinstance(task.error, RefusedError)
             self._scheduler.record_failure(job, source, self._clock.now, is_peer_at_fault=is_peer_at_fault)
         else:
             run.results[source.part] = task.result
+            if job.byte_count:
+                self._completion_time = self._clock.now
             self._counters["required bytes"] += job.byte_count * job.uses_link
             for redundant in self._scheduler.record_completion(job, source, self._clock.now):
                 run.tasks.pop(redundant).cancel()
