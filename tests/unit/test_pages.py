@@ -22,6 +22,27 @@ def test_documented_limits_have_their_values():
         assert pkgutil.resolve_name(f"fedvault.{name}") == float(number) * UNITS[unit], name
 
 
+@pytest.mark.parametrize(
+    ("phrase", "name", "unit"),
+    [
+        ("at most {:,g} members", "ledger.config_rules.MAX_ORGANIZATION_COUNT", 1),
+        ("at most {:g} dimensions", "ledger.task_changes.MAX_TENSOR_DIMENSIONS", 1),
+        ("{:g} times a minute", "services.read_limits.MAX_READS_PER_PERIOD", 1),
+        ("or {:g} minutes without one", "consensus.ticks.PERIOD_TIMEOUT_MS", 60_000),
+        ("every {:g} periods", "ledger.budgets.KEY_ROTATIONS.refill_periods", 1),
+        ("{:g} KiB more each period", "ledger.budgets.GOVERNANCE_BYTES.refill", 2**10),
+        ("each request by {:g} s", "remote.ledger_client.HEDGE_SECONDS", 1),
+        ("delays its round by {:g} s", "coordination.inputs.UNREADABLE_SECONDS", 1),
+        ("by {:g} s if over a third", "coordination.inputs.OUTAGE_SECONDS", 1),
+        ("replaced after {:g} s", "services.storage.repairer_election.TAKEOVER_SECONDS", 1),
+        ("replaced after {:g} hours", "services.storage.repairer_election.MAX_TERM_SECONDS", 3600),
+    ],
+)
+def test_limits_in_the_prose_have_their_values(phrase, name, unit):
+    page = " ".join((REPOSITORY / "docs" / "limits.md").read_text().split())
+    assert " " + phrase.format(pkgutil.resolve_name(f"fedvault.{name}") / unit) in page
+
+
 def test_documented_tests_exist():
     page = (REPOSITORY / "tests" / "README.md").read_text()
     sources = "".join(path.read_text() for path in (REPOSITORY / "tests").rglob("test_*.py"))

@@ -17,7 +17,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 
 _COMPARED_ROW_COUNT = 16
-# Rounding to bfloat16 after float16, and float16's subnormal values.
+# The tolerances cover rounding to bfloat16 after float16, and float16's subnormal values.
 _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2**-7, 2**-23
 _FLOAT_CODES = ("F16", "BF16", "F32", "F64")
 

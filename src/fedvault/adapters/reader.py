@@ -26,7 +26,7 @@ _INFINITY_BITS = {"float16": 0x7C00, "bfloat16": 0x7F80}
 
 
 class _LossyConversionError(InvalidInputError):
-    """A tensor has a value that the payload's dtype cannot represent."""
+    """The error for a lossy conversion. A tensor has a value that the payload's dtype cannot represent."""
 
 
 @contextmanager

@@ -23,6 +23,7 @@ from fedvault.client import (
     progress,
     releases,
     results,
+    revocation,
     round_times,
     submission,
     task_selection,
@@ -115,7 +116,8 @@ class Client:
 
     def _run_loop(self) -> None:
         while True:
-            # asyncio gives these two to the task that raised them, and also ends the loop with them.
+            # asyncio gives these two exceptions to the task that raised them, and also ends the loop with
+            # them.
             with suppress(SystemExit, KeyboardInterrupt):
                 return self._loop.run_forever()
 
@@ -240,8 +242,8 @@ class Client:
         self, round_number: RoundNumber, reason: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Revocation:
         """Withdraw this member's update. After the round's close, this changes no model."""
-        check_text("reason", reason, submission.MAX_REASON_BYTES)
-        return self.run(submission.revoke_update(self.session, round_number, reason), timeout)
+        check_text("reason", reason, revocation.MAX_REASON_BYTES)
+        return self.run(revocation.revoke_update(self.session, round_number, reason), timeout)
 
     @check_arguments
     def get_model(

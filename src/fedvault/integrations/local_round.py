@@ -40,7 +40,7 @@ class Progress(msgspec.Struct):
     round_number: int = 0
     parent_fingerprint: str = ""
     step_count: int = 0
-    # These two count only until the round's first step with a usable gradient.
+    # These two counters advance only until the round's first step with a usable gradient.
     zero_gradient_step_count: int = 0
     overflow_step_count: int = 0
     max_learning_rate: float = 0.0

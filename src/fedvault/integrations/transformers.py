@@ -27,7 +27,7 @@ from fedvault.runtime.arguments import check_arguments
 # The entry of TrainerState.stateful_callbacks. Under the callback's class name, the Trainer would use it to
 # replace the callback, with the arguments of the earlier run.
 _STATE_KEY = "FedvaultProgress"
-# Far more than a warmup or a gradient scaler needs for its first effective step.
+# This step count is far more than a warmup or a gradient scaler needs for its first effective step.
 _MAX_UNTRAINED_STEP_COUNT = 100
 
 # Whether the round has no step of the current interval yet, has all of them, or lacks its first ones.
