@@ -299,3 +299,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [213 Restorations and the demo's memory](213-restoration-and-memory.md) | Restorations get a period at full speed, and a local cluster's aggregators divide one memory limit. | Revised by [230](230-pacing-by-bytes.md) (restorations) |
 | [305 Trial of tasks and monitoring](305-trial-of-tasks-and-monitoring.md) | Errors name a wrong task. The demo peaks at 20.2 GB with aggregator workers, and the monitoring test regained its gauges. | Holds |
 | [320 Design review of tasks, audits and operations](320-design-review-of-tasks-and-operations.md) | Two bugs lay between features: `model verify` with a pinned base, and `audit signatures` in a second task. Four repeated pieces are written once. | Holds |
+| [345 The fixture of release 0.2](345-fixture-of-release-0-2.md) | A cluster with three tasks and a chain with every kind of record pin version 2. The upgrade is interrupted around its commits. | Holds |
+| [346 Second reading of seven changed tests](346-second-reading-of-seven-tests.md) | Four checks were weaker than their rules, and were tightened. | Holds |
