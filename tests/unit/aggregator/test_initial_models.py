@@ -1,13 +1,17 @@
 """What a member can make an aggregator keep as a proposed model 0."""
 
+import asyncio
 import shutil
+import threading
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Identity
-from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
+from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, ReadInitialModel, StoreInitialModel
+from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.spec import build_payload_header
 from fedvault.services.aggregator import initial_models
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -95,6 +99,53 @@ async def test_faulty_members_leave_disk_space_for_the_others(models, tmp_path, 
                 await store(models, member, bytes(1000), part_index=part_index)
     assert get_disk_usage(tmp_path).free > 65_000
     await store(models, "member-03", PAYLOAD)
+
+
+def start_peer_reads(scenario, models, task, read_count):
+    name = next(iter(scenario.config.active_aggregators))
+    peer, request = Identity("aggregator", name, name), ReadInitialModel(TaskRound(task, 0), 0)
+    return [asyncio.create_task(models.read_part(peer, request)) for _ in range(read_count)]
+
+
+@run_async
+async def test_concurrent_requests_share_one_read_of_a_wrong_model(scenario, models, monkeypatch):
+    await store(models, "member-00", bytes(len(PAYLOAD)))
+    scenario.commit_changes(
+        build_task_creation(scenario.ledger.head, "second", model_fingerprint=FINGERPRINT)
+    )
+    paths, read_bytes = [], Path.read_bytes
+    monkeypatch.setattr(Path, "read_bytes", lambda path: paths.append(path) or read_bytes(path))
+    errors = await asyncio.gather(*start_peer_reads(scenario, models, "second", 50), return_exceptions=True)
+    assert ({error.code for error in errors}, len(paths)) == ({"not_found"}, 1)
+    await store(models, "member-01", PAYLOAD)
+    assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
+
+
+@run_async
+async def test_read_of_a_wrong_model_delays_no_other_task(scenario, models, monkeypatch):
+    for member, task, fingerprint in [
+        ("member-00", "second", bytes(32)),
+        ("member-01", "third", FINGERPRINT),
+    ]:
+        await store(models, member, PAYLOAD, fingerprint=fingerprint)
+        scenario.commit_changes(
+            build_task_creation(scenario.ledger.head, task, model_fingerprint=fingerprint)
+        )
+    is_released, read_bytes = threading.Event(), Path.read_bytes
+
+    def read_slowly(path):
+        if "member-00" in path.parts:
+            is_released.wait()
+        return read_bytes(path)
+
+    monkeypatch.setattr(Path, "read_bytes", read_slowly)
+    reads = start_peer_reads(scenario, models, "second", 50)
+    try:
+        await asyncio.sleep(0)
+        assert await asyncio.wait_for(models.load_model(scenario.config.for_task("third")), 20) == PAYLOAD
+    finally:
+        is_released.set()
+        await asyncio.gather(*reads, return_exceptions=True)
 
 
 def test_only_voters_get_a_few_buffers(models):

@@ -14,6 +14,11 @@ from fedvault.shards.errors import InvalidBlobError
 from tests.unit.network.support import run_async
 
 
+class UnloadableResult:
+    def __reduce__(self):
+        return int, ("not a number",)
+
+
 class Recorder:
     def __init__(self, path):
         self._path, self._indexes = path, []
@@ -55,6 +60,19 @@ async def test_buffers_and_errors_cross_the_process_boundary(tmp_path):
         with pytest.raises(InvalidBlobError, match="bad chunk"):
             await recorder.call_method(Recorder.raise_error, 0, InvalidBlobError("bad chunk"))
         assert await recorder.call_method(Recorder.add_index, 0) == [0]
+
+
+@pytest.mark.parametrize(
+    ("call", "expected_type"),
+    [((len, (item for item in ())), TypeError), ((UnloadableResult,), ValueError)],
+    ids=["argument", "result"],
+)
+@run_async
+async def test_pickling_error_fails_only_its_own_call(call, expected_type):
+    with start_workers(1) as (worker,):
+        futures = [worker.submit_call(*item) for item in [(abs, -1), call, (abs, -2)]]
+        first, error, last = await asyncio.wait_for(asyncio.gather(*futures, return_exceptions=True), 20)
+        assert (first, type(error), last) == (1, expected_type, 2)
 
 
 @run_async

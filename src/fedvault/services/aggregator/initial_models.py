@@ -76,7 +76,8 @@ class InitialModels:
         self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         # The sender of each buffer from `allocate_part`, by the buffer's id.
         self._senders: dict[int, str] = {}
-        self._load_lock = asyncio.Lock()
+        # By task: the running read of its files.
+        self._file_reads: dict[str, asyncio.Future[bytes | None]] = {}
         # By task: the verified model, for the other aggregators.
         self._payloads: dict[str, bytes] = {}
 
@@ -175,11 +176,14 @@ class InitialModels:
         return None
 
     async def _find_local_model(self, config: Config) -> bytes | None:
+        """Concurrent calls share one read, so a peer's requests cannot queue ahead of round 0."""
         name, definition = config.task.name, self._home.genesis.get_definition(config)
-        async with self._load_lock:
-            if name not in self._payloads and (
-                payload := await asyncio.to_thread(self._read_files, definition)
-            ):
+        if name not in self._payloads:
+            if name not in self._file_reads:
+                loop = asyncio.get_running_loop()
+                self._file_reads[name] = loop.run_in_executor(None, self._read_files, definition)
+                self._file_reads[name].add_done_callback(lambda _: self._file_reads.pop(name))
+            if payload := await asyncio.shield(self._file_reads[name]):
                 self._payloads[name] = payload
         return self._payloads.get(name)
 

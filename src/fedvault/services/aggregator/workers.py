@@ -68,6 +68,15 @@ def _serve_calls(stream: socket.socket, slots: Sequence[mmap.mmap]) -> NoReturn:
         os._exit(0)
 
 
+@contextmanager
+def _capture_error(future: "asyncio.Future[Any]") -> Iterator[None]:
+    """Set an exception of the block on `future`. The event loop only logs that of a callback."""
+    try:
+        yield
+    except Exception as error:
+        future.set_exception(error)
+
+
 class Worker:
     """A forked process that runs calls in the order of their submission.
 
@@ -101,9 +110,10 @@ class Worker:
             future, call = self._queued.popleft()
             if not future.cancelled():
                 index = next(index for index in range(SLOT_COUNT) if index not in self._running)
-                _write_slot(self._slots[index], call)
-                self._running[index] = future
-                indexes.append(index)
+                with _capture_error(future):
+                    _write_slot(self._slots[index], call)
+                    self._running[index] = future
+                    indexes.append(index)
         if indexes:
             with suppress(OSError):
                 self._stream.sendall(indexes)
@@ -117,11 +127,12 @@ class Worker:
             self.has_exited.set()
         for index in indexes:
             if not (future := self._running.pop(index)).cancelled():
-                result, error = pickle.loads(self._slots[index])
-                if error:
-                    future.set_exception(error)
-                else:
-                    future.set_result(result)
+                with _capture_error(future):
+                    result, error = pickle.loads(self._slots[index])
+                    if error:
+                        future.set_exception(error)
+                    else:
+                        future.set_result(result)
         self._start_calls()
 
     def close(self) -> None:
