@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from fedvault.adapters.payload import allocate_buffer
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.aggregator_requests import ForwardShard
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
+from fedvault.ledger.heads import Head
 from fedvault.network.server import Reply
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.shard_reader import MAX_WINDOW_BYTES, BlobSource, ShardReader, get_endpoints
@@ -36,11 +38,20 @@ class ShardForwarder:
             lambda: asyncio.Semaphore(MAX_FORWARDED_READS_PER_PEER)
         )
 
+    def _compute_round_bytes(self, head: Head) -> int:
+        """Return the bytes of all shards of a round's updates and parent, each with its hash table."""
+        config = head.round_config
+        shape = self._context.home.genesis.get_definition(config).model_shape
+        geometry = Geometry(BlobHeader(head.state.round.round_id, MODEL_MEMBER, shape, config.storage.code))
+        shard_count = (len(config.trainers) + 1) * geometry.shard_count
+        return shard_count * (geometry.shard_bytes + geometry.table_bytes)
+
     async def forward(self, sender: str, message: ForwardShard) -> Reply:
         nodes = self._context.ledger.head.config.nodes.values()
         request = replace(message.request, is_forwarded=True)
         task = request.blob.header.task
-        if sender not in self._context.ledger.head.config.for_task(task).active_aggregators:
+        head = self._context.ledger.head.for_task(task)
+        if sender not in head.config.active_aggregators:
             raise RefusedError(f"{sender} is not an aggregator of the task {task!r}")
         holder = next(
             (node.endpoint for node in nodes if node.endpoint.public_key == message.holder_key), None
@@ -51,16 +62,17 @@ class ShardForwarder:
         size = request.stripe_count * geometry.chunk_bytes
         if size > MAX_WINDOW_BYTES + request.stripe_count * AUTHENTICATION_TAG_BYTES:
             raise InvalidInputError(f"stripe_count={request.stripe_count} exceeds a read window")
-        subject, slots = (request.blob.shard_root, request.shard_index), self._slots[sender]
+        # The limit depends only on the ledger, because the sender's own node answers for any forged blob.
+        subject, slots = head.state.round.round_id, self._slots[sender]
         await slots.acquire()
         try:
             # A failed read costs nothing, because the sender repeats it until the holder returns.
-            self._limiter.check_limit(sender, subject, geometry.shard_bytes)
+            self._limiter.check_limit(sender, subject, self._compute_round_bytes(head))
             data = memoryview(bytearray(size))
             table = await self._context.pool.call(
                 holder, request, bytes, into=data, timeout=compute_transfer_timeout(size)
             )
-            self._limiter.record_read(sender, subject, size)
+            self._limiter.record_read(sender, subject, size + len(table))
         except BaseException:
             slots.release()
             raise
