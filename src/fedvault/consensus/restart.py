@@ -4,6 +4,8 @@
   catches up to their highest certificate.
 - With an old log it does the same, and discards the log if a reply has a vote of its own that the log lacks.
   An old log that goes undetected counts as one of the f faults until a restart record with the nonce commits.
+- The empty log of the founding is valid for one start, which writes to it before it sends a restart record.
+  So the validator discards an empty log if the ledger has such a record of its key.
 - With a missing or corrupt log, it waits for the finalization of a view u whose chain has its restart record.
   It cannot have voted above u, so it creates a log that permits votes only there.
 - With a missing, old or corrupt ledger database, it fetches and verifies the chain, at least up to the last
@@ -28,7 +30,7 @@ from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.voter import Voter
 from fedvault.errors import FedvaultError
-from fedvault.ledger.restarts import create_restart_record, get_restart_balance
+from fedvault.ledger.restarts import create_restart_record, get_restart_balance, has_restart_record
 from fedvault.ledger.transition import DuplicateRecordError
 
 PROBE_INTERVAL_MS = 500
@@ -103,8 +105,17 @@ class RestartProtocol:
             return False
         return len(self._repliers) + (validators.own_index is not None) >= validators.quorum
 
+    def _has_started_before(self) -> bool:
+        context, own_index = self._context, self._context.validators.own_index
+        return own_index is not None and has_restart_record(
+            context.ledger.tables, context.ledger.head.config.validators[own_index].name, context.own_key
+        )
+
     def apply_rules(self, simplex: Simplex) -> None:
         context, voter, tree = self._context, self._voter, simplex.tree
+        if voter.is_log_empty and self._has_started_before():
+            voter.discard_log()
+            self.begin_epoch()
         if self._is_probing and self._target_view is None:
             if self._has_enough_replies():
                 self._target_view = tree.finalized_view
@@ -126,7 +137,7 @@ class RestartProtocol:
         if self._is_nonce_committed or (
             self._target_view is not None and tree.committed_view >= self._target_view
         ):
-            if not voter.has_log:
+            if not voter.has_log or voter.is_log_empty:
                 voter.create_log()
             voter.is_enabled = True
             context.set_timer(context.now_ms)

@@ -26,12 +26,14 @@ _EXCLUDED_KINDS = {
 class Voter:
     """The signer of a replica's votes, which logs each one first.
 
-    `log_entries` is None without a log. The restart rules set `is_enabled`.
+    `log_entries` is None without a log. The restart rules set `is_enabled`. `is_log_empty` holds for the log
+    of the founding, until its first use.
     """
 
     def __init__(self, context: ReplicaContext, log_entries: Sequence[LogEntry] | None) -> None:
         self._context = context
         self.has_log = log_entries is not None
+        self.is_log_empty = self.has_log and not log_entries
         self.is_enabled = False
         self._loaded_entries = compact_entries(log_entries or ())
         self.floor = get_floor(self._loaded_entries)
@@ -96,13 +98,13 @@ class Voter:
         )
 
     def discard_log(self) -> None:
-        self.has_log = False
+        self.has_log = self.is_log_empty = False
         self._log_effects.append(DiscardLog())
 
     def create_log(self) -> None:
         """Create a log that permits votes only above `floor`."""
         entries = compact_entries([*self._loaded_entries, *self._unwritten_entries, FloorEntry(*self.floor)])
-        self.has_log, self._unwritten_entries = True, []
+        self.has_log, self.is_log_empty, self._unwritten_entries = True, False, []
         self._log_effects.append(CreateLog(tuple(entries)))
 
     def take_log_effects(self) -> list[Effect]:

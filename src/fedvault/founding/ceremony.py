@@ -267,7 +267,7 @@ def install_genesis(
 ) -> None:
     """Complete a founder's home: its genesis, an aggregator's model 0 and the validator's first vote log.
 
-    This works once per home. A second empty vote log would let a validator that lost its disk vote twice.
+    This works once per home. A copy of the home can repeat it; consensus/restart.py then discards that log.
     """
     from fedvault.services.validator.service import initialize_validator
 

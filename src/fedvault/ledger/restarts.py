@@ -27,6 +27,10 @@ def get_restart_balance(tables: Tables, period: int, member_name: str, public_ke
     return RESTARTS.get_balance(tables, period, _build_account(member_name, public_key))
 
 
+def has_restart_record(tables: Tables, member_name: str, public_key: bytes) -> bool:
+    return RESTARTS.get_usage(tables, _build_account(member_name, public_key)) > 0
+
+
 def create_restart_record(
     consortium_id: bytes, tables: Tables, member_name: str, key: SigningKey, nonce: bytes
 ) -> RestartRecord:

@@ -11,6 +11,7 @@ from fedvault.consensus.log_entries import BlockEntry, FloorEntry, VoteEntry
 from fedvault.consensus.messages import (
     BlockProposal,
     Heartbeat,
+    PendingRecords,
     SyncRequest,
     SyncResponse,
     Vote,
@@ -19,6 +20,8 @@ from fedvault.consensus.messages import (
 )
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.ledger.prover import create_batch
+from fedvault.ledger.restarts import create_restart_record
+from tests.support.consortium import get_key
 from tests.support.replica_harness import ReplicaHarness
 
 NOTARIZE, NULLIFY, FINALIZE = VoteKind
@@ -224,6 +227,29 @@ def test_old_log_is_discarded_only_for_a_vote_with_the_own_signature(harness, si
     harness.start()
     harness.answer_probe(last_vote=harness.create_vote(signer, NULLIFY, 2))
     assert (harness.log is None, harness.replica.is_voting) == (expected_discard, not expected_discard)
+
+
+def test_second_empty_log_is_discarded_although_no_peer_has_a_vote(harness):
+    harness.start()
+    harness.answer_probe()
+    key = get_key("member-00", "validator")
+    ledger = harness.ledger
+    harness.commit(
+        create_restart_record(ledger.genesis.consortium_id, ledger.tables, "member-00", key, harness.nonce)
+    )
+    harness.log = []
+    harness.start()
+    harness.answer_probe()
+    assert (harness.log, harness.replica.is_voting) == (None, False)
+
+
+def test_first_start_writes_to_the_empty_log_before_it_sends_a_record(harness):
+    harness.log = []
+    harness.start()
+    harness.answer_probe()
+    assert FloorEntry(0, harness.ledger.head.header.view) in harness.log
+    kinds = [type(getattr(effect, "message", effect)) for effect in harness.effects]
+    assert kinds.index(effects.CreateLog) < kinds.index(PendingRecords)
 
 
 def test_without_a_log_votes_begin_above_the_view_that_commits_the_new_nonce(harness):

@@ -118,7 +118,9 @@ class ReplicaDriver:
                     remove_recovery_request(self._log.path.parent)
                     self._log.replace(entries)
                 case effects.DiscardLog():
-                    logger.error("discarding %s: it lacks a vote that this validator sent", self._log.path)
+                    logger.error(
+                        "discarding %s: it lacks a vote or a start of this validator", self._log.path
+                    )
                     self._log.discard()
                 case effects.BlocksCommitted(snapshots):
                     self._on_commit(snapshots)
