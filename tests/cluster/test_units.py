@@ -139,3 +139,10 @@ def test_units_complete_a_round_with_only_their_credentials(create_cluster, tmp_
         wait_until(
             lambda: expected <= set(opener.open(f"{url.rstrip('/')}/metrics").read().decode().splitlines())
         )
+
+
+def test_servers_without_a_unit_dump_no_memory(cluster):
+    for name in cluster.list_names():
+        directory = Path(f"/proc/{cluster.get_pid(name)}")
+        assert re.search(r"Max core file size +0 +0 ", (directory / "limits").read_text())
+        assert int((directory / "coredump_filter").read_text(), 16) == 0

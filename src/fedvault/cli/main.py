@@ -15,7 +15,7 @@ from fedvault.cli.options import format_examples
 from fedvault.cli.output import escape_text, print_json
 from fedvault.cli.passphrases import run_with_passphrase
 from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, UnavailableError
-from fedvault.runtime.host_resources import raise_descriptor_limit
+from fedvault.runtime.host_resources import disable_core_dumps, raise_descriptor_limit
 
 # Command name: "module:attribute" in fedvault.cli.commands. `--help` imports every such module.
 COMMANDS = {
@@ -148,6 +148,7 @@ def main() -> None:
         signal.signal(signal_number, signal.default_int_handler)
     if sys.platform != "win32" and signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:
         signal.signal(signal.SIGHUP, signal.default_int_handler)
+    disable_core_dumps()
     raise_descriptor_limit()
     sys.unraisablehook = repeat_ignored_interrupt
     exit_status = run_command(sys.argv[1:])

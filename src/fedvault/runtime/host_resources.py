@@ -1,4 +1,4 @@
-"""The cores, memory and file descriptors that this process may use, also inside a container."""
+"""The cores, memory and file descriptors that this process may use, and its core dumps."""
 
 import math
 import mmap
@@ -61,6 +61,18 @@ def read_available_memory() -> int:
     match = re.search(r"MemAvailable:\s+(\d+) kB", Path("/proc/meminfo").read_text())
     assert match
     return min(int(match[1]) * 1024, read_memory_limit())
+
+
+def disable_core_dumps() -> None:
+    """Keep keys and plaintext out of the core dumps of this process and its children."""
+    if sys.platform != "linux":
+        return
+    import resource
+
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    # The kernel ignores the limit if core_pattern names a program. An empty filter omits all memory.
+    with suppress(OSError):
+        Path("/proc/self/coredump_filter").write_text("0")
 
 
 def raise_descriptor_limit() -> None:

@@ -9,7 +9,7 @@ from typing import Any, NoReturn, TypeVar
 import uvloop
 
 from fedvault.errors import DurabilityError
-from fedvault.runtime.host_resources import raise_descriptor_limit
+from fedvault.runtime.host_resources import disable_core_dumps, raise_descriptor_limit
 
 T = TypeVar("T")
 
@@ -39,6 +39,7 @@ def create_event_loop() -> asyncio.AbstractEventLoop:
 
 def run_event_loop(coroutine: Coroutine[Any, Any, T]) -> T:
     """Run the main `coroutine` of one of fedvault's own processes, on a loop from `create_event_loop`."""
+    disable_core_dumps()
     raise_descriptor_limit()
     with asyncio.Runner(loop_factory=create_event_loop) as runner:
         return runner.run(coroutine)
