@@ -209,3 +209,10 @@ def test_each_task_is_watched_with_only_the_monitor_key(cluster, tmp_path):
         auditor.run(auditor.session.ledger.submit_record(record), TIMEOUT)
         problems = wait_for_conditions(cluster, MEMBER, url, ["model_disputed"], True)
         assert "auditor-0 disputes round 1" in problems["model_disputed"]["message"]
+
+
+def test_unknown_result_has_the_error_that_caused_it(cluster):
+    path = cluster.get_home("member-00") / "acknowledged.json"
+    path.mkdir()
+    output = run_cli("doctor", "--home", path.parent, expected_status=4).stdout
+    assert f"Is a directory: '{path}'" in output

@@ -30,9 +30,12 @@ def _summarize_nodes(config: Config, probes: Sequence[Probe]) -> object:
 
 
 class BlobCounter:
+    """The scheduler of the counts. While there is no count, `error` has the cause."""
+
     def __init__(self, session: Session, clock: Callable[[], float] = time.monotonic) -> None:
         self._session, self._clock = session, clock
         self._count: BlobCount | None = None
+        self.error = "the blobs have not been counted yet"
         self._counted_nodes: object = None
         self._end_time = 0.0
         self._task: asyncio.Task[None] | None = None
@@ -41,8 +44,8 @@ class BlobCounter:
         try:
             status = await run_with_timeout(get_storage_status(self._session), SCAN_TIMEOUT_SECONDS)
             self._count = BlobCount(status, time.time())
-        except FedvaultError:
-            self._count = None
+        except FedvaultError as error:
+            self._count, self.error = None, f"the blobs cannot be counted: {error}"
         self._counted_nodes, self._end_time = nodes, self._clock()
 
     def _is_due(self, config: Config, nodes: object) -> bool:

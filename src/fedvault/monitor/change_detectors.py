@@ -10,7 +10,6 @@ from fedvault.formats.round_ids import describe_task
 from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance import get_open_proposals
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
-from fedvault.monitor.acknowledgement import FILE_NAME
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Baseline, Observation
 from fedvault.monitor.server_detectors import REPLACED_KEY_FIX
@@ -19,9 +18,7 @@ ACKNOWLEDGE_COMMAND = "`fedvault doctor --acknowledge`"
 
 
 def _get_baseline(observation: Observation) -> Baseline:
-    return observation.require_value(
-        observation.baseline, f"{FILE_NAME} is unreadable, or no validator has its config"
-    )
+    return observation.require_value(observation.baseline, "baseline")
 
 
 def detect_outdated_client_key(observation: Observation) -> Iterator[Finding]:
@@ -130,7 +127,7 @@ def describe_evidence(evidence: Evidence) -> str:
 
 def detect_new_evidence(observation: Observation) -> Iterator[Finding]:
     first_index = _get_baseline(observation).record_count
-    entries = observation.require_value(observation.evidence)
+    entries = observation.require_value(observation.evidence, "evidence")
     for name, item in {item.member: item for item in entries if item.ledger_index >= first_index}.items():
         message = f"{describe_evidence(item)} in round {item.round_number}{describe_task(item.task)}"
         if name == observation.viewer:

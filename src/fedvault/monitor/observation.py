@@ -90,6 +90,7 @@ class Observation:
 
     `confirmed_time` is when a quorum last answered this home. `probes` has every server that should run, and
     `lost_probes` the member's own lost nodes. `unreachable` names its servers that others cannot reach.
+    `errors` maps the name of each field whose fetch failed to the message.
     """
 
     time: float
@@ -106,6 +107,7 @@ class Observation:
     blobs: BlobCount | None = None
     evidence: list[results.Evidence] | None = None
     baseline: Baseline | None = None
+    errors: dict[str, str] = field(default_factory=dict)
 
     def require_access(self) -> None:
         if self.refusal:
@@ -116,11 +118,14 @@ class Observation:
         if not self.has_quorum:
             raise UnknownValueError("no quorum answers")
 
-    def require_value(self, value: T | None, cause: str = "too few validators answered in time") -> T:
+    def get_error(self, field_name: str) -> str:
+        return self.errors.get(field_name, "too few validators answered in time")
+
+    def require_value(self, value: T | None, field_name: str = "") -> T:
         """Return `value`, which needs a quorum; raise UnknownValueError with the cause if it is None."""
         self.require_quorum()
         if value is None:
-            raise UnknownValueError(cause)
+            raise UnknownValueError(self.get_error(field_name))
         return value
 
     @property

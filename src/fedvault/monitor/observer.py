@@ -5,9 +5,10 @@ import math
 import os
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from typing import TypeVar
 
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
@@ -34,7 +35,9 @@ from fedvault.remote.status_probes import (
     probe_servers,
 )
 from fedvault.runtime.files import create_directory, create_empty_file
-from fedvault.runtime.tasks import gather_all
+from fedvault.runtime.tasks import gather_all, run_with_timeout, set_stage
+
+T = TypeVar("T")
 
 MAX_AGE_SECONDS = 2.0
 MISSED_ROUND_COUNT = 3
@@ -155,12 +158,25 @@ class Observer:
         )
         return _compute_remaining_seconds(head, probes)
 
-    async def _observe_task(self, head: Head) -> TaskObservation:
+    async def _fetch_field(self, name: str, operation: Awaitable[T], errors: dict[str, str]) -> T | None:
+        """Return None if `operation` fails, and put the message into `errors[name]`."""
+
+        async def read_ledger() -> T:
+            set_stage("reading the ledger")
+            return await operation
+
+        try:
+            return await run_with_timeout(read_ledger(), self._step_timeout)
+        except FedvaultError as error:
+            errors[name] = str(error)
+            return None
+
+    async def _observe_task(self, head: Head, errors: dict[str, str]) -> TaskObservation:
         rounds = self.history.list_rounds(head, head.state.round.number - 1, MISSED_ROUND_COUNT)
         return TaskObservation(
             head,
             *await asyncio.gather(
-                self._fetch_remaining_seconds(head), fetch_optional(rounds, self._step_timeout)
+                self._fetch_remaining_seconds(head), self._fetch_field("ended_rounds", rounds, errors)
             ),
         )
 
@@ -175,13 +191,14 @@ class Observer:
         if not has_quorum:
             probes = await self._probe(list_servers(head.config))
             return replace(observation, probes=probes, refusal=_find_refusal(head.config, probes))
+        errors: dict[str, str] = {}
         (probes, blobs), tasks, lost_probes, unreachable, evidence, baseline = await asyncio.gather(
             self._observe_servers(head.config),
-            gather_all(map(self._observe_task, head.list_tasks())),
+            gather_all(self._observe_task(item, errors) for item in head.list_tasks()),
             self._probe_lost_nodes(head.config),
             self._fetch_unreachable(head.config),
-            fetch_optional(self.history.list_evidence(head), self._step_timeout),
-            fetch_optional(self._fetch_baseline(), self._step_timeout),
+            self._fetch_field("evidence", self.history.list_evidence(head), errors),
+            self._fetch_field("baseline", self._fetch_baseline(), errors),
         )
         return replace(
             observation,
@@ -193,6 +210,7 @@ class Observer:
             blobs=blobs,
             evidence=evidence,
             baseline=baseline,
+            errors=errors if blobs else errors | {"blobs": self._blob_counter.error},
         )
 
     async def get_observation(self) -> Observation:

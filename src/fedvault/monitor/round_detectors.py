@@ -89,7 +89,7 @@ def detect_overdue_models(observation: Observation) -> Iterator[Finding]:
 def detect_missed_rounds(observation: Observation) -> Iterator[Finding]:
     """A round that a proposal ended before its close counts for nobody."""
     for task in _list_running_tasks(observation):
-        rounds = observation.require_value(task.ended_rounds)
+        rounds = observation.require_value(task.ended_rounds, "ended_rounds")
         outcomes = [item.get_outcomes() for item in rounds if item.round.close_index is not None]
         for name in task.head.config.trainers if len(outcomes) == MISSED_ROUND_COUNT else ():
             if all(item.get(name) in ("missing", "excluded") for item in outcomes):

@@ -229,7 +229,7 @@ def _detect_aggregator_shortage(observation: Observation, config: Config) -> Ite
 
 
 def detect_missing_shards(observation: Observation) -> Iterator[Finding]:
-    status = observation.require_value(observation.blobs, "the blobs have not been counted yet").status
+    status = observation.require_value(observation.blobs, "blobs").status
     if status.unreadable_count:
         missing = [node.name for node in status.nodes if not node.is_reachable or node.damaged_count]
         message = f"{status.unreadable_count:,} of {status.blob_count:,} blobs are unreadable"

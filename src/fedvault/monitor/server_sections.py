@@ -82,7 +82,7 @@ def render_servers(observation: Observation) -> Element:
 
 def render_storage(observation: Observation) -> Element:
     if (count := observation.blobs) is None:
-        text = "Unknown: the blobs have not been counted yet." if observation.has_quorum else UNKNOWN_TEXT
+        text = f"Unknown: {observation.get_error('blobs')}." if observation.has_quorum else UNKNOWN_TEXT
         return create_section("storage", "Stored blobs", create_note(text))
     status, progress = count.status, count.status.repair
     healthy_count = status.blob_count - status.degraded_count
