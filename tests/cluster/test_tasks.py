@@ -234,3 +234,18 @@ def test_model_0_of_two_parts_and_shards_survive_lost_disks(cluster, tmp_path):
         lambda: cluster.run_cli("storage", "status", expected_status=None)["degraded_count"] == 0,
         interval=0.5,
     )
+
+
+def test_impact_follows_a_model_that_became_model_0_of_another_task(create_cluster, tmp_path):
+    cluster = create_cluster()
+    for source, name in (("default", "second"), ("second", "later")):
+        cluster.run_round(task=source).save(tmp_path / name)
+        create_task(cluster, name, model=tmp_path / name)
+    cluster.run_round()
+    reports = [
+        cluster.run_cli("audit", "impact", "--round", number, "--member", "member-00") for number in (1, 2)
+    ]
+    assert [(item["rounds"], item["derived_tasks"]) for item in reports] == [
+        ([1, 2], {"second": [0, 1], "later": [0]}),
+        ([2], {}),
+    ]

@@ -159,7 +159,9 @@ class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 class ImpactReport(msgspec.Struct, frozen=True):
     """The effect of one update on later models.
 
-    `rounds` have the models that descend from the update, in increasing order.
+    `rounds` have the models that descend from the update, in increasing order. `derived_tasks` has those of
+    each other task whose model 0 descends from it. `unchecked_tasks` may have more: following a version 1
+    fingerprint into them needs a payload that the caller cannot read.
     """
 
     round: int
@@ -167,6 +169,8 @@ class ImpactReport(msgspec.Struct, frozen=True):
     fingerprint: str
     rounds: list[int]
     affects_current_parent: bool
+    derived_tasks: dict[str, list[int]]
+    unchecked_tasks: list[str]
 
 
 class SignatureReport(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -163,9 +163,13 @@ def _format_ranges(numbers: Sequence[int]) -> str:
 
 def format_impact(report: ImpactReport) -> Iterator[str]:
     yield f"Update {report.fingerprint} of {report.member} in round {report.round}"
+    for task in report.unchecked_tasks:
+        yield f"INCOMPLETE for the task {task}: this home cannot read the blob that links it to release 0.1."
     if not report.rounds:
         yield "No model descends from it."
         return
     yield f"{len(report.rounds)} model(s) descend from it, in round(s) {_format_ranges(report.rounds)}."
     verb = "starts" if report.affects_current_parent else "does not start"
     yield f"The current round {verb} from one of them."
+    for task, rounds in report.derived_tasks.items():
+        yield f"The task {task} descends from it, with all its {len(rounds)} model(s)."

@@ -1,7 +1,7 @@
 """Questions after an incident: which models an update reached, and what a member's submit keys signed."""
 
-from collections.abc import Iterator
-from contextlib import closing, suppress
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import closing
 from functools import partial
 
 from fedvault.audit.chain import ChainReplay, verify_opening
@@ -9,6 +9,9 @@ from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.records import list_submit_signatures
 from fedvault.audit.reports import ImpactReport, SignatureReport
 from fedvault.client import ledger_reads
+from fedvault.client.api import Client
+from fedvault.client.blob_reads import read_model
+from fedvault.client.tasks import list_task_heads
 from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
@@ -16,12 +19,14 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import Block
 from fedvault.formats.config import Endpoint, Member
 from fedvault.formats.records import get_record_kind, get_record_round, get_record_subject
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.formats.statements import Manifest
+from fedvault.formats.statements import Manifest, StoredModel
 from fedvault.remote import blob_lookup
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
+from fedvault.shards.fingerprints import compute_fingerprint
 
 MAX_CONCURRENT_QUERIES = 16
 
@@ -50,32 +55,93 @@ async def _fetch_manifest(ledger: LedgerClient, head: Head, round_number: int) -
     return record.attested.manifest if isinstance(record, ModelRecord) else None
 
 
+def _find_descendants(
+    cluster: LiveCluster, head: Head, first_round: int, is_source: Callable[[Manifest], bool]
+) -> dict[int, StoredModel]:
+    """Return by round the models of the task of `head` that satisfy `is_source`, and their descendants."""
+    ledger, end_round = cluster.ledger.for_task(head.state.task), head.state.round.number
+    cluster.run(ledger.open_task())
+    models: dict[int, StoredModel] = {}
+    fingerprints: set[bytes] = set()
+    reads = (partial(_fetch_manifest, ledger, head, number) for number in range(first_round, end_round))
+    with closing(cluster.run_ahead(reads, MAX_CONCURRENT_QUERIES)) as manifests:
+        for number, manifest in enumerate(manifests, first_round):
+            cluster.report_progress(number - first_round, end_round - first_round)
+            if manifest and manifest.model and (is_source(manifest) or manifest.parent in fingerprints):
+                models[number] = manifest.model
+                fingerprints.add(manifest.model.fingerprint)
+    return models
+
+
+def _starts_from(cluster: LiveCluster, head: Head, models: Collection[StoredModel]) -> bool:
+    """Return whether model 0 of the task of `head` is among `models`.
+
+    A version 1 model has another fingerprint, so that comparison reads model 0, and can raise RefusedError.
+    """
+    definition, fingerprints = (
+        cluster.genesis.get_definition(head.config),
+        {item.fingerprint for item in models},
+    )
+    if definition.model_fingerprint in fingerprints:
+        return True
+    if all(item.blob.header.size != definition.model_shape.length for item in models):
+        return False
+    with Client(cluster.session.home.directory, task=head.state.task) as client:
+        _, payload = client.run(read_model(client.session, 0), cluster.get_timeout())
+        return compute_fingerprint(payload, len(payload)) in fingerprints
+
+
+def _find_derived_tasks(
+    cluster: LiveCluster, models: Iterable[StoredModel]
+) -> tuple[dict[str, list[int]], set[str]]:
+    """Return the rounds with a model of each task that descends from `models`, and the unchecked tasks."""
+    ledger, sources = cluster.ledger.for_task(DEFAULT_TASK), [list(models)]
+    heads = cluster.run(list_task_heads(ledger, ledger.head))
+    derived, unchecked = dict[str, list[int]](), set[str]()
+    while sources:
+        source = sources.pop()
+        for head in heads:
+            if (task := head.state.task) in (DEFAULT_TASK, cluster.ledger.task, *derived):
+                continue
+            try:
+                if not _starts_from(cluster, head, source):
+                    continue
+            except RefusedError:
+                unchecked.add(task)
+                continue
+            descendants = _find_descendants(cluster, head, 0, lambda manifest: True)
+            derived[task] = list(descendants)
+            sources.append(list(descendants.values()))
+    return derived, unchecked - derived.keys()
+
+
 def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> ImpactReport:
-    """List every certified model that descends from the update, as of the call."""
-    ledger = cluster.ledger
-    head, entry = cluster.run(blob_lookup.locate_blob(ledger, round_number, member))
-    current, update_fingerprints = head.state.round, {entry.fingerprint}
-    # A member may not read another's update, and then cannot follow it across the upgrade.
-    with suppress(RefusedError):
+    """List every certified model that descends from the update, in any task, as of the call."""
+    head, entry = cluster.run(blob_lookup.locate_blob(cluster.ledger, round_number, member))
+    update_fingerprints, unchecked = {entry.fingerprint}, set[str]()
+    try:
         if copy := cluster.run(find_upgraded_copy(cluster.session, round_number, member)):
             update_fingerprints.add(copy.fingerprint)
-    rounds: list[int] = []
-    fingerprints: set[bytes] = set()
-    reads = (partial(_fetch_manifest, ledger, head, number) for number in range(round_number, current.number))
-    with closing(cluster.run_ahead(reads, MAX_CONCURRENT_QUERIES)) as manifests:
-        for number, manifest in enumerate(manifests, round_number):
-            cluster.report_progress(number - round_number, current.number - round_number)
-            if manifest is None or manifest.model is None:
-                continue
-            # After a round without a model, the member may certify the same update again.
-            is_input = any(
-                item.member == member and item.fingerprint in update_fingerprints for item in manifest.inputs
-            )
-            if is_input or manifest.parent in fingerprints:
-                rounds.append(number)
-                fingerprints.add(manifest.model.fingerprint)
-    affects_current = current.parent is not None and current.parent.fingerprint in fingerprints
-    return ImpactReport(round_number, member, entry.fingerprint.hex(), rounds, affects_current)
+    except RefusedError:
+        unchecked.add(head.state.task)
+
+    def has_update(manifest: Manifest) -> bool:
+        """After a round without a model, the member may certify the same update again."""
+        return any(
+            item.member == member and item.fingerprint in update_fingerprints for item in manifest.inputs
+        )
+
+    models, parent = _find_descendants(cluster, head, round_number, has_update), head.state.round.parent
+    derived_tasks, unchecked_tasks = _find_derived_tasks(cluster, models.values())
+    return ImpactReport(
+        round_number,
+        member,
+        entry.fingerprint.hex(),
+        list(models),
+        parent is not None and any(item.fingerprint == parent.fingerprint for item in models.values()),
+        derived_tasks,
+        sorted(unchecked | unchecked_tasks),
+    )
 
 
 def _list_block_signatures(
