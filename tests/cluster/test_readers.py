@@ -75,6 +75,21 @@ def test_auditor_releases_the_key_of_a_stalled_round_when_no_old_aggregator_is_l
     assert list_update_generations(cluster, "member-01") == [0, 1]
 
 
+def test_rollback_ends_a_stalled_round_without_giving_its_key_to_the_new_aggregator(create_cluster):
+    cluster = create_cluster(aggregation={"aggregators": ["member-00"], "threshold": 1})
+    cluster.run_round()
+    cluster.kill("member-00-aggregator")
+    for member in cluster.members:
+        cluster.get_client(member).submit_update(cluster.create_update(member, 2), round_number=2)
+    wait_until(lambda: read_head(cluster).state.round.phase == "closed")
+    options = ("--remove-aggregator", "member-00", "--add-aggregator", "member-01")
+    execute_proposal(cluster, *options, "--rollback", 1)
+    cluster.start("member-01-aggregator")
+    assert cluster.run_round().round_number == 3
+    cluster.run_cli("keys", "sync")
+    assert list_update_generations(cluster, "member-01") == [1]
+
+
 def test_member_that_joined_without_an_aggregator_registers_one(cluster):
     validator, aggregator, *nodes = (f"127.0.0.1:{port}" for port in cluster.spare_ports[:4])
     home = cluster.get_member_home("member-04")
