@@ -207,6 +207,10 @@ def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:
             f"model 0 has the fingerprint {fingerprint.hex()}, expected {genesis.model_fingerprint.hex()}"
         )
     digest, expected_digest = get_base_digest(spec), get_base_digest(genesis.spec)
+    if digest and not expected_digest and genesis.version > 1:
+        raise IntegrityError(
+            f"the genesis pins no base model, expected the digest {digest}; draft it again with --base-model"
+        )
     if digest and expected_digest and digest != expected_digest:
         raise IntegrityError(f"the base model has the digest {digest}, expected {expected_digest}")
     is_equal = replace_base_digest(spec, None) == replace_base_digest(genesis.spec, None)

@@ -95,3 +95,10 @@ def test_missing_base_is_reported(tmp_path):
     result = run_cli(*command)
     assert "neither pins nor checks" in result.stderr
     assert "not pinned" in result.stdout
+
+
+def test_approver_with_the_checkpoint_refuses_an_unpinned_genesis(tmp_path):
+    run_cli("cluster", "init", tmp_path / "c", "--model", SMALL_MODEL)
+    genesis, (spec, payload) = read_genesis(tmp_path / "c" / "genesis.json"), create_spec(SMALL_MODEL)
+    with pytest.raises(IntegrityError, match="pins no base model"):
+        check_model(genesis, replace_base_digest(spec, compute_base_digest(BASE_MODEL)), payload)
