@@ -24,7 +24,7 @@ import msgspec
 from blake3 import blake3
 
 from fedvault import Client
-from fedvault.client import storage_admin
+from fedvault.client import storage_admin, storage_status
 from fedvault.formats.repair import RelocationRecord
 from fedvault.founding.settings import ConsortiumSettings, MemberSettings
 from fedvault.local_cluster import control
@@ -75,7 +75,7 @@ class Operator:
         list(self.executor.map(set_member_states, {self.owners[name].name for name in names}))
 
     def get_status(self, timeout=TIMEOUT):
-        return self.auditor.run(storage_admin.get_storage_status(self.auditor.session), timeout)
+        return self.auditor.run(storage_status.get_storage_status(self.auditor.session), timeout)
 
     def count_shards(self, names):
         """Return the shards that the running nodes hold. `missing_shard_count` after their loss would also

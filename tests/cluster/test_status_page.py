@@ -11,8 +11,8 @@ from types import SimpleNamespace
 import pytest
 
 from fedvault.errors import RefusedError
-from fedvault.monitor.conditions import format_duration
 from fedvault.runtime.dates import format_time
+from fedvault.runtime.text import format_duration
 from tests.cluster.governance_support import approve_proposal, execute_proposal
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import fetch, open_monitor_process, run_monitor

@@ -1,6 +1,6 @@
 """Inspection of a local cluster's storage."""
 
-from fedvault.client import storage_admin
+from fedvault.client import storage_admin, storage_status
 from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob
@@ -39,7 +39,7 @@ def call_endpoint(cluster, caller, request, response_type, endpoint, timeout=TIM
 
 def get_storage_status(cluster):
     client = cluster.get_client()
-    return client.run(storage_admin.get_storage_status(client.session), TIMEOUT)
+    return client.run(storage_status.get_storage_status(client.session), TIMEOUT)
 
 
 def locate_shards(cluster, round_number, member=""):

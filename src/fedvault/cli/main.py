@@ -142,7 +142,7 @@ def repeat_ignored_interrupt(unraisable: "sys.UnraisableHookArgs") -> None:
 def main() -> None:
     # No command uses BLAS, whose thread per core spins when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    # These unwind the command, which removes its temporary plaintext and processes. A shell starts a
+    # These signals unwind the command, which removes its temporary plaintext and processes. A shell starts a
     # background command with SIGINT ignored, by no choice of the user; nohup ignores SIGHUP on purpose.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)

@@ -16,6 +16,7 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
 from fedvault.runtime.arguments import check_arguments
 from fedvault.runtime.files import write_file
+from fedvault.runtime.text import join_names
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import Array
@@ -170,9 +171,7 @@ class RoundProgress(_Result):
             )
         else:
             text = f"{subject} has {self.update_count} updates, and closes by its deadline"
-        if len(names) > MAX_LISTED_MEMBERS:
-            names = [*names[:MAX_LISTED_MEMBERS], f"and {len(names) - MAX_LISTED_MEMBERS} more"]
-        return f"{text}; missing: {', '.join(names)}" if names else text
+        return f"{text}; missing: {join_names(names, MAX_LISTED_MEMBERS)}" if names else text
 
 
 @dataclass(frozen=True)

@@ -21,7 +21,7 @@ from fedvault.home.identity import list_decryption_keys, list_signing_keys
 from fedvault.ledger import risks
 from fedvault.ledger.governance_changes import get_organization
 from fedvault.monitor.acknowledgement import write_acknowledgement
-from fedvault.monitor.conditions import Condition, Finding, join_names
+from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.detection import assess_observation
 from fedvault.monitor.observation import Observation
 from fedvault.monitor.observer import Observer
@@ -30,6 +30,7 @@ from fedvault.network.limits import Limits
 from fedvault.network.resolver import Resolver
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import run_with_timeout, start_tasks
+from fedvault.runtime.text import join_names
 from fedvault.services.owner_marker import read_marker
 
 

@@ -1,13 +1,10 @@
 """The one list of conditions. Alerts, metrics, `doctor`, `/readyz` and the status page all derive from it."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum
 from typing import Literal, TypeAlias
 
 Level: TypeAlias = Literal["error", "warning", "unknown", "notice", "ok"]
-
-MAX_LISTED_NAMES = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,17 +74,3 @@ class Condition(Enum):
 
     def create_finding(self, subject: str | None, message: str, fix: str) -> Finding:
         return Finding(self.check, self.level, message, fix, self.label, subject)
-
-
-def join_names(names: Sequence[str]) -> str:
-    remainder = f" and {len(names) - MAX_LISTED_NAMES} more" if len(names) > MAX_LISTED_NAMES else ""
-    return ", ".join(names[:MAX_LISTED_NAMES]) + remainder
-
-
-def format_duration(seconds: float) -> str:
-    minutes, hours = seconds / 60, seconds / 3600
-    if seconds < 120:
-        return f"{seconds:.0f} s"
-    if hours < 48:
-        return f"{minutes:.0f} min" if minutes < 120 else f"{hours:.1f} h"
-    return f"{min(hours / 24, 1e6):.0f} days"

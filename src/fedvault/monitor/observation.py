@@ -7,7 +7,7 @@ from statistics import median_high
 from typing import TypeVar
 
 from fedvault.client import results
-from fedvault.client.storage_admin import StorageStatus
+from fedvault.client.storage_status import StorageStatus
 from fedvault.formats.config import Config, compute_fault_limit
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.remote.ledger_client import Head
@@ -17,7 +17,7 @@ T = TypeVar("T")
 
 
 class UnknownValueError(Exception):
-    """A detector needs a value that the observation lacks."""
+    """The error that makes a condition unknown. A detector needs a value that the observation lacks."""
 
 
 @dataclass(frozen=True, slots=True)

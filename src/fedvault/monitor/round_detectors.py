@@ -5,9 +5,10 @@ from collections.abc import Iterator, Sequence
 
 from fedvault.formats.config import Config
 from fedvault.ledger.rounds import find_missing_members
-from fedvault.monitor.conditions import Condition, Finding, format_duration, join_names
+from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import MISSED_ROUND_COUNT
+from fedvault.runtime.text import format_duration, join_names
 
 MIN_MODEL_WAIT_SECONDS = 10.0
 MAX_UNAUDITED_ROUNDS = 3

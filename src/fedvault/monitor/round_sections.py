@@ -8,7 +8,6 @@ from fedvault.client.results import Round
 from fedvault.client.tasks import TaskSummary
 from fedvault.formats.state import RollbackEntry
 from fedvault.ledger.retractions import find_rollback_index
-from fedvault.monitor.conditions import format_duration
 from fedvault.monitor.elements import (
     Content,
     create_badge,
@@ -24,6 +23,7 @@ from fedvault.monitor.observation import Observation, RoundSummary, TaskObservat
 from fedvault.monitor.round_detectors import describe_wait
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.dates import format_time
+from fedvault.runtime.text import format_duration
 
 PAGE_ROUND_COUNT = 10
 OUTCOMES = ("input", "clipped", "saved", "excluded", "revoked", "missing")

@@ -7,10 +7,11 @@ from rich.filesize import decimal
 from fedvault.formats.config import Config, compute_fault_limit, compute_quorum
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.refusals import RefusalCause
-from fedvault.monitor.conditions import Condition, Finding, format_duration, join_names
+from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Observation
 from fedvault.network.pool import UnexpectedServerKeyError
 from fedvault.remote.status_probes import Probe
+from fedvault.runtime.text import format_duration, join_names
 
 MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20

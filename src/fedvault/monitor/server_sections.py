@@ -8,7 +8,6 @@ from rich.filesize import decimal
 from fedvault.client.results import Evidence
 from fedvault.formats.round_ids import describe_task
 from fedvault.monitor.change_detectors import describe_evidence
-from fedvault.monitor.conditions import format_duration
 from fedvault.monitor.elements import (
     Content,
     create_badge,
@@ -25,6 +24,7 @@ from fedvault.monitor.observation import Observation
 from fedvault.monitor.round_sections import UNKNOWN_TEXT
 from fedvault.monitor.server_detectors import describe_failure
 from fedvault.remote.status_probes import Probe
+from fedvault.runtime.text import format_duration
 
 VISIBLE_EVIDENCE_COUNT = 5
 MAX_EVIDENCE_COUNT = 200

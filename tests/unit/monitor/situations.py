@@ -6,7 +6,7 @@ from dataclasses import replace
 import msgspec
 
 from fedvault.client import results
-from fedvault.client.storage_admin import RepairStatus, StorageStatus
+from fedvault.client.storage_status import RepairStatus, StorageStatus
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.governance import AddAuditor, SetWeight
 from fedvault.formats.requests import Status

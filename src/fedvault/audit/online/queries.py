@@ -47,7 +47,7 @@ async def _fetch_manifest(ledger: LedgerClient, head: Head, round_number: int) -
     set_stage(f"reading the end of round {round_number}")
     record = (await ledger.validators.ask_any(find_record, HEDGE_SECONDS)).proof.record
     if not isinstance(record, ModelRecord) or record.attested.manifest.round_id != round_id:
-        # Only a model record names the round that it ends, so one validator's word is not enough here.
+        # Only a model record names the round that it ends, so one validator's answer is not enough here.
         state = await ledger_reads.get_round_state(ledger, head, round_number)
         if state.end_index is None:
             raise AssertionError(f"round {round_number} has not ended at height {head.header.height}")

@@ -13,7 +13,7 @@ from fedvault.cli.output import format_bytes, format_records, format_table, prin
 from fedvault.errors import IntegrityError
 
 if TYPE_CHECKING:
-    from fedvault.client.storage_admin import NodeStatus, StorageStatus
+    from fedvault.client.storage_status import NodeStatus, StorageStatus
 
 UNREADABLE_MESSAGE = "blobs are unreadable. Start the unreachable and lost nodes, and erase none of them"
 
@@ -90,7 +90,7 @@ def show_status(show_all: bool, home: Path, timeout: float) -> None:
     """
     from msgspec import to_builtins
 
-    from fedvault.client.storage_admin import get_storage_status
+    from fedvault.client.storage_status import get_storage_status
 
     with open_client(home) as client:
         status = client.run(get_storage_status(client.session), timeout)
