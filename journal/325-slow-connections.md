@@ -1,0 +1,39 @@
+# Connections that are slower than the link
+
+## Problem
+
+On hosts that forbade BBR, a burst at 0.1% loss had not ended after 100 s ([222](222-figures-after-the-workers.md)). That entry blamed the single
+connection to each node. The larger cause was the scheduler. Its window is the measured rate times a round trip plus 50 ms. If each connection limits
+its transfer, the rate is proportional to the window, and any transfer longer than that time shrinks the window, down to the minimum of 6 transfers.
+An ordinary host allows an unprivileged process only Reno and CUBIC, so this was no rare case.
+
+The test network could not show it: its `congestion_control` set the hosts' default, and our sockets request BBR. It now locks the route. With CUBIC,
+16 members, 1,500-byte packets and 0.16% loss, which at scale 4 resembles 0.01%, the aggregators used 41 to 53% of their links during a burst.
+
+## Options
+
+The figures are the used share of a 1 Gbit/s link in the simulation of `test_transfer_concurrency.py`, with 3 MB/s for each connection, for an aggregator's
+2,000 transfers and a trainer's 80. The last column is a trainer's mean count of transfers on 100 Mbit/s, where more than 6 only lengthen the queue.
+
+| Option | Aggregator | Trainer | Count on a slow link |
+| --- | --- | --- | --- |
+| The window alone | 12% | 13% | 6.3 |
+| Measure the total rate while the window is full, and try twice the count first | 88% | 32% | 18.3 |
+| **The same, but try half the count first** | 85% | 30% | 6.7 |
+| That, with intervals of one completion for each transfer in flight instead of two | 79% | 38% | 6.6 |
+
+With fast connections on 1 Gbit/s, every option gives the same 94% and 83%, because the search is off while at least 12 transfers each take less than twice
+the window's time. With 1 MB/s for each connection, the chosen option raises an aggregator from 4% to 59%, and a trainer to 11%.
+
+- **A rate from each transfer's share of the link** was built first (19fc77e). It needs no intervals, but it is biased: long transfers span a download's tail, so
+  low counts look slow. On the test network, it reported 9 MB/s at 48 transfers and 30 at 96, and nearly every process went to the maximum.
+- **A larger count wherever BBR is forbidden** was not built. The sender's algorithm matters, not the reader's, and a proxy or a small buffer has the same effect.
+- **The queue's delay as the signal** was not built, because a link that drops instead of queueing shows none.
+
+## Left
+
+- A trainer's download is too short to get beyond 24 transfers, and an upload of 14 shards never searches.
+- With 8 MB/s for each connection, the search is mostly off, and an aggregator uses 69% of its link.
+- I expected the count to fall within 2,000 transfers after the link slows to a tenth. It takes about 3,500, as does the window's own rate.
+- The round simulator's check of the window now also accepts the searched count. The unit tests bound that count.
+- Nothing here ran on separate machines.
