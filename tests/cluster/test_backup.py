@@ -29,7 +29,7 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     (tmp_path / "passphrase").write_text("correct horse")
     monkeypatch.setenv(PASSPHRASE_FILE_VARIABLE, str(tmp_path / "passphrase"))
     backup_command, restore_command = re.findall(
-        r"^tar .+$", (DOCS / "security.md").read_text(), re.MULTILINE
+        r"^.*tar -C .+$", (DOCS / "security.md").read_text(), re.MULTILINE
     )
 
     def run_shell(command):
@@ -48,6 +48,7 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     run_round()
     cluster.stop(*names)
     run_shell(backup_command)
+    assert (tmp_path / "home.tar.gz").stat().st_mode & 0o077 == 0
     for name in names:
         shutil.copytree(cluster.get_data_directory(name), tmp_path / name)
     cluster.start(*names)
@@ -56,7 +57,6 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
 
     cluster.wipe(*names)
     home.rename(tmp_path / "lost")
-    home.mkdir()
     run_shell(restore_command)
     # The validator and one storage node get their old disks, and the others empty ones.
     for name in (f"{MEMBER}-validator", f"{MEMBER}-storage-0"):

@@ -12,7 +12,7 @@ import pytest
 from fedvault import RefusedError
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
-from tests.cluster.task_support import PARTICIPANTS
+from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.compatibility.write_fixture import (
     ENCRYPTED_MEMBER,
     FIXTURE_DIRECTORY,
@@ -244,3 +244,14 @@ def test_unreadable_files_are_noticed(directory):
         cluster.start()
         messages = "".join(list_rejected_files(cluster))
     assert shard_path.name in messages and "ledger.sqlite" in messages
+
+
+def test_impact_follows_a_version_1_model_into_another_task(upgraded_cluster, tmp_path):
+    cluster, arguments = upgraded_cluster, ("audit", "impact", "--round", 3, "--member", "member-03")
+    cluster.get_client().get_model(3).save(tmp_path / "model")
+    create_task(cluster, "derived", *PARTICIPANT_OPTIONS, model=tmp_path / "model")
+    reports = [cluster.run_cli(*arguments), cluster.run_cli(*arguments, home=OUTSIDER)]
+    assert [(item["derived_tasks"], item["unchecked_tasks"]) for item in reports] == [
+        ({"derived": [0]}, []),
+        ({}, ["derived"]),
+    ]
