@@ -16,7 +16,8 @@ from pathlib import Path
 import uvloop
 
 SERVER_HOST = "127.0.0.2"
-PORTS_PER_PROXY = 50
+# Limits a proxy's ports times the cluster's servers, to which its file descriptors are proportional.
+SERVER_PAIRS_PER_PROXY = 2000
 REPOSITORY = Path(__file__).parents[2]
 
 
@@ -139,9 +140,9 @@ def run_proxies(cluster):
         owners.append((port, cluster.members.index(process.member)))
         cluster.add_processes(replace(process, address=f"{SERVER_HOST}:{port}"))
     with ExitStack() as stack:
-        proxies = []
-        for start in range(0, len(owners), PORTS_PER_PROXY):
-            command = [sys.executable, __file__, json.dumps(owners[start : start + PORTS_PER_PROXY])]
+        proxies, port_count = [], max(1, SERVER_PAIRS_PER_PROXY // len(owners))
+        for start in range(0, len(owners), port_count):
+            command = [sys.executable, __file__, json.dumps(owners[start : start + port_count])]
             proxy = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
             proxies.append(stack.enter_context(proxy))
             assert proxy.stdout.readline(), "a proxy exited at its start"
