@@ -86,6 +86,7 @@ class InputTable:
         item = self._inputs.get(statement.member)
         if item is None or item.statement != statement:
             item = self._inputs[statement.member] = _Input(statement)
+            self._running = {key for key in self._running if key[0] != statement.member}
         item.is_certified = True
         for read in item.reads.values():
             if read.measurement is None:

@@ -334,3 +334,13 @@ def test_stalled_reads_do_not_accumulate(current, reads_per_limit, expected):
     for update in current.updates.values():
         table.add_certified(update.signed.statement)
     assert max(len(select_reads(table, current.updates, now)) for now in range(60)) == expected
+
+
+def test_update_that_replaces_an_announcement_waits_for_the_read_limit(current):
+    table = inputs.InputTable(inputs.MAX_READING_BYTES)
+    first, second, *_ = (update.signed.statement for update in current.updates.values())
+    table.add_certified(first)
+    table.add_announced(replace(second, fingerprint=bytes(32)))
+    assert len(select_reads(table, current.updates, 0)) == 2
+    table.add_certified(second)
+    assert len(select_reads(table, current.updates, 1)) == 1
