@@ -142,16 +142,16 @@ class Network:
             f"route add {address}/32 dev {device} src {ROUTER_ADDRESS}",
         ]
         run_commands("ip", router_commands)
+        # A locked route overrides the algorithm that a socket requests, like a host that allows no other.
+        route_lock = f" congctl lock {profile.congestion_control}" if profile.congestion_control else ""
         host_commands = [
             "link set lo up",
             f"link set dev {HOST_DEVICE} {options}",
             f"address add {address}/32 dev {HOST_DEVICE}",
-            f"route add default via {ROUTER_ADDRESS} dev {HOST_DEVICE} onlink",
+            f"route add default via {ROUTER_ADDRESS} dev {HOST_DEVICE} onlink{route_lock}",
         ]
         with self.enter_host(host):
             run_commands("ip", host_commands)
-            if profile.congestion_control:
-                _write_setting("tcp_congestion_control", profile.congestion_control)
         self._limit_link(host, self.topology.links[host])
 
     def _limit_link(self, host: str, link: Link) -> None:
