@@ -1,8 +1,9 @@
 """The scheduler of a process's transfers in one direction (journal/177).
 
 It keeps about one round trip of the link's measured rate in flight, so that the link is busy and its queue
-stays short for the ledger's messages. A transfer that takes much longer than its recent peers is late: it no
-longer counts as in flight, and another source is asked beside it.
+stays short for the ledger's messages. Where each connection is slow, it adds transfers while they raise the
+rate. A transfer that takes much longer than its recent peers is late: it no longer counts as in flight, and
+another source is asked beside it.
 """
 
 import math
@@ -12,14 +13,15 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fedvault.formats.config import Endpoint
+from fedvault.transfers.concurrency import MIN_TRANSFER_COUNT, ConcurrencySearch
 from fedvault.transfers.estimates import SAMPLE_COUNT, LinkEstimates
 
-# A connection's rate adapts slowly, so fewer transfers leave the link idle, whatever their size.
-# Transfers with a lower priority do not count towards this minimum, because a lying sender can stall them.
-MIN_TRANSFER_COUNT = 6
 # With a longer target, the link's queue overflows, and a transfer that loses packets takes five times as
 # long.
 QUEUE_SECONDS = 0.05
+# In a window that fills the link, a transfer takes a round trip and QUEUE_SECONDS. If it takes this many times
+# as long, each connection may be the limit, and the measured rate then only reflects the window.
+SLOW_TRANSFER_FACTOR = 1.5
 INITIAL_WINDOW_BYTES = 12 * 10**6
 # A rate that was measured beside other traffic would limit a short download in many rounds. So for this long
 # after as long a pause, the window is doubled, up to INITIAL_WINDOW_BYTES.
@@ -46,6 +48,7 @@ class Source(NamedTuple):
 @dataclass(slots=True)
 class Transfer:
     start_time: float
+    start_share_seconds: float
     is_hedge: bool = False
     is_late: bool = False
 
@@ -101,6 +104,9 @@ class Scheduler:
     def __init__(self, get_round_trip: Callable[[Endpoint], float], slack_seconds: float) -> None:
         self._get_round_trip, self._slack_seconds = get_round_trip, slack_seconds
         self.estimates = LinkEstimates()
+        self._concurrency = ConcurrencySearch()
+        # The sum of each busy interval, divided by the transfers then in flight.
+        self._share_seconds = 0.0
         self._jobs: dict[Job, None] = {}
         self._peer_loads: Counter[Endpoint] = Counter()
         # The round trip of each transfer that counts as in flight.
@@ -122,6 +128,7 @@ class Scheduler:
     def _advance_clock(self, now: float) -> None:
         if self._in_flight:
             self.estimates.record_busy_time(now - self._last_time)
+            self._share_seconds += (now - self._last_time) / len(self._in_flight)
         elif now > self._last_completion_time + PROBE_SECONDS:
             self._probe_end_time = now + PROBE_SECONDS
         self._last_time = now
@@ -143,11 +150,14 @@ class Scheduler:
 
     def record_completion(self, job: Job, source: Source, now: float) -> list[Source]:
         """Return the job's transfers that have become redundant, which the caller cancels."""
-        seconds = now - self._remove_transfer(job, source, now).start_time
+        transfer = self._remove_transfer(job, source, now)
+        seconds = now - transfer.start_time
         job.completed.add(source.part)
         if job.byte_count:
             self._last_completion_time = now
             self.estimates.record_completion(source.peer, job.byte_count, seconds, now)
+            share_seconds = self._share_seconds - transfer.start_share_seconds
+            self._concurrency.record_completion(job.byte_count, seconds, share_seconds, now)
         is_complete = len(job.completed) >= job.required_count
         redundant = [other for other in job.running if is_complete or other.part == source.part]
         for other in redundant:
@@ -182,13 +192,20 @@ class Scheduler:
                     is_tail = counts[job.get_priority()] <= TAIL_TRANSFER_COUNT
                     yield self._compute_deadline(job, transfer, is_tail) + job.wait_seconds, job, source
 
-    def _has_window(self) -> bool:
+    def _has_window(self, byte_count: int) -> bool:
+        # Transfers with a lower priority do not count towards the minimum: a lying sender can stall them.
         if self._preceding_count < MIN_TRANSFER_COUNT:
             return True
         if (byte_rate := self.estimates.byte_rate) is None:
             return self._in_flight_bytes < INITIAL_WINDOW_BYTES
         round_trip = sum(self._in_flight.values()) / len(self._in_flight)
-        window_bytes = byte_rate * (round_trip + QUEUE_SECONDS)
+        window_seconds = round_trip + QUEUE_SECONDS
+        if (
+            len(self._in_flight) < self._concurrency.transfer_count
+            and self.estimates.get_typical_seconds(byte_count) > SLOW_TRANSFER_FACTOR * window_seconds
+        ):
+            return True
+        window_bytes = byte_rate * window_seconds
         if self._last_time < self._probe_end_time:
             window_bytes = max(window_bytes, min(2 * window_bytes, INITIAL_WINDOW_BYTES))
         return self._in_flight_bytes < window_bytes
@@ -207,7 +224,7 @@ class Scheduler:
         return min(sources, key=estimate_duration, default=None)
 
     def _start_transfers(self, job: Job, now: float, decisions: Decisions) -> None:
-        while not (job.byte_count and job.uses_link) or self._has_window():
+        while not (job.byte_count and job.uses_link) or self._has_window(job.byte_count):
             if len(covered := job.list_covered_parts()) >= job.required_count and not job.has_late_hedge:
                 return
             if (source := self._select_source(job, covered, now)) is None:
@@ -215,7 +232,8 @@ class Scheduler:
                     decisions.ended.append(job)
                 return
             job.tried.add(source)
-            job.running[source] = Transfer(now, any(item.is_late for item in job.running.values()))
+            is_hedge = any(item.is_late for item in job.running.values())
+            job.running[source] = Transfer(now, self._share_seconds, is_hedge)
             self._peer_loads[source.peer] += 1
             if job.byte_count:
                 self._in_flight[job, source] = self._get_round_trip(source.peer)
