@@ -1,9 +1,8 @@
 """The scheduler of a process's transfers in one direction (journal/177).
 
 It keeps about one round trip of the link's measured rate in flight, so that the link is busy and its queue
-stays short for the ledger's messages. Where each connection is slow, it adds transfers while they raise the
-rate. A transfer that takes much longer than its recent peers is late: it no longer counts as in flight, and
-another source is asked beside it.
+stays short for the ledger's messages. A transfer that takes much longer than its recent peers is late: it no
+longer counts as in flight, and another source is asked beside it.
 """
 
 import math
@@ -13,9 +12,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fedvault.formats.config import Endpoint
-from fedvault.transfers.concurrency import MIN_TRANSFER_COUNT, ConcurrencySearch
 from fedvault.transfers.estimates import SAMPLE_COUNT, LinkEstimates
 
+# A connection's rate adapts slowly, so fewer transfers leave the link idle, whatever their size.
+# Transfers with a lower priority do not count towards this minimum, because a lying sender can stall them.
+MIN_TRANSFER_COUNT = 6
 # With a longer target, the link's queue overflows, and a transfer that loses packets takes five times as
 # long.
 QUEUE_SECONDS = 0.05
@@ -99,7 +100,7 @@ class Scheduler:
 
     def __init__(self, get_round_trip: Callable[[Endpoint], float], slack_seconds: float) -> None:
         self._get_round_trip, self._slack_seconds = get_round_trip, slack_seconds
-        self.estimates, self.concurrency = LinkEstimates(), ConcurrencySearch()
+        self.estimates = LinkEstimates()
         self._jobs: dict[Job, None] = {}
         self._peer_loads: Counter[Endpoint] = Counter()
         # The round trip of each transfer that counts as in flight.
@@ -121,7 +122,6 @@ class Scheduler:
     def _advance_clock(self, now: float) -> None:
         if self._in_flight:
             self.estimates.record_busy_time(now - self._last_time)
-            self.concurrency.record_busy_time(now - self._last_time, len(self._in_flight))
         elif now > self._last_completion_time + PROBE_SECONDS:
             self._probe_end_time = now + PROBE_SECONDS
         self._last_time = now
@@ -148,7 +148,6 @@ class Scheduler:
         if job.byte_count:
             self._last_completion_time = now
             self.estimates.record_completion(source.peer, job.byte_count, seconds, now)
-            self.concurrency.record_completion(job.byte_count, self._compute_window_seconds())
         is_complete = len(job.completed) >= job.required_count
         redundant = [other for other in job.running if is_complete or other.part == source.part]
         for other in redundant:
@@ -183,18 +182,13 @@ class Scheduler:
                     is_tail = counts[job.get_priority()] <= TAIL_TRANSFER_COUNT
                     yield self._compute_deadline(job, transfer, is_tail) + job.wait_seconds, job, source
 
-    def _compute_window_seconds(self) -> float:
-        return sum(self._in_flight.values()) / max(len(self._in_flight), 1) + QUEUE_SECONDS
-
     def _has_window(self) -> bool:
-        # Transfers with a lower priority do not count towards the minimum: a lying sender can stall them.
         if self._preceding_count < MIN_TRANSFER_COUNT:
-            return True
-        if len(self._in_flight) < self.concurrency.transfer_count:
             return True
         if (byte_rate := self.estimates.byte_rate) is None:
             return self._in_flight_bytes < INITIAL_WINDOW_BYTES
-        window_bytes = byte_rate * self._compute_window_seconds()
+        round_trip = sum(self._in_flight.values()) / len(self._in_flight)
+        window_bytes = byte_rate * (round_trip + QUEUE_SECONDS)
         if self._last_time < self._probe_end_time:
             window_bytes = max(window_bytes, min(2 * window_bytes, INITIAL_WINDOW_BYTES))
         return self._in_flight_bytes < window_bytes
@@ -245,8 +239,6 @@ class Scheduler:
         for job in sorted(priorities, key=priorities.__getitem__):
             self._preceding_count += in_flight_counts.pop(priorities[job], 0)
             self._start_transfers(job, now, decisions)
-        if self._has_window():
-            self.concurrency.record_unused_window()
         for job in decisions.ended:
             self.remove_job(job, now)
         return decisions._replace(

@@ -30,7 +30,7 @@ class Transfers:
         self._counters = process.simulation.counters
         self._scheduler = scheduler.Scheduler(self._get_round_trip, slack_seconds)
         self._runs, self._poll_time, self._idle_time = {}, math.inf, -math.inf
-        self._completion_time, self._searched_count = -math.inf, 0
+        self._completion_time = -math.inf
 
     def _get_round_trip(self, peer):
         return 2 * get_delay(self._process, self._network.servers[peer])
@@ -52,7 +52,6 @@ class Transfers:
         if time != self._poll_time:
             return
         self._detect_pause()
-        self._searched_count = self._scheduler.concurrency.transfer_count
         self._poll_time, decisions = math.inf, self._scheduler.poll(self._clock.now)
         for job, source in decisions.started:
             self._start_transfer(job, source)
@@ -87,8 +86,6 @@ class Transfers:
 
     def _check_window(self, transfers, last_priority):
         """The last transfer to start may end beyond the window. Lower priorities leave it a minimum count."""
-        if len(transfers) <= self._searched_count:
-            return
         sizes, peers = [job.byte_count for job, _ in transfers], [source.peer for _, source in transfers]
         count = sum(job.get_priority() <= last_priority for job, _ in transfers)
         window_bytes = scheduler.INITIAL_WINDOW_BYTES

@@ -15,7 +15,7 @@ from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.remote import shard_writer
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
-from fedvault.transfers.concurrency import MIN_TRANSFER_COUNT
+from fedvault.transfers.scheduler import MIN_TRANSFER_COUNT
 from tests.support.consortium import Consortium
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 

@@ -6,9 +6,8 @@ import pytest
 
 from fedvault.formats.config import Endpoint
 from fedvault.remote.transfers import Transfers
-from fedvault.transfers.concurrency import MIN_TRANSFER_COUNT
 from fedvault.transfers.estimates import SAMPLE_COUNT
-from fedvault.transfers.scheduler import INITIAL_WINDOW_BYTES, Job, Scheduler, Source
+from fedvault.transfers.scheduler import INITIAL_WINDOW_BYTES, MIN_TRANSFER_COUNT, Job, Scheduler, Source
 
 PART_COUNT = 100
 
