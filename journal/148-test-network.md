@@ -43,5 +43,5 @@ over 100%. Its first version ran all flows as threads of one process, and reache
 
 - The relays do not carry 40 full links of 1,500-byte packets at scale 4. The report counts late packets and warns above 5%.
 - A namespace's default congestion control must be in the machine's `tcp_allowed_congestion_control`. That had only Reno and
-  BBR here, and the test network changes no setting of the machine, so CUBIC was not measured.
+  BBR here, and the test network changes no setting of the machine, so CUBIC was not measured until routes were locked ([150](150-figures-to-beat.md#cubic)).
 - The scale does not apply to limits in bytes: an aggregator of 0.1 reads 8 updates of 15 MB at a time, but 2 of 60 MB.

@@ -37,8 +37,8 @@ The four cases with equal links and large packets agree in order and size. The o
 - Small packets cost half as much here. The separate machines' tunnels carry less with them; [see below](#small-packets-at-the-measured-rates).
 - Uneven links are a third faster here, and level with the clipped case instead of above it. The slow links are another draw.
 - The partition ran from a script around `Network.partition_hosts`. It is the slowest case in both, and costs what an uneven burst does.
-- CUBIC could not be run ([journal 148](148-test-network.md)). Reno is no slower than BBR here, probably because 0.01% loss hardly limits
-  a flow on a link of a quarter of the rate. **Small packets and congestion control therefore need separate machines.**
+- CUBIC ran only [later](#cubic). Reno is no slower than BBR here, probably because 0.01% loss hardly limits
+  a flow on a link of a quarter of the rate.
 
 ## Small packets at the measured rates
 
@@ -71,8 +71,21 @@ In the first file, one aggregator has 462 Mbit/s and needs 42 s for a round's up
 round in 40.7 s, so either that machine was faster during the rounds, or a standby replaced it. Their logs were not kept.
 A fixed rate in each direction is only an approximation of a tunnel, whose rate falls to a third when all machines send and receive.
 
-**The CUBIC row is still not reproduced.** Many CUBIC flows carry as much as BBR's, and one flow a ninth to a fifth at 0.01% loss,
-so no link rate represents it. At most 0.7% of the packets were late in the timed rounds.
+No link rate represents CUBIC: many of its flows carry as much as BBR's, and one flow a ninth to a fifth at 0.01% loss. At most 0.7% of the
+packets were late in the timed rounds.
+
+## CUBIC
+
+The test network later locked each route to one algorithm (3ea5e21), which permits CUBIC. These runs add that change to the release, and use
+`$P --mtu 1500` with 0.16% loss, which at scale 4 slows a flow about as 0.01% does at the full rate. Each ran once, on the idle machine.
+
+| | Close-to-model | Separate machines |
+| --- | --- | --- |
+| CUBIC | 7.07, 8.09 | 17.8 to 21.7 |
+| BBR | 5.43, 4.75 | 10.6 to 13.6 |
+
+The order agrees, and so does the ratio, 1.5 against 1.6. Both times are under half those of the machines, as in the first table, because these
+links have their nominal rate. CUBIC was not run at the tunnels' rate.
 
 ## With 60 MB updates and models
 

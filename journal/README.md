@@ -117,7 +117,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Revised by [221](221-queues-and-tails.md) (the window) |
 | [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Holds |
 | [221 Queues and tails](221-queues-and-tails.md) | Overflowing queues caused the slow transfers. A smaller window and an order that mixes the regions remove most; pacing does not. | Holds |
-| [325 Slow connections](325-slow-connections.md) | Where each connection is the limit, the scheduler adds transfers while they raise the total rate. | Holds |
+| [325 Slow connections](325-slow-connections.md) | Where each connection is the limit, the window shrinks to six transfers. A search for a better count was reverted. | Holds |
 | [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
 
 ## Storage and disks
