@@ -18,7 +18,7 @@ from pathlib import Path
 from fedvault.consensus.context import ValidatorSet
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.formats.blobs import Code
-from fedvault.formats.config import compute_fault_limit
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.runtime.loop import run_event_loop
 from fedvault.services.validator.service import run_validator
 from tests.support.validator_client import ValidatorClient

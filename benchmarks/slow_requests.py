@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fedvault.consensus.context import ValidatorSet
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.config import compute_fault_limit
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.placement import rank_nodes
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.scenario import run_benchmark_cluster

@@ -17,7 +17,6 @@ from msgspec.structs import replace
 from fedvault.formats import merkle
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import Block, CommitProof, QuorumCertificate
-from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.repair import Move, Relocation, RelocationRecord
 from fedvault.formats.round_records import ModelRecord, TimedCloseRecord, UpdateRecord
@@ -30,6 +29,7 @@ from fedvault.formats.statements import (
     Statement,
     ValidatorSignatures,
 )
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.home.directory import Home
 from fedvault.ledger.chain import Checkpoint, Ledger
 from fedvault.ledger.executor import build_history_key

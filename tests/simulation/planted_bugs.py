@@ -13,10 +13,10 @@ from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.consensus.restart import RestartProtocol
 from fedvault.consensus.settings import BACKGROUND_BYTES_PER_ROUND_BLOCK
-from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import RoundState
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.ledger import authorization, proofs, rounds, rules
 from fedvault.ledger.tables import Table, Tables
 from fedvault.ledger.transition import DuplicateRecordError, Transition

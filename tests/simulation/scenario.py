@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass, field, replace
 
 from fedvault.consensus.settings import ReplicaSettings
-from fedvault.formats.config import compute_fault_limit
+from fedvault.formats.thresholds import compute_fault_limit
 
 BEHAVIOR_NAMES = (
     "twins",

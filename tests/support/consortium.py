@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats import config as formats
+from fedvault.formats import thresholds
 from fedvault.formats.blobs import (
     MODEL_MEMBER,
     SEGMENT_ELEMENTS,
@@ -107,7 +108,7 @@ def create_genesis(
     slice_count=1,
 ):
     members = tuple(create_member(index) for index in range(member_count))
-    min_updates = min_updates or 2 * formats.compute_fault_limit(member_count) + 1
+    min_updates = min_updates or 2 * thresholds.compute_fault_limit(member_count) + 1
     auditor_keys = [get_key("auditor-0", key_name).public_key for key_name in ("admin", "client")]
     auditor_keys.append(create_encryption_key("auditor-0", "decryption"))
     config = formats.Config(
@@ -115,7 +116,7 @@ def create_genesis(
         auditors=(formats.Auditor("auditor-0", *auditor_keys),),
         aggregators=tuple(member.name for member in members[:aggregator_count]),
         aggregator_threshold=min(3, aggregator_count // 2 + 1),
-        governance_threshold=formats.compute_quorum(member_count),
+        governance_threshold=thresholds.compute_quorum(member_count),
         rule="clipped_mean",
         update_readers="auditors",
         rounds=formats.RoundParameters(deadline_seconds, True, deadline_seconds / 20, min_updates),
@@ -142,7 +143,7 @@ class Consortium:
         return _keys_by_public_key[public_key].sign(tag, self.consortium_id, value)
 
     def sign_quorum(self, validator_keys, tag, value, signers=None):
-        signers = range(formats.compute_quorum(len(validator_keys))) if signers is None else signers
+        signers = range(thresholds.compute_quorum(len(validator_keys))) if signers is None else signers
         return ValidatorSignatures.from_mapping(
             {i: self.sign(validator_keys[i], tag, value) for i in signers}
         )
@@ -231,7 +232,7 @@ class Consortium:
         if snapshot.config.version == 1:
             return CloseRecord(round_id, epoch, is_complete, self.sign_quorum(keys, Tag.CLOSE, value))
         if times_ms is None:
-            times_ms = [FIRST_CLOSE_MS + 600_000 * snapshot.state.round.number] * formats.compute_quorum(
+            times_ms = [FIRST_CLOSE_MS + 600_000 * snapshot.state.round.number] * thresholds.compute_quorum(
                 len(keys)
             )
         votes = {

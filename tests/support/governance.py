@@ -3,20 +3,14 @@
 from msgspec.structs import replace
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import (
-    Auditor,
-    Endpoint,
-    Task,
-    TaskConfig,
-    TaskParticipant,
-    compute_default_min_updates,
-)
+from fedvault.formats.config import Auditor, Endpoint, Task, TaskConfig, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import SecretSharesRecord
 from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.round_records import TickRecord
 from fedvault.formats.spec import AdapterSpec, TensorSpec
+from fedvault.formats.thresholds import compute_default_min_updates
 from fedvault.ledger.governance_changes import get_organization
 from fedvault.ledger.governance_checks import prove_possession
 from tests.support.consortium import create_digest, create_encryption_key, get_key

@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 
 from fedvault import UnavailableError
-from fedvault.formats.config import compute_quorum
 from fedvault.formats.requests import ReserveRound
+from fedvault.formats.thresholds import compute_quorum
 from tests.support.deferred_timeouts import defer_timeouts
 
 

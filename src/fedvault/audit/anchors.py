@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from fedvault.audit.checks import Check, CheckError, run_check
 from fedvault.formats.blocks import Anchor, CommitProof, EpochProof, Header
-from fedvault.formats.config import compute_quorum
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.statements import ValidatorSignatures
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.ledger.proofs import Verifier, create_genesis_header
 
 

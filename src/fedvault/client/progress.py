@@ -8,8 +8,8 @@ from typing import TypeVar
 
 from fedvault.client.results import RoundProgress
 from fedvault.errors import RefusedError
-from fedvault.formats.config import compute_quorum
 from fedvault.formats.requests import GetStatus, Status
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage, start_tasks

@@ -13,9 +13,10 @@ from msgspec.structs import asdict, replace
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
 from fedvault.formats import storage_requests as storage
-from fedvault.formats.config import Config, Endpoint, StorageNode, compute_fault_limit
+from fedvault.formats.config import Config, Endpoint, StorageNode
 from fedvault.formats.repair import NodeState
 from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.tables import Table, build_key
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import list_servers, probe_servers

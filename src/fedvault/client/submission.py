@@ -17,13 +17,14 @@ from fedvault.client.tasks import describe_task_selection
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
-from fedvault.formats.config import Endpoint, StorageNode, compute_quorum
+from fedvault.formats.config import Endpoint, StorageNode
 from fedvault.formats.encoding import encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_records import EvidenceRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
 from fedvault.formats.statements import SignedStatement, Statement, sign_statement
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.home.signing_log import read_reserved_fingerprint, release_round, reserve_round
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger import authorization

@@ -6,8 +6,8 @@ from fedvault.consensus.effects import Effect, Send, SetTimer
 from fedvault.consensus.failure_detector import FailureDetector, Slowdown, ViewTimeout
 from fedvault.consensus.messages import Message
 from fedvault.consensus.settings import ReplicaSettings
-from fedvault.formats.config import compute_fault_limit, compute_quorum
 from fedvault.formats.signatures import SigningKey
+from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
 from fedvault.ledger.chain import Ledger
 
 

@@ -33,8 +33,6 @@ MEMBER_ROLES: tuple[MemberRole, ...] = get_args(MemberRole)
 DEFAULT_KEY_ROTATION_ROUNDS = 144
 DEFAULT_LINK_MBIT = 1000
 MAX_AGGREGATOR_MACHINES = 16
-# A slice's committee has 2 * threshold - 1 aggregators, so this threshold is a majority of every committee.
-COMMITTEE_THRESHOLD = 3
 
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -509,42 +507,3 @@ class Config(Document, frozen=True, dict=True):
         for key in map(self.get_group_key, groups):
             config = config.replace_group_key(key, msgspec.structs.replace(key, needs_rotation=True))
         return config
-
-
-def compute_fault_limit(validator_count: int) -> int:
-    """Return f, the number of validators that may be down or lying."""
-    return (validator_count - 1) // 3
-
-
-def compute_majority(count: int) -> int:
-    return count // 2 + 1
-
-
-def compute_min_threshold(aggregator_count: int) -> int:
-    """Return the lowest `aggregator_threshold` from version 2, and the default with `members_aggregate`."""
-    return min(compute_majority(aggregator_count), COMMITTEE_THRESHOLD)
-
-
-def compute_default_grace(deadline_seconds: float) -> float:
-    return deadline_seconds / 20
-
-
-def compute_default_min_updates(member_count: int) -> int:
-    """The faulty members are then fewer than half of any round's inputs.
-
-    Suspensions can leave under 4 members, where f = 0. A model of one input would reveal that update.
-    """
-    return min(member_count, 2 * max(compute_fault_limit(member_count), 1) + 1)
-
-
-def scale_parameter(
-    value: int, old_count: int, new_count: int, compute_default: Callable[[int], int], minimum: int
-) -> int:
-    """Return `value` for `new_count`. A default follows the count; another value only stays in its range."""
-    scaled = compute_default(new_count) if value == compute_default(old_count) else value
-    return max(min(scaled, new_count), minimum)
-
-
-def compute_quorum(validator_count: int) -> int:
-    """Return q = n - f. Any two quorums share at least f + 1 validators."""
-    return validator_count - compute_fault_limit(validator_count)

@@ -18,6 +18,13 @@ from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Tag
 from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.thresholds import (
+    compute_default_grace,
+    compute_default_min_updates,
+    compute_majority,
+    compute_min_threshold,
+    compute_quorum,
+)
 from fedvault.founding.planning import choose_aggregators, choose_storage
 from fedvault.founding.settings import ConsortiumSettings, MemberSettings
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
@@ -98,24 +105,21 @@ def assemble_draft(
         settings, {item.name: item.region for item in members if item.aggregator}
     )
     members_aggregate = aggregation.aggregators == "members"
-    compute_threshold = formats.compute_min_threshold if members_aggregate else formats.compute_majority
+    compute_threshold = compute_min_threshold if members_aggregate else compute_majority
     role_counts = Counter(role for member in members for role in member.roles)
     config = Config(
         members=members,
         auditors=tuple(auditors),
         aggregators=aggregators,
         aggregator_threshold=aggregation.threshold or compute_threshold(len(aggregators)),
-        governance_threshold=settings.governance.threshold
-        or formats.compute_quorum(role_counts["validator"]),
+        governance_threshold=settings.governance.threshold or compute_quorum(role_counts["validator"]),
         rule=aggregation.rule,
         update_readers=settings.update_readers,
         rounds=formats.RoundParameters(
             float(rounds.deadline_seconds),
             rounds.close_early,
-            float(
-                _apply_default(rounds.grace_seconds, formats.compute_default_grace(rounds.deadline_seconds))
-            ),
-            rounds.min_updates or formats.compute_default_min_updates(role_counts["trainer"]),
+            float(_apply_default(rounds.grace_seconds, compute_default_grace(rounds.deadline_seconds))),
+            rounds.min_updates or compute_default_min_updates(role_counts["trainer"]),
             rounds.key_rotation_rounds,
             float(rounds.min_weight_share),
         ),

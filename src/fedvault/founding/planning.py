@@ -8,8 +8,9 @@ from itertools import product, zip_longest
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Code
-from fedvault.formats.config import Member, StorageParameters, compute_fault_limit
+from fedvault.formats.config import Member, StorageParameters
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.founding.settings import ConsortiumSettings, StorageSettings
 from fedvault.ledger.config_rules import count_slots
 from fedvault.ledger.placement import select_nodes

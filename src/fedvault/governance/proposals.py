@@ -14,19 +14,18 @@ from fedvault.client.session import Session
 from fedvault.consensus.ticks import PERIOD_TIMEOUT_MS
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import (
-    GROUPS,
-    Config,
+from fedvault.formats.config import GROUPS, Config
+from fedvault.formats.encoding import Tag, decode, encode
+from fedvault.formats.records import Record
+from fedvault.formats.requests import ProposalQuery
+from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.thresholds import (
     compute_default_min_updates,
     compute_majority,
     compute_min_threshold,
     compute_quorum,
     scale_parameter,
 )
-from fedvault.formats.encoding import Tag, decode, encode
-from fedvault.formats.records import Record
-from fedvault.formats.requests import ProposalQuery
-from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.initial_models import upload_initial_model
 from fedvault.governance.key_history import check_auditor_removal

@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Config, Task, TaskConfig, TaskParticipant, compute_default_min_updates
+from fedvault.formats.config import Config, Task, TaskConfig, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.thresholds import compute_default_min_updates
 from fedvault.ledger.config_rules import check_name
 from fedvault.shards.fingerprints import compute_fingerprint
 

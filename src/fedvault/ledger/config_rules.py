@@ -10,20 +10,12 @@ from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
-from fedvault.formats.config import (
-    MEMBER_ROLES,
-    Auditor,
-    Config,
-    Endpoint,
-    Member,
-    StorageParameters,
-    compute_majority,
-    compute_min_threshold,
-)
+from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Endpoint, Member, StorageParameters
 from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
+from fedvault.formats.thresholds import compute_majority, compute_min_threshold
 
 MIN_VALIDATOR_COUNT = 4
 # MAX_MEMBER_COUNT bounds the lists in records, and so the members in each role.

@@ -19,8 +19,8 @@ from fedvault.formats.config import (
     Member,
     RoundParameters,
     StorageNode,
-    compute_default_grace,
 )
+from fedvault.formats.thresholds import compute_default_grace
 from fedvault.ledger import task_changes
 
 Organization: TypeAlias = Member | Auditor

@@ -16,7 +16,6 @@ from fedvault.formats.blocks import (
     QuorumCertificate,
     RecordProof,
 )
-from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import ZERO_DIGEST, Tag, compute_digest
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, compute_record_digest
@@ -24,6 +23,7 @@ from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.state import RoundState, State
 from fedvault.formats.statements import ValidatorSignatures
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.ledger.heads import Head, create_head
 
 

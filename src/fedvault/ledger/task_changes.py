@@ -7,18 +7,11 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import (
-    GROUPS,
-    Config,
-    GroupKey,
-    TaskConfig,
-    TaskParticipant,
-    compute_default_min_updates,
-    scale_parameter,
-)
+from fedvault.formats.config import GROUPS, Config, GroupKey, TaskConfig, TaskParticipant
 from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.thresholds import compute_default_min_updates, scale_parameter
 
 # The count includes `default`, even if it has finished. Every head has each task's current round.
 MAX_TASK_COUNT = 16

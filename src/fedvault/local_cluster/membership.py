@@ -4,7 +4,8 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from fedvault.formats.config import Config, compute_quorum
+from fedvault.formats.config import Config
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import list_endpoints
 from fedvault.local_cluster.control import create_connection_pool

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from prometheus_client import generate_latest
 from prometheus_client.core import Metric
 
-from fedvault.formats.config import compute_fault_limit
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.monitor.conditions import Condition
 from fedvault.monitor.detection import assess_observation
 from fedvault.monitor.observation import BlobCount, Observation, TaskObservation

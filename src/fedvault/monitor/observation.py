@@ -8,7 +8,8 @@ from typing import TypeVar
 
 from fedvault.client import results
 from fedvault.client.storage_status import StorageStatus
-from fedvault.formats.config import Config, compute_fault_limit
+from fedvault.formats.config import Config
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import Probe

@@ -12,8 +12,9 @@ from typing import TypeVar
 
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import Config, compute_fault_limit
+from fedvault.formats.config import Config
 from fedvault.formats.requests import MAX_WAIT_MS, ProbeOwnServers
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.acknowledgement import read_acknowledgement
 from fedvault.monitor.blob_counter import BlobCounter

@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 from rich.filesize import decimal
 
-from fedvault.formats.config import Config, compute_fault_limit, compute_quorum
+from fedvault.formats.config import Config
+from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition, Finding

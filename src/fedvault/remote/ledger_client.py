@@ -14,13 +14,14 @@ from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, Re
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, list_holders
 from fedvault.formats.blocks import Anchor, Block, BlockBatch, Header, RecordProof
-from fedvault.formats.config import Config, Endpoint, compute_quorum
+from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.encoding import encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, get_record_kind, get_record_subject
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import FinishedTask, State
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.ledger import proofs
 from fedvault.ledger.heads import Head as Head
 from fedvault.ledger.heads import create_head

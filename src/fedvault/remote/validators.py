@@ -9,7 +9,8 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.config import Config, Endpoint, compute_fault_limit
+from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.network.pool import ConnectionPool, UnexpectedServerKeyError
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import start_tasks

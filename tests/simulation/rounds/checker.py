@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from fedvault.coordination import inputs
 from fedvault.coordination.view import RoundView
 from fedvault.formats import round_records as records
-from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, compute_quorum
+from fedvault.formats.config import MAX_AGGREGATOR_MACHINES
 from fedvault.formats.statements import Exclusion, ManifestInput
+from fedvault.formats.thresholds import compute_quorum
 from tests.simulation.rounds.members import VERDICTS
 from tests.simulation.rounds.payloads import compute_rows, describe_model, get_rows
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats.blobs import Code, PayloadShape
-from fedvault.formats.config import compute_fault_limit
+from fedvault.formats.thresholds import compute_fault_limit
 from tests.simulation.rounds import faults
 from tests.simulation.rounds.ledger import RoundConsortium
 from tests.simulation.rounds.lying_aggregator import LIES

@@ -3,9 +3,9 @@ import hashlib
 import pytest
 from nacl import bindings
 
-from fedvault.formats.config import compute_fault_limit, compute_quorum
 from fedvault.formats.encoding import Tag, encode
 from fedvault.formats.signatures import SigningKey, is_public_key_valid, is_signature_valid
+from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
 
 CONSORTIUM_ID = bytes(range(32))
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493

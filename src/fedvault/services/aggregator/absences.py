@@ -8,12 +8,12 @@ from contextlib import aclosing, suppress
 
 from fedvault.coordination.probes import select_idle_aggregator, select_probed_aggregator
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import compute_quorum
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import AbsenceVote, ReportAbsence
 from fedvault.formats.round_records import AbsenceRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.remote.aggregator_probes import PROBE_TIMEOUT_SECONDS, is_aggregator_ready
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import open_task_group

@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.config import Identity, compute_quorum
+from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
 from fedvault.formats.repair import LossClaim, NodeLossRecord
@@ -25,6 +25,7 @@ from fedvault.formats.storage_requests import (
     ScanBlobs,
     StorageLedgerRequest,
 )
+from fedvault.formats.thresholds import compute_quorum
 from fedvault.ledger import health, repair
 from fedvault.ledger.chain import Ledger
 from fedvault.network.pool import ConnectionPool
