@@ -36,7 +36,6 @@ from fedvault.client.stage_log import run_with_stage_log
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
-from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.statements import MAX_REFERENCE_BYTES
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import check_name
@@ -87,9 +86,8 @@ class Client:
         *,
         task: str | None = None,
     ) -> None:
-        task = task_selection.find_named_task(task)
-        self._is_task_named = task is not None
-        self.task = DEFAULT_TASK if task is None else task
+        self._is_task_named = task_selection.find_named_task(task) is not None
+        self.task = task_selection.select_task(task)
         check_name(self.task, "task")
         self.home = Home(Path(home).expanduser())
         self._on_progress = on_progress

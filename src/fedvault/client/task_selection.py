@@ -25,6 +25,12 @@ def find_named_task(task: str | None) -> str | None:
     return (os.environ.get(TASK_VARIABLE) or None) if task is None else task
 
 
+def select_task(task: str | None) -> str:
+    """Return the named task, or else `default`."""
+    named_task = find_named_task(task)
+    return DEFAULT_TASK if named_task is None else named_task
+
+
 def find_parent_task(parent: Adapter | Model | None) -> str | None:
     """Return the task from which `parent` was read, if it is a Model or has a model card."""
     if isinstance(parent, str | os.PathLike):

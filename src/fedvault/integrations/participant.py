@@ -15,7 +15,7 @@ from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client.api import Client
 from fedvault.client.results import Model
-from fedvault.client.task_selection import find_named_task
+from fedvault.client.task_selection import select_task
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.plans import Plan, parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
@@ -64,8 +64,7 @@ class Participant:
         self._timeout = timeout
         self._before_attempt = before_attempt
         # Each update starts from this task's model, so the client need not infer the task.
-        task = find_named_task(task)
-        self._client = Client(home, task=DEFAULT_TASK if task is None else task)
+        self._client = Client(home, task=select_task(task))
         suffix = "" if self._client.task == DEFAULT_TASK else f"-{self._client.task}"
         self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
