@@ -224,7 +224,10 @@ class Client:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
         known_task = self.task if self._is_task_named else task_selection.find_parent_task(parent)
         origin = Origin(
-            parent is not None, read_modification_time(adapter), reference, known_task == self.task
+            has_known_parent=parent is not None,
+            modification_time=read_modification_time(adapter),
+            reference=reference,
+            has_known_task=known_task == self.task,
         )
 
         async def submit() -> results.Certificate:
