@@ -78,10 +78,8 @@ def _starts_from(cluster: LiveCluster, head: Head, models: Collection[StoredMode
 
     A version 1 model has another fingerprint, so that comparison reads model 0, and can raise RefusedError.
     """
-    definition, fingerprints = (
-        cluster.genesis.get_definition(head.config),
-        {item.fingerprint for item in models},
-    )
+    definition = cluster.genesis.get_definition(head.config)
+    fingerprints = {item.fingerprint for item in models}
     if definition.model_fingerprint in fingerprints:
         return True
     if all(item.blob.header.size != definition.model_shape.length for item in models):
