@@ -131,16 +131,12 @@ class ChainReplay:
                 self._closed_at = record.time_ms / 1000
             elif isinstance(record, UpdateRecord) and get_record_round(record)[0] == self._task:
                 self._references[record.signed.statement.member] = get_reference(record)
-        before, after = (
-            parent.state.current_rounds.get(self._task),
-            self.head.state.current_rounds.get(self._task),
-        )
+        before = parent.state.current_rounds.get(self._task)
+        after = self.head.state.current_rounds.get(self._task)
         if before is None or (after and after.number == before.number):
             return None
-        ended, config = (
-            tables.get(build_key(Table.ROUND, before.round_id), RoundState),
-            parent.round_configs[self._task],
-        )
+        ended = tables.get(build_key(Table.ROUND, before.round_id), RoundState)
+        config = parent.round_configs[self._task]
         if ended is None or ended.end_index is None:
             raise AssertionError(f"round {before.round_id} ended without a row in the round table")
         last = block.records[ended.end_index - block.header.first_index]

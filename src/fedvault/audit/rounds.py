@@ -207,10 +207,8 @@ def verify_round(
 
 
 def _describe_input(ended: EndedRound, item: ManifestInput, assessment: Assessment) -> InputReport:
-    norm, reference = (
-        None if item.member in ended.erasures else assessment.norm,
-        ended.references.get(item.member, ""),
-    )
+    norm = None if item.member in ended.erasures else assessment.norm
+    reference = ended.references.get(item.member, "")
     return InputReport(item.member, item.fingerprint.hex(), item.weight, norm, item.clip_factor, reference)
 
 

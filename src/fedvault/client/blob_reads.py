@@ -57,10 +57,8 @@ class _EarlyDownload:
             self.model, header = model, model.blob.header
             set_stage(f"reading {describe_blob(header)}")
             cipher = await session.keyring.wait_for_model_cipher(session.ledger, header, model.key_generation)
-            routes, payload = (
-                ModelRoutes(genesis, head.config, head.state.absent_aggregators),
-                session.buffers.allocate(header.length),
-            )
+            routes = ModelRoutes(genesis, head.config, head.state.absent_aggregators)
+            payload = session.buffers.allocate(header.length)
             await download_model(session.downloads, routes, session.home.name, cipher, table, payload)
             cipher.verify_fingerprint(table.hashes, model.fingerprint)
             set_stage(f"waiting for the ledger to certify {describe_blob(header)}")

@@ -34,10 +34,8 @@ class ReportBoard:
         self._tallies.clear()
 
     def add_report(self, sender: Machine, report: RoundReport) -> None:
-        self._decision_signatures[sender], self._manifests[sender] = (
-            report.decision_signature,
-            report.signed_manifest,
-        )
+        self._decision_signatures[sender] = report.decision_signature
+        self._manifests[sender] = report.signed_manifest
         by_slices = {range(item.first_slice, item.end_slice): item for item in report.partitions}
         for partition in self._view.partitions:
             reports, item = self._partition_reports[partition.slices], by_slices.get(partition.slices)

@@ -219,12 +219,10 @@ class Coordinator:
 
     def _create_compute_job(self, partition: Partition) -> jobs.ComputePartition | None:
         """Return the job if this machine is to attest the partition, and has every valid input."""
-        view, decision, slices, tally = (
-            self.view,
-            self._decision,
-            partition.slices,
-            self.board.get_tally(partition),
-        )
+        view = self.view
+        decision = self._decision
+        slices = partition.slices
+        tally = self.board.get_tally(partition)
         if decision is None or not self._has_model or (self._decision_digest, slices) in self._rows:
             return None
         members = [item.member for item in decision.inputs]

@@ -23,10 +23,8 @@ async def upload_initial_model(
 
     Raise UnavailableError unless they are the threshold, which includes a correct one. The others ask them.
     """
-    fingerprint, threshold = (
-        session.genesis.get_definition(config).model_fingerprint,
-        config.aggregator_threshold,
-    )
+    fingerprint = session.genesis.get_definition(config).model_fingerprint
+    threshold = config.aggregator_threshold
     holders, errors = list[str](), list[str]()
     has_threshold = asyncio.Event()
 

@@ -83,11 +83,9 @@ def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> N
         # A finished task's participants could not approve a later reader, so its keys are never shared.
         transition.select_task(key_id.task)
         check_unfinished(transition.state.round)
-        config, round_config, parent_key_id = (
-            transition.config,
-            transition.round_config,
-            parent_key_ids[key_id.task],
-        )
+        config = transition.config
+        round_config = transition.round_config
+        parent_key_id = parent_key_ids[key_id.task]
         subject = f"generation {key_id.generation} of the {key_id.group} key"
         key = transition.tables.get(build_group_key_row(key_id), GroupKey)
         if key is None:

@@ -142,10 +142,8 @@ class Verifier:
     def copy_at_epoch(self, epoch: int) -> "Verifier":
         """Return a verifier of the earlier `epoch`, for a ledger that has yet to execute its blocks."""
         verifier = copy(self)
-        verifier.epoch_proofs, verifier.validator_keys = (
-            self.epoch_proofs[:epoch],
-            self._get_epoch_keys(epoch),
-        )
+        verifier.epoch_proofs = self.epoch_proofs[:epoch]
+        verifier.validator_keys = self._get_epoch_keys(epoch)
         verifier._epoch_parent = verifier._last_verified = self.epoch_proofs[epoch].commit
         return verifier
 

@@ -22,10 +22,8 @@ async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> t
     )
     if entry is None:
         subject = "model" if member == MODEL_MEMBER else f"certified update of {member!r}"
-        message, current = (
-            f"round {ledger.get_round_id(round_number)} has no {subject}",
-            head.state.round.number,
-        )
+        message = f"round {ledger.get_round_id(round_number)} has no {subject}"
+        current = head.state.round.number
         if round_number >= current:
             check_unfinished(head.state.round)
         if round_number > current:

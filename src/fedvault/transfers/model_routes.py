@@ -57,10 +57,8 @@ def _weigh_relays(genesis: Genesis, config: Config) -> dict[Endpoint, float]:
         or sent_bytes < MIN_RELAYED_BYTES_PER_MACHINE * sum(machine_counts.values())
     ):
         return {}
-    share, aggregator_share = (
-        (trainer_count + AGGREGATOR_MODEL_COUNT) / relay_rate,
-        AGGREGATOR_MODEL_COUNT / aggregator_rate,
-    )
+    share = (trainer_count + AGGREGATOR_MODEL_COUNT) / relay_rate
+    aggregator_share = AGGREGATOR_MODEL_COUNT / aggregator_rate
     weights = {
         endpoint: rates[name] * (share - aggregator_share * (name in machine_counts))
         for name, endpoint in relays.items()

@@ -46,11 +46,9 @@ class LiveCluster:
         deadline = None if total_timeout is None else time.monotonic() + total_timeout
         # `get_timeout` is picklable, for worker processes, which have the same monotonic clock.
         self.get_timeout = partial(_compute_timeout, read_timeout, deadline)
-        self.session, self.ledger, self.genesis = (
-            client.session,
-            client.session.ledger,
-            client.session.genesis,
-        )
+        self.session = client.session
+        self.ledger = client.session.ledger
+        self.genesis = client.session.genesis
 
     def run(self, operation: Coroutine[Any, Any, T]) -> T:
         async def run_stage() -> T:

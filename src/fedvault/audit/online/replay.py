@@ -127,11 +127,9 @@ class _UpdateConsumer:
     def __call__(self, key: PayloadKey, payload: memoryview) -> Assessment:
         if not self.layout.matches(payload):
             return Assessment(reason="spec_mismatch")
-        member, update, parent = (
-            key[1],
-            self.layout.get_elements(payload),
-            _map_parent(self.parent, self.layout),
-        )
+        member = key[1]
+        update = self.layout.get_elements(payload)
+        parent = _map_parent(self.parent, self.layout)
         if member in self.copies:
             _write_payload(self.copies[member], payload)
         if member not in self.multipliers:

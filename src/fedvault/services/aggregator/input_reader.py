@@ -32,10 +32,8 @@ class InputReader:
 
     def set_holders(self, statement: Statement, holders: Sequence[int | None], *, is_uploading: bool) -> None:
         source = self._sources.setdefault(statement, BlobSource(statement.blob, ()))
-        source.holders, source.is_uploading = (
-            get_endpoints(self._context.ledger.head.config, holders),
-            is_uploading,
-        )
+        source.holders = get_endpoints(self._context.ledger.head.config, holders)
+        source.is_uploading = is_uploading
         self._context.downloads.request_poll()
 
     def offer_table(self, statement: Statement, table: bytes) -> None:

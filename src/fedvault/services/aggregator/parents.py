@@ -70,10 +70,8 @@ class ParentLoader:
             return
         model, source = await self._locate_model(self._round_number)
         if isinstance(model.blob.header.size, int):
-            reader, payload = (
-                await ForwardingReader.open(context, source, self._is_retry),
-                allocate_buffer(shape.length),
-            )
+            reader = await ForwardingReader.open(context, source, self._is_retry)
+            payload = allocate_buffer(shape.length)
             content_keys = await context.keyring.wait_for_content_keys(context.ledger, model)
             await try_content_keys(
                 content_keys, partial(reader.read_payload, source, model.fingerprint, payload)

@@ -183,10 +183,8 @@ class RoundRunner:
             case jobs.ComputePartition():
                 await self._compute_partition(job)
             case jobs.DescribeModel(hashes):
-                fingerprint, header = (
-                    (await self._wait_for_model_cipher()).read_fingerprint(hashes),
-                    view.model_header,
-                )
+                fingerprint = (await self._wait_for_model_cipher()).read_fingerprint(hashes)
+                header = view.model_header
                 blob = Blob(header, compute_shard_root(view.genesis.consortium_id, header, hashes))
                 coordinator.add_model(job, StoredModel(fingerprint, blob, view.model_key_generation))
             case jobs.CertifyModel(table):

@@ -32,10 +32,8 @@ def _find_due_repair(
     if report is not None:
         if report.shard_index >= len(entry.holders):
             return None
-        holder, claim = (
-            config.nodes[entry.holders[report.shard_index]],
-            (blob, report.shard_index, repairer_id),
-        )
+        holder = config.nodes[entry.holders[report.shard_index]]
+        claim = (blob, report.shard_index, repairer_id)
         if holder.state != "active" or not is_signature_valid(
             holder.endpoint.public_key, Tag.DAMAGE, node.consortium_id, claim, report.signature
         ):

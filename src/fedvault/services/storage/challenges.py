@@ -35,10 +35,8 @@ async def verify_copy(node: NodeContext, entry: BlobEntry, key: ShardKey) -> boo
 
     If that file is damaged, it is no copy to compare with or to keep, and the holder's confirmation suffices.
     """
-    holder, stripes = (
-        node.replica.config.nodes[entry.holders[key.shard_index]],
-        Geometry(entry.blob.header).stripes,
-    )
+    holder = node.replica.config.nodes[entry.holders[key.shard_index]]
+    stripes = Geometry(entry.blob.header).stripes
     request = ChallengeShard(entry.blob, key.shard_index, 0, len(stripes), secrets.token_bytes(32))
     try:
         digest = await send_challenge(node.pool, node.consortium_id, holder, request)

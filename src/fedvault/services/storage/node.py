@@ -62,11 +62,9 @@ class NodeContext:
         self.downloads, self.repair_downloads = Transfers(self.pool), Transfers(self.pool)
         self.ledger = self._create_ledger_client(self.pool)
         self.follower = LedgerFollower(self.ledger, replica)
-        self.cache, self.pacer, self.quota = (
-            ShardCache(),
-            Pacer(replica, organization),
-            DiskQuota(replica, files),
-        )
+        self.cache = ShardCache()
+        self.pacer = Pacer(replica, organization)
+        self.quota = DiskQuota(replica, files)
         # In the pool of `files`, the buffers of reads would evict those of the next round.
         self.window_buffers = BufferPool(MAX_IDLE_WINDOW_BYTES)
         self.repair_needed = asyncio.Event()

@@ -64,10 +64,8 @@ class _RelayedModel:
         return data
 
     def _fetch_slice(self, index: int) -> "asyncio.Future[memoryview | None]":
-        sources, verify = (
-            self._routes.list_aggregators(index, self._rotation),
-            partial(self._verify_slice, index),
-        )
+        sources = self._routes.list_aggregators(index, self._rotation)
+        verify = partial(self._verify_slice, index)
         return self._start_fetch(fetch_slice(self._node.downloads, self.header, index, sources, verify))
 
     async def read_slice(self, organization: str, index: int) -> memoryview:
