@@ -50,7 +50,7 @@ def print_figures(name, **figures):
 
 
 class Operator:
-    """Acts for every member."""
+    """An operator that acts for every member."""
 
     def __init__(self, benchmark, stack):
         self.cluster, self.config = benchmark.cluster, benchmark.genesis.config

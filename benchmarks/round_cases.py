@@ -110,7 +110,7 @@ def wait_until(condition, timeout):
 
 
 class CaseRunner:
-    """Runs one round for each case, and leaves the cluster healthy and warm after it."""
+    """A driver that runs one round for each case, and leaves the cluster healthy and warm after it."""
 
     def __init__(self, benchmark, arguments):
         self._benchmark, self._cluster, self._arguments = benchmark, benchmark.cluster, arguments

@@ -17,7 +17,7 @@ BLOCK_TOKENS = 64
 
 
 class DelayCallback(TrainerCallback):
-    """Simulates slower hardware."""
+    """A callback that simulates slower hardware."""
 
     def __init__(self, seconds: float) -> None:
         self._seconds = seconds

@@ -56,7 +56,7 @@ def compute_disk_costs(largest_header, round_count):
 
 
 def _compute_validator_memory(member_count):
-    # Its clients and its validator have two quotas each, and each other validator forwards one more.
+    # A member's clients and its validator have two quotas each, and each other validator forwards one more.
     quota_count = 2 * (1 + settings.FORWARDER_QUOTA_FACTOR) + member_count - 2
     next_epoch_count = settings.MAX_NEXT_EPOCH_MESSAGES_PER_SENDER
     block_count = divide_rounding_up(2 * settings.VIEW_WINDOW + 1, member_count) + next_epoch_count

@@ -49,7 +49,7 @@ def get_schema(struct_type):
 def get_slot_name(struct_type, field_name):
     """Return "address" for each field that has addresses, and for most others `field_name`."""
     if (struct_type, field_name) == (TaskRound, "task"):
-        # It must not get the name `default` from another field.
+        # The field must not get the name `default` from another field.
         return "other_task"
     has_addresses = "address" in field_name or (struct_type, field_name) == (SetAggregatorMachines, "added")
     return "address" if has_addresses else field_name

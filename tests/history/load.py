@@ -19,7 +19,10 @@ SLOW_MEMBER_STRIDE = 10
 
 
 class Load:
-    """With `burst_interval`, all members submit at the next multiple of that many seconds of Unix time."""
+    """The calls that one client makes during a run.
+
+    With `burst_interval`, all members submit at the next multiple of that many seconds of Unix time.
+    """
 
     def __init__(self, recorder, seed, stop_event, burst_interval=None):
         self.recorder, self.seed, self.stop_event = recorder, seed, stop_event

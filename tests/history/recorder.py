@@ -28,7 +28,7 @@ def _describe_log(entries):
 
 
 class Recorder:
-    """`labels` are added to the arguments of every event."""
+    """A recorder of one client's calls. `labels` are added to the arguments of every event."""
 
     def __init__(self, client, writer, timeout, **labels):
         self.client, self.writer, self.timeout, self.labels = client, writer, timeout, labels

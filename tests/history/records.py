@@ -43,7 +43,10 @@ class Event:
 
 
 class HistoryWriter:
-    """Appends to `directory`/`client`.jsonl. Threads may share it, and a restarted client continues it."""
+    """A writer that appends to `directory`/`client`.jsonl.
+
+    Threads may share it, and a restarted client continues it.
+    """
 
     def __init__(self, directory, client):
         self.directory, self.client = Path(directory), client

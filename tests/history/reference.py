@@ -5,7 +5,10 @@ from collections import defaultdict
 
 
 class Reference:
-    """`rounds` maps each round number to its final `round show`; `log` is the final `ledger log`."""
+    """The ledger's final contents.
+
+    `rounds` maps each round number to its final `round show`; `log` is the final `ledger log`.
+    """
 
     def __init__(self, events, payloads):
         self.events, self.payloads = events, payloads

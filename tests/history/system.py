@@ -29,7 +29,7 @@ OBSERVATION_INTERVAL_SECONDS = 0.5
 
 
 class System:
-    """Use as a context manager, which ends the load processes.
+    """The cluster under test and its load processes, which the context manager ends.
 
     Each task has its own history. `writer` records what they share, such as the faults.
     """

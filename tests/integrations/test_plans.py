@@ -35,7 +35,9 @@ def create_task(cluster):
 
 
 class StepRecorder(TrainerCallback):
-    """Records the optimizer's first group before each step, and the adapter before each forward pass."""
+    """A callback that records the optimizer's first group before each step, and the adapter before each
+    forward pass.
+    """
 
     def __init__(self, spec, delay_seconds=0):
         self.spec, self.delay_seconds, self.groups, self.adapters = spec, delay_seconds, [], []

@@ -16,7 +16,7 @@ from tests.support.blocks import build_unchecked_block
 
 
 class Behavior:
-    """Sends what a correct validator would. Twins are two such nodes with one key."""
+    """A behavior that sends what a correct validator would. Twins are two such nodes with one key."""
 
     def __init__(self, node):
         self.node, self.simulation, self.generator = node, node.simulation, node.simulation.generator
@@ -55,7 +55,9 @@ class Behavior:
 
 
 class Equivocating(Behavior):
-    """Proposes two blocks, one possibly on an illegal parent, and casts every kind of vote for any block."""
+    """A validator that proposes two blocks, one possibly on an illegal parent, and casts every kind of vote
+    for any block.
+    """
 
     def observe_events(self, events):
         for event in events:
@@ -89,7 +91,9 @@ class Equivocating(Behavior):
 
 
 class Censoring(Behavior):
-    """Votes to close every round at once, and proposes and forwards nothing but close records."""
+    """A validator that votes to close every round at once, and proposes and forwards nothing but close
+    records.
+    """
 
     def attach_replica(self):
         ledger = self.node.replica.ledger
@@ -114,7 +118,7 @@ class Censoring(Behavior):
 
 
 class Forging(Behavior):
-    """Proposes well-formed blocks with a forged record, such as an early close with f votes."""
+    """A validator whose well-formed blocks have a forged record, such as an early close with f votes."""
 
     def send_message(self, recipients, message):
         if isinstance(message, BlockProposal) and not message.block.header.is_trailer:
@@ -129,7 +133,9 @@ class Forging(Behavior):
 
 
 class Stale(Behavior):
-    """Replays its own and others' old messages, and tells restarting validators that nothing has happened."""
+    """A validator that replays its own and others' old messages, and tells restarting validators that nothing
+    has happened.
+    """
 
     def __init__(self, node):
         super().__init__(node)
@@ -147,7 +153,7 @@ class Stale(Behavior):
 
 
 class Silent(Behavior):
-    """Sends only heartbeats, so that the others keep waiting for it."""
+    """A validator that sends only heartbeats, so that the others keep waiting for it."""
 
     def send_message(self, recipients, message):
         if isinstance(message, messages.Heartbeat):
@@ -155,7 +161,7 @@ class Silent(Behavior):
 
 
 class Withholding(Behavior):
-    """Helps only some validators to complete each certificate."""
+    """A validator that helps only some validators to complete each certificate."""
 
     def send_message(self, recipients, message):
         is_heartbeat = isinstance(message, messages.Heartbeat)
@@ -163,7 +169,8 @@ class Withholding(Behavior):
 
 
 class Hoarding(Behavior):
-    """Completes finalizations for itself only, and proves them just to validators that are catching up.
+    """A validator that completes finalizations for itself only, and proves them just to validators that are
+    catching up.
 
     If the validator set is going to change, it behaves correctly until a block ends the epoch.
     """
@@ -189,7 +196,9 @@ class Hoarding(Behavior):
 
 
 class Flooding(Behavior):
-    """Sends votes for future views, false claims of progress, and certificates and proofs that are forged."""
+    """A validator that sends votes for future views, false claims of progress, and certificates and proofs
+    that are forged.
+    """
 
     def send_message(self, recipients, message):
         offset = self.generator.choice((1, 5, 31, 10**6))
@@ -215,7 +224,9 @@ class Flooding(Behavior):
 
 
 class Padding(Behavior):
-    """Proposes an empty block whenever it leads an idle ledger, and votes to nullify every other view."""
+    """A validator that proposes an empty block whenever it leads an idle ledger, and votes to nullify every
+    other view.
+    """
 
     def send_message(self, recipients, message):
         replica = self.node.replica
@@ -230,7 +241,7 @@ class Padding(Behavior):
 
 
 class Fuzzing(Behavior):
-    """Sends a copy of each message with one value changed, if that copy still parses."""
+    """A validator that sends a copy of each message with one value changed, if that copy still parses."""
 
     def send_message(self, recipients, message):
         with suppress(InvalidInputError):

@@ -9,7 +9,7 @@ FETCH_MS = 10
 
 
 class Bootstrap:
-    """Runs for one start of `node`."""
+    """The catch-up of `node` during one of its starts."""
 
     def __init__(self, node):
         self.node, self.replica, self.simulation = node, node.replica, node.simulation

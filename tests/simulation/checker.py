@@ -33,7 +33,10 @@ def get_certified_blob(record):
 
 
 class Checker:
-    """`chain` holds the first snapshot that any validator committed at each height."""
+    """The checker of the safety invariants.
+
+    `chain` holds the first snapshot that any validator committed at each height.
+    """
 
     def __init__(self, simulation, genesis_snapshot):
         self.simulation, self.chain, self.records = simulation, [genesis_snapshot], []

@@ -83,7 +83,9 @@ class LyingMember(Behavior):
 
 
 class Deferring(LyingMember):
-    """Forwards invalid round records with a false height, and proposes only updates and models."""
+    """A validator that forwards invalid round records with a false height, and proposes only updates and
+    models.
+    """
 
     def create_records(self, snapshot, member):
         revocation = Revocation(snapshot.state.round.number, member.name, self.generator.randbytes(32), "")
@@ -94,7 +96,9 @@ class Deferring(LyingMember):
 
 
 class Rewriting(LyingMember):
-    """Puts its own storage nodes, which received nothing, among the holders of others' updates and models."""
+    """A validator that puts its own storage nodes, which received nothing, among the holders of others'
+    updates and models.
+    """
 
     def precede_record(self, snapshot, member, record):
         if not (blob := get_certified_blob(record)):
@@ -110,7 +114,9 @@ class Rewriting(LyingMember):
 
 
 class Spamming(LyingMember):
-    """Sends valid restarts, large proposals, withdrawals, revocations and shares with a random ciphertext."""
+    """A member that sends valid restarts, large proposals, withdrawals, revocations and shares with a random
+    ciphertext.
+    """
 
     def create_records(self, snapshot, member):
         consortium, generator, committed = self.consortium, self.generator, self.simulation.checker.records
@@ -140,7 +146,9 @@ class Spamming(LyingMember):
 
 
 class FrontRunning(LyingMember):
-    """Invalidates others' pending records: it changes its decryption key, or drains a node with a receipt."""
+    """A member that invalidates others' pending records: it changes its decryption key, or drains a node with
+    a receipt.
+    """
 
     def create_records(self, snapshot, member):
         node = member.storage_nodes[0]
@@ -159,7 +167,7 @@ class FrontRunning(LyingMember):
 
 
 class Accusing(LyingMember):
-    """Builds evidence from the signatures of honest members and aggregators."""
+    """A member that builds evidence from the signatures of honest members and aggregators."""
 
     def __init__(self, node):
         super().__init__(node)

@@ -25,7 +25,7 @@ def copy_store(store):
 
 
 class Node:
-    """`log` and `store` are the disk; `replica` is None while the process is down.
+    """A simulated validator. `log` and `store` are the disk; `replica` is None while the process is down.
 
     `disk_fault` names the damage until a nonce of a later start has committed on this validator. Like the
     service, it restarts with another of its `keys` when the ledger names that one.

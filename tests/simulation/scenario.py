@@ -56,7 +56,10 @@ class Pause:
 
 @dataclass(frozen=True)
 class Partition:
-    """Replaces the last partition. `side` cannot reach the rest, nor the reverse unless `is_one_way`."""
+    """A fault that replaces the last partition.
+
+    `side` cannot reach the rest, nor the reverse unless `is_one_way`.
+    """
 
     time_ms: int
     side: tuple[int, ...]
@@ -65,7 +68,7 @@ class Partition:
 
 @dataclass(frozen=True)
 class DropMessages:
-    """Replaces the last filter. Votes and certificates count under their vote kind."""
+    """A message filter that replaces the last filter. Votes and certificates count under their vote kind."""
 
     time_ms: int
     kinds: tuple[str, ...]
@@ -82,7 +85,10 @@ class NetworkConditions:
 
 @dataclass(frozen=True)
 class ValidatorChange:
-    """Governance starts to "add" a member, or to "remove" or "rotate" the validator at `index`."""
+    """A change of the validator set.
+
+    Governance starts to "add" a member, or to "remove" or "rotate" the validator at `index`.
+    """
 
     time_ms: int
     action: str
@@ -100,7 +106,9 @@ class Maintenance:
 
 @dataclass(frozen=True)
 class Scenario:
-    """Faults stop at `fault_duration_ms`, except that `offline_indexes` never start.
+    """The validators, workload and faults of a simulation.
+
+    Faults stop at `fault_duration_ms`, except that `offline_indexes` never start.
 
     Messages that arrive within one `tick_ms` are handled as one batch. `clock_rates` are percentages.
     `version` is that of the genesis.

@@ -68,7 +68,10 @@ def _get_consortium(validator_count, deadline_ms, version):
 
 
 class Simulation:
-    """Every check raises AssertionError. `trace` is called with one line for each step."""
+    """One run of a scenario.
+
+    Every check raises AssertionError. `trace` is called with one line for each step.
+    """
 
     def __init__(self, scenario, seed, trace=None, encodes_messages=False):
         self.scenario, self.generator, self.trace = scenario, random.Random(seed), trace

@@ -17,7 +17,10 @@ RETRY_INTERVAL_MS = 700
 
 @dataclass
 class Barrier:
-    """`expected_height` was committed when the read began. `heights` has one reply for each validator key."""
+    """A read barrier in progress.
+
+    `expected_height` was committed when the read began. `heights` has one reply for each validator key.
+    """
 
     expected_height: int
     validator_keys: tuple

@@ -37,7 +37,10 @@ def create_spec(element_count=24, dtype="float32"):
 
 
 class AuditedConsortium(Consortium):
-    """Starts with round 1 open, or else in round 0. `payloads` maps each fingerprint to its bytes."""
+    """A consortium that starts with round 1 open, or else in round 0.
+
+    `payloads` maps each fingerprint to its bytes.
+    """
 
     def __init__(self, member_count=4, spec=None, rule="clipped_mean", has_initial_model=True, **options):
         super().__init__(member_count, **options)

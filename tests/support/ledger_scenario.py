@@ -13,7 +13,7 @@ from tests.support.consortium import Consortium
 
 
 class Scenario:
-    """Binds the builders to one ledger: `scenario.create_edit(...)` builds on its head."""
+    """A ledger with the builders bound to it: `scenario.create_edit(...)` builds on its head."""
 
     def __init__(self, member_count=7, **options):
         self.consortium = Consortium(member_count, **options)

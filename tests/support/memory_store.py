@@ -8,7 +8,7 @@ from fedvault.formats.encoding import encode
 
 
 class MemoryStore:
-    """Implements `fedvault.ledger.store.LedgerStore`."""
+    """A `fedvault.ledger.store.LedgerStore` in memory."""
 
     def __init__(self) -> None:
         self.values: dict[bytes, bytes] = {}

@@ -12,7 +12,10 @@ from tests.support.memory_store import MemoryStore
 
 
 class ValidatorClient:
-    """Submits records to the validators of `consortium`. `ledger` is its verified copy of the chain."""
+    """A client that submits records to the validators of `consortium`.
+
+    `ledger` is its verified copy of the chain.
+    """
 
     def __init__(self, consortium):
         self.consortium = consortium

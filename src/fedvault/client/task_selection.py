@@ -34,6 +34,7 @@ def select_task(task: str | None) -> str:
 def find_parent_task(parent: Adapter | Model | None) -> str | None:
     """Return the task from which `parent` was read, if it is a Model or has a model card."""
     if isinstance(parent, str | os.PathLike):
+        # The module loads numpy, which commands that read no adapter must not wait for.
         from fedvault.client.model_card import read_card_task
 
         return read_card_task(Path(parent))

@@ -44,7 +44,7 @@ _logger = logging.getLogger(__name__)
 class Participant:
     """One member's part in a task's rounds, which both integrations use.
 
-    Alternates between `join` or `complete_round`, which return a global model, and the caller's training.
+    The caller alternates between training and `join` or `complete_round`, which return a global model.
 
     The caller trains from `start_tensors`: that model, with the plan's momentum.
     A home signs one fingerprint per round, and training does not reproduce its bytes. So each update is

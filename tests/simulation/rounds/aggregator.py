@@ -171,7 +171,10 @@ class RoundRunner:
 
 
 class Aggregator(Process):
-    """`runners` has the current round and the one before it. A restart loses both."""
+    """A simulated aggregator machine.
+
+    `runners` has the current round and the one before it. A restart loses both.
+    """
 
     is_correct = True
 

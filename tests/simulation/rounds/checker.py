@@ -30,7 +30,10 @@ def count_entries(value):
 
 
 class Checker:
-    """`statements`, `decisions` and `model_records` have what has committed, by round number."""
+    """The checker of the rounds' invariants.
+
+    `statements`, `decisions` and `model_records` have what has committed, by round number.
+    """
 
     def __init__(self, simulation):
         self._simulation, self._slices = simulation, simulation.model_geometry.stripes

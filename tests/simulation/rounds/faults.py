@@ -22,7 +22,10 @@ class Fault:
 
 @dataclass(frozen=True)
 class Crash(Fault):
-    """`role` is "storage", "aggregator" for all of a member's machines, or "machine" for its last one."""
+    """A fault that stops processes.
+
+    `role` is "storage", "aggregator" for all of a member's machines, or "machine" for its last one.
+    """
 
     role: str
     members: tuple
@@ -38,7 +41,7 @@ class Pause(Fault):
 
 @dataclass(frozen=True)
 class Partition(Fault):
-    """`members` reach neither the others nor the ledger."""
+    """A fault in which `members` reach neither the others nor the ledger."""
 
     members: tuple
     seconds: float
@@ -46,7 +49,7 @@ class Partition(Fault):
 
 @dataclass(frozen=True)
 class MessageFaults(Fault):
-    """Reports and announcements are lost, or delayed and so reordered."""
+    """A fault that loses reports and announcements, or delays and so reorders them."""
 
     loss_probability: float
     max_delay_seconds: float
@@ -55,7 +58,10 @@ class MessageFaults(Fault):
 
 @dataclass(frozen=True)
 class LoseInput(Fault):
-    """Every holder returns corrupt chunks of the member's update: of all slices, or of `slice_index`."""
+    """A fault that makes an input unreadable.
+
+    Every holder returns corrupt chunks of the member's update: of all slices, or of `slice_index`.
+    """
 
     member: int
     seconds: float = math.inf

@@ -57,7 +57,7 @@ class RoundConsortium(Consortium):
 
 
 class LedgerProcess(Process):
-    """It is never down, and never on the isolated side of a partition."""
+    """The simulated ledger, which is never down, and never on the isolated side of a partition."""
 
     def __init__(self, simulation):
         super().__init__(simulation, "ledger", None, Link(2, 0.0))

@@ -50,7 +50,10 @@ FORGERY_INTERVAL_SECONDS = 0.2
 
 
 class LyingAggregator(Aggregator):
-    """It knows every update at once, even a lost one, so its true reports come first and are relied on."""
+    """A lying aggregator.
+
+    It knows every update at once, even a lost one, so its true reports come first and are relied on.
+    """
 
     is_correct = False
 

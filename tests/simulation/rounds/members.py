@@ -17,7 +17,10 @@ RETRY_SECONDS = 0.5
 
 
 class Member(Process):
-    """`kind` is one of SENDER_KINDS, or None. `next_model_round` is the first round that it has not read."""
+    """A simulated trainer.
+
+    `kind` is one of SENDER_KINDS, or None. `next_model_round` is the first round that it has not read.
+    """
 
     def __init__(self, simulation, name, link, kind):
         super().__init__(simulation, name, name, link)

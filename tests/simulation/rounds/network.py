@@ -27,7 +27,10 @@ def get_delay(sender, receiver):
 
 
 class Network:
-    """`partitions` has (end time, isolated members) pairs, and `message_faults` (end time, fault) pairs."""
+    """The simulated links.
+
+    `partitions` has (end time, isolated members) pairs, and `message_faults` (end time, fault) pairs.
+    """
 
     def __init__(self, clock, generator):
         self._clock, self._generator = clock, generator

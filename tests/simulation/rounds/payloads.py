@@ -11,7 +11,10 @@ ROW_BYTES = 32
 
 @dataclass
 class Update:
-    """`verdicts` is by slice index. `holders` are in shard order, and `stored_shards` have arrived there."""
+    """A symbolic update.
+
+    `verdicts` is by slice index. `holders` are in shard order, and `stored_shards` have arrived there.
+    """
 
     statement: Statement
     square_sums: list

@@ -23,7 +23,10 @@ LATE_REVOCATION = Scenario(SMALL, (Revoke("decision_signed", 0.5, 7),), close_de
 
 
 class PlantedBug(NamedTuple):
-    """`expected` is a part of the failure's message. Each of `patches` is (owner, attribute name, value)."""
+    """A deliberate bug that the checker must find.
+
+    `expected` is a part of the failure's message. Each of `patches` is (owner, attribute name, value).
+    """
 
     expected: str
     scenario: Scenario

@@ -42,7 +42,7 @@ SETTINGS = {
 
 @dataclass(frozen=True)
 class Scenario:
-    """Round 0 and `round_count` further rounds. Lies and `down_members` last for the whole run.
+    """A run of round 0 and `round_count` further rounds. Lies and `down_members` last for all of it.
 
     `lies` has the choices for each field of LIES; `informed_members` get true reports. Lying aggregators and
     `lying_nodes`, which are holders and relays, draw the fault of each reply from `reply_faults`.

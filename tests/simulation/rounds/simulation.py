@@ -44,7 +44,10 @@ EVIDENCE_SECONDS = 1.5
 
 
 class Simulation:
-    """Every check raises AssertionError. `trace` is called with the parts of one line for each step."""
+    """One run of a scenario.
+
+    Every check raises AssertionError. `trace` is called with the parts of one line for each step.
+    """
 
     def __init__(self, scenario, seed, trace=None):
         self.scenario, self.seed, self.generator, self._trace = scenario, seed, random.Random(seed), trace

@@ -38,7 +38,7 @@ class _RelayedModel:
 
 
 class StorageNode(Process):
-    """Its shards survive a restart."""
+    """A simulated storage node, whose shards survive a restart."""
 
     def __init__(self, simulation, member, link):
         (node,) = member.storage_nodes

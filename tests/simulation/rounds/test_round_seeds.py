@@ -14,7 +14,7 @@ from tests.simulation.rounds.scenario import generate_scenario
 from tests.simulation.rounds.simulation import Simulation
 
 SAMPLE_SEEDS = range(8)
-# Their schedules change with the code, so each bug also has a test in test_round_scenarios.py.
+# A seed's schedule changes with the code, so each bug also has a test in test_round_scenarios.py.
 FAILED_SEEDS = {
     "five": (3, 5, 11, 14, 16, 19, 25, 28, 29, 34, 36, 44, 53, 63, 65, 66, 69, 72, 78, 84, 95, 97),
     "machines": (3, 6, 10, 12, 16, 20, 29, 32, 33, 46, 49, 53, 60, 61, 63, 65, 66, 84, 96),

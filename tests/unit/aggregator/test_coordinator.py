@@ -19,7 +19,7 @@ MEASUREMENT = InputMeasurement(None, (1.0,))
 
 
 class Round:
-    """Round 1, in which all members have submitted. `committee` has the 5 aggregators, active ones first."""
+    """A round 1 in which all members have submitted. `committee` has the 5 aggregators, active ones first."""
 
     def __init__(self, member_count=5, **options):
         self.consortium = consortium = Consortium(member_count, aggregator_count=5, **options)

@@ -9,7 +9,7 @@ from fedvault.formats.blocks import Block, Header
 from fedvault.formats.encoding import ZERO_DIGEST
 from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
 
-# They fill several pages, so some keys are in an inner page of the B-tree.
+# The rows fill several pages, so some keys are in an inner page of the B-tree.
 ROWS = {b"key-%03d" % index: bytes(200) for index in range(0, 120, 2)}
 
 

@@ -14,7 +14,10 @@ TASK = "copy"
 
 
 class RepeatedUpdate(Scenario):
-    """Round 1 of `default` has every update, and is open. TASK starts from the same model."""
+    """A ledger with two tasks.
+
+    Round 1 of `default` has every update, and is open. TASK starts from the same model.
+    """
 
     def __init__(self):
         super().__init__()

@@ -31,7 +31,7 @@ MEMBER = PARTICIPANTS[0]
 
 
 class TaskScenario(Scenario):
-    """Both tasks are in round 1."""
+    """A ledger with two tasks, which are both in round 1."""
 
     def __init__(self):
         super().__init__()

@@ -12,7 +12,9 @@ DATA = random.Random(0).randbytes(1_000_003) * 24
 
 
 class Service:
-    """Echoes a request body, or serves a prefix of DATA, and counts the buffers that the transport holds."""
+    """A service that echoes a request body, or serves a prefix of DATA, and counts the buffers that the
+    transport holds.
+    """
 
     def __init__(self, allocation_delay=None):
         self.allocation_delay = allocation_delay

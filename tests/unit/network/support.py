@@ -107,7 +107,10 @@ async def open_stream(address, **options):
 
 
 class Relay:
-    """Forwards TCP to `address`. Each direction passes only as many bytes as its `budgets` entry allows."""
+    """A relay that forwards TCP to `address`.
+
+    Each direction passes only as many bytes as its `budgets` entry allows.
+    """
 
     def __init__(self, address):
         self.address = address

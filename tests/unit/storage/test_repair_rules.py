@@ -23,7 +23,10 @@ MEMBER = "member-00"
 
 
 class Store:
-    """Member i has nodes 2i and 2i + 1, in region i % 6. The update of MEMBER is on nodes 0, 2 and 4."""
+    """A ledger with one stored update.
+
+    Member i has nodes 2i and 2i + 1, in region i % 6. The update of MEMBER is on nodes 0, 2 and 4.
+    """
 
     def __init__(self, **storage):
         self.consortium = consortium = Consortium(8)

@@ -16,7 +16,7 @@ def list_process_tree(pid: int) -> list[int]:
 def read_cpu_seconds(pid: int) -> float:
     """Return 0 for a process that has ended."""
     with suppress(OSError):
-        # This is clock_getcpuclockid(pid). /proc counts in ticks of 10 ms, too coarse for a storage node.
+        # The id is clock_getcpuclockid(pid). /proc counts in ticks of 10 ms, too coarse for a storage node.
         return time.clock_gettime(~pid << 3 | 2)
     return 0.0
 
