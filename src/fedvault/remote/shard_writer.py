@@ -51,6 +51,10 @@ def _get_node_id(source: Source) -> int:
     return source.route
 
 
+def _count_by_owner(config: Config, node_ids: Iterable[int]) -> Counter[str]:
+    return Counter(config.node_owners[node_id].name for node_id in node_ids)
+
+
 @dataclass(slots=True)
 class Upload:
     """The placement and transfer of one blob's shards.
@@ -125,8 +129,15 @@ class Upload:
             for source, item in job.running.items()
             if item.is_late
         }
+        # A faulty member can register dozens of nodes, and let each fail in turn.
+        failed = tried.difference(
+            (receipt.node_id for receipt in self.receipts.values()),
+            (_get_node_id(source) for source, item in job.running.items() if not item.is_late),
+        )
+        failure_counts = _count_by_owner(config, failed)
         untried = [node_id for node_id in ranking if node_id not in tried]
         untried.sort(key=lambda node_id: config.node_owners[node_id].region in late_regions)
+        untried.sort(key=lambda node_id: failure_counts[config.node_owners[node_id].name])
         for shard_index in [*sorted(missing - started)[:1], *sorted(missing & started)]:
             # Any attempt for another shard may win, so each one counts against the caps.
             holders = [receipt.node_id for receipt in self.receipts.values()]
@@ -150,7 +161,8 @@ class Upload:
         """Return a valid receipt for every shard.
 
         Raise UnavailableError when no candidate is left. Once more nodes refuse than may lie, raise their
-        RefusedError; it has no proof, so the caller must check it against the ledger.
+        RefusedError; it has no proof, so the caller must check it against the ledger. At most `member_cap`
+        refusals of one member count.
         """
         self.discard_invalid_receipts(config)
         header, errors = self.blob.header, dict[Source, FedvaultError]()
@@ -159,10 +171,11 @@ class Upload:
             errors[source] = error
             # A refusal also counts as a failure: a retry with the same nodes would end before any receipt.
             self.transfers.record_failure(source.peer)
-            if (
-                sum(isinstance(item, RefusedError | InvalidInputError) for item in errors.values())
-                > header.code.parity_shards
-            ):
+            refusing = (
+                key for key, item in errors.items() if isinstance(item, RefusedError | InvalidInputError)
+            )
+            counts = _count_by_owner(config, map(_get_node_id, refusing)).values()
+            if sum(min(count, self.storage.member_cap) for count in counts) > header.code.parity_shards:
                 raise error
 
         size = Geometry(header).shard_bytes

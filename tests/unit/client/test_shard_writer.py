@@ -2,15 +2,18 @@
 
 import asyncio
 from collections import Counter
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import RefusedError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code, PayloadShape, Receipt, ReceiptClaim
+from fedvault.formats.config import Endpoint, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.ledger.authorization import check_receipts
+from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.remote import shard_writer
 from fedvault.remote.shard_writer import Upload
@@ -178,3 +181,48 @@ def test_update_avoids_the_hosts_of_aggregators(member_count, host_format, membe
         avoided = [node_id for node_id in expected if config.node_owners[node_id].name in config.aggregators]
         expected = [node_id for node_id in expected if node_id not in avoided] + avoided
     assert shard_writer.rank_upload_nodes(config, consortium.consortium_id, 1, member) == expected
+
+
+def add_nodes(uploader, names):
+    """Give each of `names` the most nodes that a member can register alone, and return their ids."""
+    node_ids, members = count(max(uploader.config.nodes) + 1), []
+    for member in uploader.config.members:
+        nodes = list(member.storage_nodes)
+        while member.name in names and len(nodes) < MAX_NODES_PER_MEMBER:
+            node_id = next(node_ids)
+            endpoint = Endpoint(f"{member.name}.example:{node_id}", node_id.to_bytes(32))
+            nodes.append(StorageNode(node_id, f"{member.name}-storage-{node_id}", endpoint))
+            uploader.round_trips[endpoint] = 0.0
+        members.append(replace(member, storage_nodes=tuple(nodes)))
+    uploader.config = replace(uploader.config, members=tuple(members))
+    return {node_id for node_id, owner in uploader.config.node_owners.items() if owner.name in names}
+
+
+@pytest.mark.parametrize("behavior", ["refuse", "fail", "stall"])
+@pytest.mark.parametrize("faulty_count", [1, 4])
+@pytest.mark.parametrize("member", ["member-09", ""])
+def test_faulty_member_with_many_nodes_costs_one_attempt(member, faulty_count, behavior):
+    uploader = Uploader()
+    faulty_nodes = add_nodes(uploader, [f"member-{10 + index}" for index in range(faulty_count)])
+
+    async def transfer(node_id):
+        await create_transfer(faulty_nodes if behavior == "stall" else ())(node_id)
+        if node_id in faulty_nodes:
+            raise (RefusedError if behavior == "refuse" else UnavailableError)("a false error")
+
+    start_times, _ = run_in_virtual_time(uploader.upload_blob(transfer, member, uses_own_link=bool(member)))
+    assert len(faulty_nodes.intersection(start_times)) == faulty_count
+
+
+def test_refusals_of_one_member_do_not_end_an_upload():
+    """One shard has no correct node, so the upload tries every node of the faulty member."""
+    uploader = Uploader()
+    faulty_nodes = add_nodes(uploader, ["member-10"])
+    correct_nodes = [node_id for node_id in uploader.select_holders() if node_id not in faulty_nodes][:13]
+
+    async def transfer(node_id):
+        if node_id not in correct_nodes:
+            raise (RefusedError if node_id in faulty_nodes else UnavailableError)("no receipt")
+
+    with pytest.raises(UnavailableError, match="took 13 of the 14 shards"):
+        run_in_virtual_time(uploader.upload_blob(transfer))
