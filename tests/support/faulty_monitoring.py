@@ -35,7 +35,7 @@ def refuse_other_members(member):
             connection.close(UnavailableError("the firewall drops the connection"))
 
 
-def sign_audit(consortium_id, key, round_number, result, detail=""):
-    """Return the record of auditor-0, whose client key is `key`, without a replay."""
-    audit = Audit(round_number, "auditor-0", result, detail)
+def sign_audit(consortium_id, key, round_number, result, detail="", auditor="auditor-0"):
+    """Return the record of `auditor`, whose client key is `key`, without a replay."""
+    audit = Audit(round_number, auditor, result, detail)
     return AuditRecord(audit, key.sign(Tag.AUDIT, consortium_id, audit))

@@ -14,6 +14,7 @@ from fedvault.client.evaluations import list_metrics
 from fedvault.client.releases import fetch_tags
 from fedvault.client.tasks import list_task_heads
 from fedvault.errors import FedvaultError
+from fedvault.formats.audits import MAX_QUERIED_ROUNDS
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import RevocationRecord
@@ -55,6 +56,7 @@ class History:
         self._tasks: list[Head] = []
         self._tasks_digest = b""
         self._tags: dict[str, tuple[int, dict[str, int]]] = {}
+        self._recent_audits: dict[str, tuple[int, list[results.Audit]]] = {}
         self._reports: _CachedReports | None = None
         self._reasons: dict[int, str] = {}
         self._evidence: list[results.Evidence] = []
@@ -103,6 +105,15 @@ class History:
     async def list_audits(self, head: Head, number: int) -> list[results.Audit]:
         """The head has no trace of some results, so those of a cached round may be outdated."""
         return await list_audits(self._ledger, head, head.state.task, range(number, number + 1))
+
+    async def list_recent_audits(self, head: Head) -> list[results.Audit]:
+        """Return the results of the task's last MAX_QUERIED_ROUNDS ended rounds, once it has a final one."""
+        task, end_round = head.state.task, head.state.round.number
+        record_count, audits = self._recent_audits.get(task, (None, []))
+        if head.state.audited_round is not None and record_count != head.state.record_count:
+            audits = await list_audits(self._ledger, head, task, range(end_round)[-MAX_QUERIED_ROUNDS:])
+            self._recent_audits[task] = head.state.record_count, audits
+        return audits
 
     async def get_tags(self, head: Head) -> dict[str, int]:
         """Return the round of each of the task's tags."""

@@ -53,6 +53,7 @@ class TaskObservation:
     head: Head
     remaining_seconds: float | None = None
     ended_rounds: list[RoundSummary] | None = None
+    recent_audits: list[results.Audit] | None = None
 
     @property
     def name(self) -> str:

@@ -177,7 +177,9 @@ class Observer:
         return TaskObservation(
             head,
             *await asyncio.gather(
-                self._fetch_remaining_seconds(head), self._fetch_field("ended_rounds", rounds, errors)
+                self._fetch_remaining_seconds(head),
+                self._fetch_field("ended_rounds", rounds, errors),
+                self._fetch_field("recent_audits", self.history.list_recent_audits(head), errors),
             ),
         )
 

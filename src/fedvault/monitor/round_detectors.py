@@ -3,7 +3,9 @@
 import math
 from collections.abc import Iterator, Sequence
 
+from fedvault.client import results
 from fedvault.formats.config import Config
+from fedvault.ledger.audits import get_auditor_keys
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Observation, TaskObservation
@@ -116,17 +118,37 @@ def detect_disputes(observation: Observation) -> Iterator[Finding]:
         )
 
 
+def _list_audited_rounds(config: Config, audits: Sequence[results.Audit]) -> dict[str, int]:
+    """Return, for each active auditor among `audits`, the round up to which its results are final."""
+    audited_rounds = {}
+    for name in get_auditor_keys(config):
+        if own := [item for item in audits if item.auditor == name]:
+            final_rounds = (item.round_number for item in own if item.result != "incomplete")
+            audited_rounds[name] = max(final_rounds, default=min(item.round_number for item in own) - 1)
+    return audited_rounds
+
+
 def detect_audit_lag(observation: Observation) -> Iterator[Finding]:
-    """A task that no auditor has ever watched is not expected to have results."""
+    """A task that no auditor has ever watched is not expected to have results.
+
+    An auditor can sign a result without a replay, so each one with a recent result is also checked alone.
+    """
     for task in _list_running_tasks(observation):
         state = task.head.state
-        if (
-            state.audited_round is not None
-            and state.round.number - 1 - state.audited_round > MAX_UNAUDITED_ROUNDS
-        ):
-            message = (
-                f"task {task.name} is in round {state.round.number}, and audited up to {state.audited_round}"
-            )
+        if state.audited_round is None:
+            continue
+        min_round = state.round.number - 1 - MAX_UNAUDITED_ROUNDS
+        prefix = f"task {task.name} is in round {state.round.number}, and"
+        if state.audited_round < min_round:
+            message = f"{prefix} audited up to {state.audited_round}"
             yield Condition.AUDIT_LAGGING.create_finding(
                 task.name, message, "Ask an auditor to check `fedvault audit watch`"
             )
+            continue
+        audits = observation.require_value(task.recent_audits, "recent_audits")
+        for name, number in _list_audited_rounds(task.head.config, audits).items():
+            if number < min_round:
+                message = f"{prefix} {name} has audited it up to {number}"
+                yield Condition.AUDIT_LAGGING.create_finding(
+                    f"{task.name}/{name}", message, f"Ask {name} to check `fedvault audit watch`"
+                )

@@ -30,7 +30,7 @@ class Situation(Scenario):
     def __init__(self):
         super().__init__()
         self.baseline = Baseline(self.state.record_count, self.config)
-        self.probes, self.fields, self.task_fields = {}, {}, {}
+        self.probes, self.fields, self.task_fields, self.audits = {}, {}, {}, []
 
     def _create_probe(self, server):
         if (changes := self.probes.get(server.name, {})) is None:
@@ -42,7 +42,11 @@ class Situation(Scenario):
 
     def observe(self):
         head, now = self.ledger.head.for_task("default"), time.time()
-        fields = {"remaining_seconds": 300.0, "ended_rounds": []} | self.task_fields
+        fields = {
+            "remaining_seconds": 300.0,
+            "ended_rounds": [],
+            "recent_audits": self.audits,
+        } | self.task_fields
         observation = Observation(
             now,
             VIEWER,
@@ -102,7 +106,12 @@ class Situation(Scenario):
     def audit_first_round(self, result, round_count):
         for _ in range(round_count):
             self.run_round()
-        self.commit(sign_audit(self.consortium.consortium_id, get_key("auditor-0", "client"), 1, result))
+        self.audit_round("auditor-0", 1, result)
+
+    def audit_round(self, auditor, round_number, result):
+        key = get_key(auditor, "client")
+        self.commit(sign_audit(self.consortium.consortium_id, key, round_number, result, auditor=auditor))
+        self.audits.append(results.Audit(round_number, auditor, result, "", self.state.record_count - 1))
 
     def add_evidence(self, member):
         evidence = results.Evidence("conflicting_updates", member, 1, self.state.record_count)

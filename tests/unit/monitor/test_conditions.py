@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pytest
 
-from fedvault.formats.governance import SetAggregators, SetTaskState
+from fedvault.formats.governance import AddAuditor, SetAggregators, SetState, SetTaskState
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition
 from fedvault.monitor.detection import DETECTORS, assess_observation
 from fedvault.monitor.observation import Baseline, compute_validator_median
 from fedvault.monitor.round_timer import RoundTimer
 from tests.support.consortium import get_key
-from tests.support.governance import build_key_edit
+from tests.support.governance import build_key_edit, create_auditor
 from tests.unit.monitor.situations import PEER, SITUATIONS, VIEWER, Situation, observe_condition
 
 
@@ -139,3 +139,29 @@ def test_round_timer_reports_only_what_it_saw():
     situation.run_round()
     timer.record_round(situation.state.round, 30.0)
     assert timer.get_timings(30.0) == {"default": {"age": 0.0}}
+
+
+@pytest.mark.parametrize(
+    ("results", "is_suspended", "is_lagging"),
+    [
+        ({1: "confirmed"}, False, True),
+        ({1: "confirmed", 5: "incomplete"}, False, True),
+        ({2: "incomplete", 5: "incomplete"}, False, True),
+        ({2: "confirmed"}, False, False),
+        ({5: "incomplete"}, False, False),
+        ({1: "confirmed"}, True, False),
+        ({}, False, False),
+    ],
+)
+def test_one_auditor_does_not_hide_the_lag_of_another(results, is_suspended, is_lagging):
+    situation = Situation()
+    for _ in range(5):
+        situation.run_round()
+    situation.commit_changes(AddAuditor(create_auditor("auditor-1")))
+    for round_number, result in results.items():
+        situation.audit_round("auditor-1", round_number, result)
+    situation.audit_round("auditor-0", 5, "confirmed")
+    if is_suspended:
+        situation.commit_changes(SetState("auditor-1", "suspended"))
+    subjects = [subject for condition, subject in list_problems(situation) if condition == "audit_lagging"]
+    assert subjects == ["default/auditor-1"] * is_lagging
