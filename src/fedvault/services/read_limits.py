@@ -34,3 +34,8 @@ class ReadLimiter:
             raise RefusedError(
                 f"{organization} has read these bytes {MAX_READS_PER_PERIOD} times in {PERIOD_SECONDS:g} s"
             )
+
+    def admit_read(self, organization: str, subject: Hashable, subject_bytes: int, byte_count: int) -> None:
+        """Record a read of `byte_count` bytes, or raise the error of `check_limit`."""
+        self.check_limit(organization, subject, subject_bytes)
+        self.record_read(organization, subject, byte_count)

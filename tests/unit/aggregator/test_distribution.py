@@ -13,7 +13,7 @@ from fedvault.coordination.view import RoundView
 from fedvault.errors import RefusedError
 from fedvault.formats import governance
 from fedvault.formats.encoding import Tag
-from fedvault.formats.model_requests import ReadModelShard, ReadModelSlice
+from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
 from fedvault.ledger.authorization import is_signed_by_aggregator
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks
 from fedvault.services import read_limits
@@ -46,7 +46,7 @@ class Aggregator(Scenario):
         self.buffers.append(weakref.ref(buffer))
         self.runners.pop(view.round.number - 2, None)
         self.runners[view.round.number] = SimpleNamespace(
-            coordinator=SimpleNamespace(view=view),
+            coordinator=SimpleNamespace(view=view, model_table=SimpleNamespace(hashes=bytes(496))),
             may_compute=lambda index: False,
             list_published_slices=lambda: {0: SimpleNamespace(chunks=buffer.data)},
         )
@@ -55,9 +55,9 @@ class Aggregator(Scenario):
         self.run_round()
         self.publish_model()
 
-    def create_shard_read(self, node_key, shard_index=0):
+    def create_shard_read(self, node_key, shard_index=0, signer=SIGNER):
         value = (self.state.round.number, shard_index, node_key)
-        (permit,) = self.consortium.sign_as_aggregators(self.ledger.head, Tag.SHARD_PERMIT, value, [SIGNER])
+        (permit,) = self.consortium.sign_as_aggregators(self.ledger.head, Tag.SHARD_PERMIT, value, [signer])
         return node_key, ReadModelShard(*value[:2], 0, 1, permit)
 
     def create_all_shard_reads(self, node_keys):
@@ -91,6 +91,32 @@ def test_repeated_slice_reads_of_one_organization_are_refused(aggregator, monkey
     assert aggregator.read_slice("member-05").body
     aggregator.advance_round()
     assert aggregator.read_slice("member-04").body
+
+
+def test_repeated_table_reads_of_one_organization_are_refused(aggregator, monkeypatch):
+    def read_table(member):
+        identity = aggregator.config.identities[get_key(member, "client").public_key]
+        return asyncio.run(
+            aggregator.server.read_table(identity, GetModelTable(aggregator.state.round.number))
+        )
+
+    monkeypatch.setattr(read_limits, "PERIOD_SECONDS", float("inf"))
+    for _ in range(read_limits.MAX_READS_PER_PERIOD):
+        read_table("member-04")
+    with pytest.raises(RefusedError, match="member-04 has read these bytes 4 times"):
+        read_table("member-04")
+    assert aggregator.read_slice("member-04").body and read_table("member-05")
+    aggregator.advance_round()
+    assert read_table("member-04")
+
+
+def test_repeated_shard_reads_use_up_only_their_own_permit(aggregator, monkeypatch):
+    monkeypatch.setattr(read_limits, "PERIOD_SECONDS", float("inf"))
+    node_key, other_key, *_ = aggregator.node_keys
+    read = aggregator.create_shard_read(node_key)
+    assert sum(aggregator.is_shard_served(*read) for _ in range(50)) == read_limits.MAX_READS_PER_PERIOD
+    for arguments in [(node_key, 0, "member-02"), (node_key, 1), (other_key, 0)]:
+        assert aggregator.is_shard_served(*aggregator.create_shard_read(*arguments))
 
 
 def test_permits_of_one_signer_are_limited(aggregator):
@@ -127,11 +153,14 @@ def test_former_trainer_relays_only_models_whose_key_it_lacks(aggregator):
         ("storage-0", governance.SetState("member-06", "suspended")),
     ],
 )
-def test_waiting_request_of_a_former_reader_gets_no_slice(aggregator, key_name, change):
+@pytest.mark.parametrize(
+    ("method_name", "message"), [("read_slice", ReadModelSlice(2, 0)), ("read_table", GetModelTable(2))]
+)
+def test_waiting_request_of_a_former_reader_is_refused(aggregator, key_name, change, method_name, message):
     identity = aggregator.config.identities[get_key("member-06", key_name).public_key]
 
     async def read_next_model():
-        read = asyncio.create_task(aggregator.server.read_slice(identity, ReadModelSlice(2, 0)))
+        read = asyncio.create_task(getattr(aggregator.server, method_name)(identity, message))
         await asyncio.sleep(0)
         aggregator.run_round()
         aggregator.commit_changes(change)

@@ -10,9 +10,12 @@ import pytest
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Identity
+from fedvault.formats.governance import SetAggregatorMachines
 from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, ReadInitialModel, StoreInitialModel
 from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.spec import build_payload_header
+from fedvault.runtime.tasks import start_tasks
+from fedvault.services import read_limits
 from fedvault.services.aggregator import initial_models
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.support.governance import TASK_SPEC, build_task_creation
@@ -24,14 +27,34 @@ FINGERPRINT = compute_fingerprint(PAYLOAD)
 
 
 @pytest.fixture
-def scenario():
-    return Scenario(4)
+def scenario(request):
+    return Scenario(**getattr(request, "param", {"member_count": 4}))
+
+
+class Peers:
+    """A pool whose `stalling` aggregators never answer. The others lack the model until `has_model`."""
+
+    def __init__(self):
+        self.stalling, self.has_model, self.has_refused = set(), False, asyncio.Event()
+
+    async def call(self, endpoint, request, reply_type, into, timeout):
+        if endpoint in self.stalling:
+            await asyncio.Future()
+        if not self.has_model:
+            self.has_refused.set()
+            raise RefusedError("this aggregator lacks model 0", "not_found")
+        into[:] = PAYLOAD
 
 
 @pytest.fixture
-def models(scenario, tmp_path):
+def peers():
+    return Peers()
+
+
+@pytest.fixture
+def models(scenario, peers, tmp_path):
     home = SimpleNamespace(genesis=scenario.consortium.genesis, load_secrets=lambda name: [bytes(32)])
-    return initial_models.InitialModels(home, tmp_path, scenario.ledger, None)
+    return initial_models.InitialModels(home, tmp_path, scenario.ledger, peers)
 
 
 async def store(models, member, data, proposal_digest=bytes(32), fingerprint=FINGERPRINT, part_index=0):
@@ -146,6 +169,48 @@ async def test_read_of_a_wrong_model_delays_no_other_task(scenario, models, monk
     finally:
         is_released.set()
         await asyncio.gather(*reads, return_exceptions=True)
+
+
+def create_second_task(scenario):
+    scenario.commit_changes(
+        build_task_creation(scenario.ledger.head, "second", model_fingerprint=FINGERPRINT)
+    )
+    return scenario.config.for_task("second")
+
+
+@pytest.mark.parametrize("scenario", [{"aggregator_count": 5}], indirect=True, ids=["five"])
+@pytest.mark.parametrize("source", ["peer", "late peer", "late upload"])
+@run_async
+async def test_stalling_aggregators_do_not_delay_the_download(scenario, models, peers, source):
+    config = create_second_task(scenario)
+    endpoints = [item.endpoint for item in config.active_aggregators.values()]
+    peers.stalling, peers.has_model = set(endpoints[:2]), source == "peer"
+    async with asyncio.timeout(20), start_tasks(models.load_model(config)) as (download,):
+        if source != "peer":
+            await peers.has_refused.wait()
+            peers.has_model = source == "late peer"
+        if source == "late upload":
+            await store(models, "member-01", PAYLOAD)
+        assert await download == PAYLOAD
+
+
+@run_async
+async def test_download_fails_once_every_aggregator_has_refused(scenario, models):
+    with pytest.raises(UnavailableError, match="task upload-model second"):
+        await models.load_model(create_second_task(scenario))
+
+
+@pytest.mark.parametrize("machine_count", [1, 3])
+@run_async
+async def test_repeated_reads_of_one_aggregator_are_refused(scenario, models, monkeypatch, machine_count):
+    monkeypatch.setattr(read_limits, "PERIOD_SECONDS", float("inf"))
+    await store(models, "member-01", PAYLOAD)
+    name = next(iter(create_second_task(scenario).active_aggregators))
+    if addresses := tuple(f"127.0.0.1:{port}" for port in range(1, machine_count)):
+        scenario.commit_changes(SetAggregatorMachines(name, added=addresses))
+    replies = await asyncio.gather(*start_peer_reads(scenario, models, "second", 50), return_exceptions=True)
+    served_count = sum(not isinstance(reply, RefusedError) for reply in replies)
+    assert served_count == machine_count * read_limits.MAX_READS_PER_PERIOD
 
 
 def test_only_voters_get_a_few_buffers(models):

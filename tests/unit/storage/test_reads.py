@@ -92,6 +92,19 @@ def test_repeated_reads_of_the_current_model_lose_the_priority_of_the_round(tmp_
     assert len(waits) == 2
 
 
+def test_repeated_reads_of_only_the_table_are_paced(tmp_path, monkeypatch):
+    stored = StoredShard(tmp_path)
+    monkeypatch.setattr("fedvault.services.read_limits.PERIOD_SECONDS", float("inf"))
+    monkeypatch.setattr("fedvault.services.storage.reads.UNPACED_TABLE_BYTES", len(stored.table))
+    waits = record_waits(stored.node)
+    peer = next(peer for peer in stored.node.genesis.config.identities.values() if peer.role == "auditor")
+    for _ in range(MAX_READS_PER_PERIOD + 2):
+        reply = asyncio.run(stored.reads.read_shard(peer, ReadShard(stored.blob, 0, 0, 0, True)))
+        reply.on_sent()
+        assert reply.value == stored.table
+    assert waits == [("audit", len(stored.table))] * 2
+
+
 def test_reads_that_an_aggregator_forwards_leave_the_priority_of_its_own(tmp_path, monkeypatch):
     monkeypatch.setattr("fedvault.services.read_limits.PERIOD_SECONDS", float("inf"))
     stored = StoredShard(tmp_path, CURRENT_ROUND)

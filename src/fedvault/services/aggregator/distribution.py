@@ -91,9 +91,14 @@ class ModelServer:
 
     async def read_table(self, peer: Identity, request: GetModelTable) -> ModelTable:
         self._authorize_reader(peer, request.round_number)
-        return await self._wait_for_result(
+        table = await self._wait_for_result(
             request.round_number, lambda runner: runner.coordinator.model_table, bool
         )
+        # Governance may have suspended the reader, or taken its role, during the wait.
+        self._authorize_reader(peer, request.round_number)
+        # The unit is one reply, because the table of a round without a model has no bytes.
+        self._limiter.admit_read(peer.organization, ("table", request.round_number), 1, 1)
+        return table
 
     async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
         self._authorize_reader(peer, request.round_number)
@@ -102,8 +107,7 @@ class ModelServer:
         # Governance may have suspended the reader, or taken its role, during the wait.
         self._authorize_reader(peer, request.round_number)
         size = geometry.data_shards * geometry.chunk_bytes
-        self._limiter.check_limit(peer.organization, request.round_number, size * geometry.stripe_count)
-        self._limiter.record_read(peer.organization, request.round_number, size)
+        self._limiter.admit_read(peer.organization, request.round_number, size * geometry.stripe_count, size)
         return Reply(None, chunks[:size])
 
     def _charge_permit(self, peer_key: bytes, request: ReadModelShard, shard_count: int) -> None:
@@ -126,6 +130,11 @@ class ModelServer:
         if request.shard_index >= geometry.shard_count:
             raise InvalidInputError(f"shard_index={request.shard_index} is not below {geometry.shard_count}")
         self._charge_permit(peer_key, request, geometry.shard_count)
+        # Each permit has its own limit, so a lying aggregator cannot use up that of a correct holder.
+        subject = permit.member, request.round_number, request.shard_index
+        self._limiter.admit_read(
+            peer_key.hex(), subject, geometry.shard_bytes, len(slices) * geometry.chunk_bytes
+        )
         # The reply is a copy, so a reader that does not take it must not get any number of them. A request
         # that waits for a slot references no chunk, because it can outlast any number of rounds.
         slots = self._reply_slots[peer_key]

@@ -4,7 +4,7 @@ import asyncio
 import os
 import shutil
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,7 +13,7 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from fedvault.adapters.payload import PayloadLayout
+from fedvault.adapters.payload import PayloadLayout, allocate_buffer
 from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint, Identity
 from fedvault.formats.definitions import Definition
@@ -29,7 +29,8 @@ from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.files import create_directory, write_file
-from fedvault.runtime.tasks import wait_uninterrupted
+from fedvault.runtime.tasks import start_tasks, wait_uninterrupted
+from fedvault.services.read_limits import ReadLimiter
 from fedvault.shards.cipher import NONCE_BYTES
 from fedvault.shards.fingerprints import compute_fingerprint
 
@@ -44,6 +45,7 @@ MAX_ARRIVING_PARTS_PER_MEMBER = 4
 # The model precedes its proposal.
 UNPROPOSED_SECONDS = 3600.0
 COLLECTION_INTERVAL_SECONDS = 10.0
+RETRY_SECONDS = 0.5
 
 
 def _is_initial_model(definition: Definition, payload: Buffer) -> bool:
@@ -80,6 +82,7 @@ class InitialModels:
         self._file_reads: dict[str, asyncio.Future[bytes | None]] = {}
         # By task: the verified model, for the other aggregators.
         self._payloads: dict[str, bytes] = {}
+        self._limiter = ReadLimiter()
 
     def _list_ciphers(self) -> list[AESGCM]:
         """Return one cipher for each of the aggregator's decryption keys, the newest last."""
@@ -189,7 +192,7 @@ class InitialModels:
 
     async def read_part(self, peer: Identity, request: ReadInitialModel) -> Reply:
         head = self._ledger.head.for_task(request.task)
-        if peer.organization not in head.config.active_aggregators:
+        if (aggregator := head.config.active_aggregators.get(peer.organization)) is None:
             raise RefusedError(f"{peer.name} is not an aggregator of the task {request.task!r}")
         if (
             max(head.state.round.number, request.round_number) > 0
@@ -197,10 +200,14 @@ class InitialModels:
         ):
             raise RefusedError(f"this aggregator lacks model 0 of the task {request.task!r}", "not_found")
         start = request.part_index * INITIAL_MODEL_PART_BYTES
-        return Reply(None, memoryview(payload)[start : start + INITIAL_MODEL_PART_BYTES])
+        part = memoryview(payload)[start : start + INITIAL_MODEL_PART_BYTES]
+        # Each of the peer's machines reads the whole model.
+        total_bytes = len(aggregator.endpoints) * len(payload)
+        self._limiter.admit_read(peer.organization, request.task, total_bytes, len(part))
+        return Reply(None, part)
 
     async def _download_model(self, task: str, definition: Definition, endpoint: Endpoint) -> bytes | None:
-        payload = memoryview(bytearray(definition.model_shape.length))
+        payload = allocate_buffer(definition.model_shape.length)
         with suppress(FedvaultError):
             for index, start in enumerate(range(0, len(payload), INITIAL_MODEL_PART_BYTES)):
                 part = payload[start : start + INITIAL_MODEL_PART_BYTES]
@@ -215,6 +222,30 @@ class InitialModels:
             if await asyncio.to_thread(_is_initial_model, definition, payload):
                 return bytes(payload)
         return None
+
+    async def _download_from_any_peer(self, config: Config, definition: Definition) -> bytes | None:
+        """Return the model, or None once every aggregator has failed to send it.
+
+        Only the whole model can be verified. So the threshold of peers, which includes a correct one, is
+        asked at a time, and those that have failed are asked again while a download stalls.
+        """
+        endpoints = deque(item.endpoint for item in config.active_aggregators.values())
+        remaining = set(endpoints)
+
+        async def ask_peers() -> bytes | None:
+            payload = None
+            while remaining and payload is None:
+                if (endpoint := endpoints.popleft()) not in remaining:
+                    await asyncio.sleep(RETRY_SECONDS)
+                    payload = await self._find_local_model(config)
+                payload = payload or await self._download_model(config.task.name, definition, endpoint)
+                remaining.discard(endpoint)
+                endpoints.append(endpoint)
+            return payload
+
+        async with start_tasks(*(ask_peers() for _ in range(config.aggregator_threshold))) as tasks:
+            ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return next(filter(None, (task.result() for task in ended)), None)
 
     def _read_founding_model(self) -> bytes:
         path = self._home.directory / INITIAL_MODEL_FILE_NAME
@@ -233,9 +264,9 @@ class InitialModels:
         name, definition = config.task.name, config.task.definition
         if definition is None:
             return await asyncio.to_thread(self._read_founding_model)
-        payload = await self._find_local_model(config)
-        for aggregator in config.active_aggregators.values():
-            payload = payload or await self._download_model(name, definition, aggregator.endpoint)
+        payload = await self._find_local_model(config) or await self._download_from_any_peer(
+            config, definition
+        )
         if payload is None:
             raise UnavailableError(
                 f"no aggregator has model 0; a member must run `fedvault task upload-model {name}`"

@@ -35,6 +35,8 @@ MAX_READ_DELAY_SECONDS = 15.0
 # An organization's further reads wait outside the pacer's queue, so they neither displace others nor expire
 # into service.
 MAX_PACED_READS_PER_ORGANIZATION = 4
+# A read without stripes is paced once its organization has exceeded the read limit for tables of this size.
+UNPACED_TABLE_BYTES = 2**23
 
 
 def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
@@ -148,9 +150,12 @@ class Reads:
         if stripes and is_round_traffic:
             self._limiter.record_read(peer.organization, subject, end - start)
             node.pacer.record_round_traffic(blob.header.length, end - start)
-        elif stripes and peer.role != "storage":
+        elif not stripes and self._limiter.is_within_limit(peer.organization, "tables", UNPACED_TABLE_BYTES):
+            self._limiter.record_read(peer.organization, "tables", geometry.table_bytes)
+        elif peer.role != "storage":
+            byte_count = end - start if stripes else geometry.table_bytes
             async with self._pacer_slots[peer.organization]:
-                await node.pacer.wait_for_budget("audit", end - start, MAX_READ_DELAY_SECONDS)
+                await node.pacer.wait_for_budget("audit", byte_count, MAX_READ_DELAY_SECONDS)
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
         is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES

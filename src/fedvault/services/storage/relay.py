@@ -75,8 +75,7 @@ class _RelayedModel:
             self._slices[index] = self._fetch_slice(index)
         if (data := await asyncio.shield(self._slices[index])) is None:
             raise UnavailableError(f"the relay cannot read slice_index={index} from its aggregators")
-        self._limiter.check_limit(organization, self.header, len(data) * len(self._slices))
-        self._limiter.record_read(organization, self.header, len(data))
+        self._limiter.admit_read(organization, self.header, len(data) * len(self._slices), len(data))
         return data
 
 
