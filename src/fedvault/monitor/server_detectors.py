@@ -84,6 +84,14 @@ def _suggest_start(probe: Probe) -> str:
     )
 
 
+def _describe_recovery(probe: Probe, lag: int) -> str:
+    if probe.status is None:
+        return "does not know this home's key yet"
+    if probe.status.gauges.get("has_vote_log") == 0:
+        return "has no vote log"
+    return f"lacks {lag} blocks" if lag else "has the latest block, but is not ready yet"
+
+
 def detect_own_failures(observation: Observation) -> Iterator[Finding]:
     observation.require_access()
     for probe in observation.own_probes:
@@ -94,8 +102,7 @@ def detect_own_failures(observation: Observation) -> Iterator[Finding]:
                 name, f"{name} does not answer: {probe.error}", _suggest_start(probe)
             )
         elif status is None or status.state != "ready":
-            reason = f"lacks {lag} blocks" if status else "does not know this home's key yet"
-            reason = "has no vote log" if status and status.gauges.get("has_vote_log") == 0 else reason
+            reason = _describe_recovery(probe, lag)
             fix = "Wait while it catches up, which needs a quorum; see Runbooks in docs/operations.md"
             yield Condition.SERVER_RECOVERING.create_finding(name, f"{name} is recovering: it {reason}", fix)
         elif lag > MAX_LAG_BLOCKS:

@@ -67,6 +67,22 @@ def test_ready_validators_without_a_quorum_are_not_counted_as_too_few():
     )
 
 
+@pytest.mark.parametrize(
+    ("lag", "gauges", "expected"),
+    [
+        (0, {}, "has the latest block, but is not ready yet"),
+        (3, {}, "lacks 3 blocks"),
+        (3, {"has_vote_log": 0}, "has no vote log"),
+    ],
+)
+def test_recovering_server_is_reported_with_its_reason(lag, gauges, expected):
+    situation, name = Situation(), f"{VIEWER}-validator"
+    height = situation.ledger.head.header.height - lag
+    situation.probes[name] = {"state": "recovering", "height": height, "gauges": gauges}
+    messages = [item.message for item in assess_observation(situation.observe()).problems]
+    assert f"{name} is recovering: it {expected}" in messages
+
+
 def test_without_a_quorum_only_the_probes_are_known():
     unknown = assess_observation(observe_condition(Condition.NO_QUORUM)).unknown
     assert {item.check for item in Condition if item not in unknown} == {
