@@ -84,7 +84,7 @@ class Replica:
         self._next_epoch_messages: dict[bytes, deque[Message]] = {}
         # The highest barrier id that waits for each position.
         self._barriers: dict[Position, int] = {}
-        # A response is expensive, so each sender gets at most one per call.
+        # A response is expensive, so a call creates only one, for the sender that has waited longest.
         self._sync_requests: dict[bytes, SyncRequest] = {}
         self._next_heartbeat_ms = now_ms
         self._request_upgrade()
@@ -194,12 +194,17 @@ class Replica:
         self._forwarder.forward_new_records(simplex)
         heartbeat = self._create_heartbeat()
         self._synchronizer.request_missing(tree, heartbeat, has_timed_out)
-        for sender, request in self._sync_requests.items():
-            context.send((sender,), create_sync_response(context, tree, request))
-        self._sync_requests.clear()
+        self._answer_sync_request()
         self._finish_barriers()
         if context.is_due(self._next_heartbeat_ms) or voter.is_voting != was_voting:
             self._send_heartbeat(heartbeat)
+
+    def _answer_sync_request(self) -> None:
+        context, requests = self._context, self._sync_requests
+        if sender := next(iter(requests), None):
+            context.send((sender,), create_sync_response(context, self.block_tree, requests.pop(sender)))
+        if requests:
+            context.set_timer(context.now_ms)
 
     def _is_collecting(self) -> bool:
         return not self._closer.get_close_records() and self._pool.is_collecting_burst()

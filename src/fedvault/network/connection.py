@@ -181,11 +181,11 @@ class Connection(ABC):
             self._low_watermark = low_watermark
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_watermark)
 
-    def _read_chunk(self) -> int:
-        """Receive and handle up to CHUNK_BYTES; return their count."""
+    def _read_chunk(self, max_bytes: int = CHUNK_BYTES) -> int:
+        """Receive and handle up to `max_bytes`; return their count."""
         session, parser = self._session, self.parser
         try:
-            length = self._socket.recv_into(self._context.input_buffer)
+            length = self._socket.recv_into(self._context.input_buffer, max_bytes)
         except BlockingIOError:
             return 0
         if not length:

@@ -13,7 +13,7 @@ from fedvault.network.connection import Connection, report_exception, run_callba
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
 from fedvault.network.limits import BODY_WINDOW_BYTES, DECODED_SIZE_FACTOR
 from fedvault.network.quotas import OrganizationUsage
-from fedvault.network.tls import RECORD_BYTES, ProtocolVersionError
+from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, ProtocolVersionError
 
 if TYPE_CHECKING:
     from fedvault.network.server import Server
@@ -74,6 +74,8 @@ class ServerConnection(Connection):
         self._spooled_bytes = 0
         self._is_body_timer_set = False
         self._reply_timer: asyncio.TimerHandle | None = None
+        # Pending while reading is paused, and done while this connection uses its turn.
+        self._turn: asyncio.Future[None] | None = None
 
     def handle_handshake(self, peer_key: bytes) -> None:
         self.peer_key = peer_key
@@ -107,6 +109,26 @@ class ServerConnection(Connection):
         self._cancel_calls()
         self.send_frame(frames.ERROR, 0, frames.encode_error(error))
         self.close_after(self.limits.refusal_timeout, error)
+
+    def _read_chunk(self, max_bytes: int = CHUNK_BYTES) -> int:
+        turns, organization = self._server.turns, self.usage.organization
+        if not organization:
+            return super()._read_chunk(max_bytes)
+        if self._turn and self._turn.done():
+            # A turn covers the rest of the current frame, and one TLS record of further frames.
+            self._turn, max_bytes = None, min(max_bytes, self.parser.missing_bytes + RECORD_BYTES)
+        elif turns.is_over_share(organization):
+            self.loop.remove_reader(self._descriptor)
+            self._turn = turns.request_turn(organization)
+            self._turn.add_done_callback(self._resume_reading)
+            return 0
+        with turns.charge_duration(organization):
+            return super()._read_chunk(max_bytes)
+
+    def _resume_reading(self, _: asyncio.Future[None]) -> None:
+        if not self.is_closed:
+            self.loop.add_reader(self._descriptor, self._read)
+            self._read()
 
     def _count_usage(self) -> None:
         call_count = self._running_task_count + len(self._uploads) + len(self.outgoing_bodies)
@@ -143,6 +165,8 @@ class ServerConnection(Connection):
     def handle_close(self, error: FedvaultError) -> None:
         if self._reply_timer:
             self._reply_timer.cancel()
+        if self._turn:
+            self._turn.cancel()
         self._cancel_calls()
         self._server.remove_connection(self)
         self._count_usage()
@@ -208,7 +232,8 @@ class ServerConnection(Connection):
         self._request_bytes -= request_bytes
         self._server.tasks.discard(task)
         try:
-            deliver(task)
+            with self._server.turns.charge_duration(self.usage.organization):
+                deliver(task)
         except Exception as error:
             self._fail(error)
         self.update_usage()

@@ -123,6 +123,11 @@ class FrameParser:
         """The bytes of the current DATA frame that have yet to arrive."""
         return self._fragment_bytes
 
+    @property
+    def missing_bytes(self) -> int:
+        """The bytes of the current frame, of any kind, that have yet to arrive."""
+        return self._required_bytes - len(self._partial) if self._partial else self._fragment_bytes
+
     def get_destination(self) -> memoryview | None:
         """Return the buffer for the next bytes of the stream, if they can bypass `feed`."""
         if self._fragment_bytes:

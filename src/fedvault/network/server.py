@@ -15,6 +15,7 @@ from fedvault.network.quotas import ConnectionGroups, OrganizationUsage
 from fedvault.network.resolver import Resolver
 from fedvault.network.sockets import create_listeners
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
+from fedvault.network.turns import TurnQueue
 
 __all__ = ["Call", "Reply", "Server"]
 
@@ -42,6 +43,8 @@ class Server:
     `find_identity(peer_key)` is asked after the handshake, before each request and before a deferred reply.
     A key without an identity loses the connection with code `unauthorized`, and the cause that
     `explain_refusal(peer_key)` returns. The keys of one organization share its limits.
+
+    `turns` is charged for reading a request, calling `handler` and encoding its result, but not for its task.
 
     `allocate_body(peer_key, request, length)` returns, or resolves to, a writable buffer of exactly `length`
     bytes for a request's body, or raises FedvaultError. The peer chooses `length`, so it must be checked.
@@ -74,6 +77,7 @@ class Server:
         self.on_body_abandoned = on_body_abandoned
         self.limits = fit_to_descriptor_limit(limits)
         self.context = TlsContext(key, is_server=True, versions=versions)
+        self.turns = TurnQueue()
         self.tasks: set[asyncio.Future[Any]] = set()
         # The bound "host:port", which has the actual port if `start` was given port 0.
         self.address = ""

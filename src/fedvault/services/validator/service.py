@@ -24,6 +24,7 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.refusals import explain_refusal
 from fedvault.network.connection import run_callback
+from fedvault.network.limits import DECODED_SIZE_FACTOR
 from fedvault.network.server import Call, Server
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import stop_process
@@ -51,6 +52,9 @@ from fedvault.services.validator.vote_log import VoteLog
 VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
 # Each corrupt database is kept, so a disk that corrupts every new one would fill up.
 MAX_CORRUPT_DATABASE_COUNT = 3
+# The replica checks the messages and records of all senders in one batch, so each sender is charged this
+# upper estimate in advance (journal/143).
+CHECK_SECONDS_PER_BYTE = 1e-6
 
 ClientRequest = (
     requests.SubmitRecord
@@ -151,6 +155,13 @@ class Validator:
         self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
         self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
         self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._server = Server(
+            self.identity.key,
+            self._handle_call,
+            Envelope | requests.GetStatus | ClientRequest,
+            find_identity=lambda key: ledger.head.config.identities.get(key),
+            explain_refusal=lambda key: explain_refusal(ledger.head.config, key),
+        )
 
     def _get_endpoint(self) -> Endpoint | None:
         member = self._ledger.head.config.members_by_name.get(self._options.home.name)
@@ -158,13 +169,7 @@ class Validator:
 
     async def run(self) -> None:
         """Return when the key or the address has changed."""
-        server = Server(
-            self.identity.key,
-            self._handle_call,
-            Envelope | requests.GetStatus | ClientRequest,
-            find_identity=lambda key: self._ledger.head.config.identities.get(key),
-            explain_refusal=lambda key: explain_refusal(self._ledger.head.config, key),
-        )
+        server = self._server
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
             stack.push_async_callback(self._storage.close)
@@ -194,7 +199,9 @@ class Validator:
         self.identity.notify_commit()
 
     def _handle_call(self, call: Call) -> requests.Status | Awaitable[object] | None:
-        request, sender = call.request, call.peer_key
+        request, sender, turns = call.request, call.peer_key, self._server.turns
+        organization = self._ledger.head.config.identities[sender].organization
+        turns.charge_time(organization, CHECK_SECONDS_PER_BYTE * call.request_bytes / DECODED_SIZE_FACTOR)
         if isinstance(request, Envelope):
             if sender not in self._replica.validators.indexes:
                 raise RefusedError("only a validator may send consensus messages", "unauthorized")
@@ -209,7 +216,7 @@ class Validator:
             isinstance(request, requests.GetBlocks) and sender in self._replica.validators.indexes
         ):
             raise UnavailableError(f"the validator of {self._options.home.name!r} is recovering")
-        return self._answer_request(sender, request)
+        return turns.run_in_turns(organization, self._answer_request(sender, request))
 
     def _get_status(self, task: str) -> requests.Status:
         replica, head, now = self._replica, self._ledger.head.for_task(task), time.time()

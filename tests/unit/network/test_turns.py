@@ -1,0 +1,113 @@
+"""Organizations share the time of a server's event loop."""
+
+import asyncio
+
+import pytest
+
+from fedvault.formats.config import Identity
+from fedvault.network.pool import ConnectionPool
+from fedvault.network.turns import DECAY_SECONDS, MIN_SHARE_COUNT, TurnQueue
+from fedvault.runtime.tasks import cancel_tasks
+from tests.unit.network.support import (
+    CLIENT,
+    CLIENT_KEY,
+    OTHER_KEY,
+    Echo,
+    Transfer,
+    allocate_bytearray,
+    run_async,
+    start_pair,
+    wait_until,
+)
+
+SHARE_SECONDS = DECAY_SECONDS / MIN_SHARE_COUNT
+
+
+class Clock:
+    now = 0.0
+
+    def __call__(self):
+        return self.now
+
+
+def test_share_is_regained_and_shrinks_with_the_organization_count():
+    turns = TurnQueue(clock := Clock())
+    turns.charge_time("north", 2 * SHARE_SECONDS)
+    assert turns.is_over_share("north") and not turns.is_over_share("east")
+    clock.now += DECAY_SECONDS
+    assert not turns.is_over_share("north")
+    for index in range(2 * MIN_SHARE_COUNT):
+        turns.charge_time(str(index), 0)
+    assert turns.is_over_share("north")
+
+
+@run_async
+async def test_steps_beyond_the_share_go_to_the_organization_with_the_least_usage():
+    turns, order = TurnQueue(clock := Clock()), []
+
+    async def run_step(organization, seconds):
+        order.append(organization)
+        clock.now += seconds
+
+    steps = 3 * [("north", 20 * SHARE_SECONDS)] + 3 * [("east", 2 * SHARE_SECONDS)]
+    await asyncio.gather(*(turns.run_in_turns(step[0], run_step(*step)) for step in steps))
+    assert order == ["north", "east", "east", "east", "north", "north"]
+
+
+@run_async
+async def test_results_errors_timeouts_and_cancellations_pass_through_turns():
+    turns, cleanups = TurnQueue(Clock()), []
+    turns.charge_time("north", DECAY_SECONDS)
+
+    async def wait_for_future(future, timeout=None):
+        try:
+            async with asyncio.timeout(timeout):
+                return await future
+        finally:
+            cleanups.append(future)
+
+    futures = [asyncio.Future() for _ in range(5)]
+    tasks = [
+        asyncio.create_task(turns.run_in_turns("north", wait_for_future(future, timeout)))
+        for future, timeout in zip(futures, (None, None, None, 0, None), strict=True)
+    ]
+    await asyncio.sleep(0)
+    await cancel_tasks([tasks.pop()])
+    futures[0].set_result(7)
+    futures[1].set_exception(KeyError())
+    await cancel_tasks([tasks[2]])
+    assert await tasks[0] == 7
+    for task, error_type in zip(tasks[1:], (KeyError, asyncio.CancelledError, TimeoutError), strict=True):
+        with pytest.raises(error_type):
+            await task
+    assert set(cleanups) == set(futures[:4])
+
+
+@run_async
+async def test_notifications_of_one_organization_do_not_all_precede_the_request_of_another():
+    identities = {CLIENT_KEY.public_key: CLIENT, OTHER_KEY.public_key: Identity("member", "east", "east")}
+    senders, notification_count = [], 20_000
+    pair = start_pair(lambda call: senders.append(call.peer_key), find_identity=identities.get)
+    async with pair as (pool, endpoint, server):
+        other_pool = ConnectionPool(OTHER_KEY)
+        for item in (pool, other_pool):
+            await item.call(endpoint, Echo(), None)
+        senders.clear()
+        server.turns.charge_time(CLIENT.organization, 1e30)
+        for _ in range(notification_count):
+            pool.notify(endpoint, Echo())
+        await wait_until(lambda: senders)
+        await other_pool.call(endpoint, Echo(), None)
+        await other_pool.close()
+        await wait_until(lambda: len(senders) > notification_count)
+        assert senders.index(OTHER_KEY.public_key) < notification_count // 2
+
+
+@run_async
+async def test_large_messages_and_bodies_arrive_in_turns():
+    data = bytes(range(256)) * 20_000
+    pair = start_pair(lambda call: bytes(call.body) or call.request.value, allocate_body=allocate_bytearray)
+    async with pair as (pool, endpoint, server):
+        server.turns.charge_time(CLIENT.organization, 1e30)
+        calls = pool.call(endpoint, Echo(data), bytes), pool.call(endpoint, Transfer(), bytes, body=data)
+        assert await asyncio.gather(*calls) == [data, data]
