@@ -1,5 +1,6 @@
 """Messages between validators. The transport authenticates the sender and may lose or reorder them."""
 
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import Annotated, TypeAlias
 
@@ -150,3 +151,12 @@ class Envelope(Struct, frozen=True, tag="consensus"):
     """The network notification that carries messages."""
 
     messages: Annotated[tuple[Message, ...], Meta(max_length=MAX_MESSAGES_PER_ENVELOPE)]
+
+
+def compute_envelope_capacity(messages: Iterable[Message]) -> int:
+    """Return how many of `messages` may share an envelope.
+
+    Several large ones could exceed the limit of a frame, and their checks would delay the receiver's votes.
+    """
+    has_large_message = any(isinstance(item, SyncResponse | PendingRecords) for item in messages)
+    return 1 if has_large_message else MAX_MESSAGES_PER_ENVELOPE

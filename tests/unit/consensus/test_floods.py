@@ -4,10 +4,13 @@ import asyncio
 import secrets
 from contextlib import AsyncExitStack
 
+import pytest
+
 from fedvault.consensus.effects import Send
 from fedvault.consensus.events import MessageReceived
-from fedvault.consensus.messages import Envelope, SyncRequest, SyncResponse, Vote, VoteKind
+from fedvault.consensus.messages import Envelope, PendingRecords, SyncRequest, SyncResponse, Vote, VoteKind
 from fedvault.consensus.settings import MAX_MESSAGES_PER_ENVELOPE
+from fedvault.errors import InvalidInputError
 from fedvault.formats import requests
 from fedvault.formats.encoding import encode
 from fedvault.network.pool import ConnectionPool
@@ -91,3 +94,17 @@ def test_waiting_sync_requests_are_answered_without_a_further_event():
     assert [send.recipients for send in harness.get_sends(SyncResponse)] == [
         (key,) for key in harness.keys[1:]
     ]
+
+
+def test_validator_refuses_an_envelope_with_several_batches_of_records(tmp_path):
+    """Duplicates use no quota, so only the size of an envelope bounds the checks of one turn."""
+
+    async def scenario(cluster):
+        message = PendingRecords(0, cluster.ledger.head.block.records)
+        async with AsyncExitStack() as stack:
+            (pool,) = await connect_pools(stack, cluster, "validator", 1)
+            await pool.call(cluster.endpoints[0], Envelope((message,)), None)
+            with pytest.raises(InvalidInputError, match="expected 1"):
+                await pool.call(cluster.endpoints[0], Envelope((message, message)), None)
+
+    run_scenario(tmp_path, scenario)

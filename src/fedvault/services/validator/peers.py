@@ -6,8 +6,7 @@ from contextlib import suppress
 from itertools import groupby
 
 from fedvault.consensus.effects import Send
-from fedvault.consensus.messages import Envelope, PendingRecords, SyncResponse
-from fedvault.consensus.settings import MAX_MESSAGES_PER_ENVELOPE
+from fedvault.consensus.messages import Envelope, compute_envelope_capacity
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.encoding import encode
@@ -47,9 +46,7 @@ class Peers:
         """Consecutive messages to the same recipients share an envelope, which is encoded once."""
         for recipients, group in groupby(sends, lambda send: send.recipients):
             messages = tuple(send.message for send in group)
-            # Several large messages together could exceed the limit of a frame.
-            has_large_message = any(isinstance(item, SyncResponse | PendingRecords) for item in messages)
-            count = 1 if has_large_message else MAX_MESSAGES_PER_ENVELOPE
+            count = compute_envelope_capacity(messages)
             for start in range(0, len(messages), count):
                 payload = encode(Envelope(messages[start : start + count]))
                 for key in recipients:

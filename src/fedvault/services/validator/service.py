@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from fedvault.consensus.events import MessageReceived
-from fedvault.consensus.messages import Envelope
+from fedvault.consensus.messages import Envelope, compute_envelope_capacity
 from fedvault.consensus.replica import Replica
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
@@ -205,6 +205,8 @@ class Validator:
         if isinstance(request, Envelope):
             if sender not in self._replica.validators.indexes:
                 raise RefusedError("only a validator may send consensus messages", "unauthorized")
+            if (count := len(request.messages)) > (capacity := compute_envelope_capacity(request.messages)):
+                raise InvalidInputError(f"the envelope has {count} messages, expected {capacity}")
             self._peers.reconnect_peer(sender)
             for message in request.messages:
                 self._driver.add_event(MessageReceived(sender, message))
