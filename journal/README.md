@@ -296,6 +296,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [300 Review of tasks and erasure](300-review-of-tasks-and-erasure.md) | Eight faults were fixed, of which two could lose data and two could halt rounds. | Revised by [301](301-second-review.md) (what it left) |
 | [301 Second review](301-second-review.md) | An update is repeated only in its own task, and proposed models have limits on parts and on free disk space. | Holds |
 | [330 Review of the round with lying members](330-review-of-the-round-with-lying-members.md) | Three faults were fixed, of which two let one aggregator delay rounds. Three smaller ones were left. | Holds |
+| [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
+| [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
 | [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
 | [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
 | [212 Independent check with large updates](212-independent-check-with-large-updates.md) | Stalled reads have a bound. Two history runs fail: restoration is slow under continuous rounds, and one check ignores the last kills. | Revised by [213](213-restoration-and-memory.md) |
