@@ -86,6 +86,10 @@ class Cluster(ClusterDirectory):
         auditor_home = self.directory / "auditors" / name
         return auditor_home if auditor_home.exists() else self.get_member_home(name)
 
+    def get_data_directory(self, name):
+        """Follow a symbolic link, so that a replaced directory stays in its file system."""
+        return super().get_data_directory(name).resolve()
+
     def get_client(self, name=AUDITOR_NAME, task="default"):
         """Return the one client of that member or auditor for `task`. It is closed with the cluster."""
         from fedvault import Client

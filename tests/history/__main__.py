@@ -55,6 +55,13 @@ def main():
 @click.option("--audit-watch", "has_audit_watch", is_flag=True, help="Also run the continuous audit.")
 @click.option("--erasure", "allows_erasure", is_flag=True, help="With lying members: also erase updates.")
 @click.option("--update-megabytes", type=click.FloatRange(0.01), help="The size of an update and of a model.")
+@click.option(
+    "--storage-directory",
+    "storage_directories",
+    type=PATH,
+    multiple=True,
+    help="A new directory for the storage nodes' data. Repeat it to use several file systems.",
+)
 @burst_option
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""

@@ -170,7 +170,7 @@ class FaultInjector:
     def _inject_rollback(self):
         def restore_snapshot(name, directory):
             shutil.rmtree(directory)
-            self.snapshots.pop(name).rename(directory)
+            shutil.move(self.snapshots.pop(name), directory)
 
         return self._damage_disks(restore_snapshot, self.snapshots)
 

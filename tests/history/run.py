@@ -14,8 +14,12 @@ import math
 import random
 import shutil
 import time
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from itertools import cycle
+from pathlib import Path
 
+from fedvault.local_cluster.temporary import create_guarded_directory
 from tests.cluster.harness import run_cluster
 from tests.history.faults import FaultInjector
 from tests.history.lying_system import LyingSystem
@@ -53,6 +57,7 @@ class Scenario:
     allows_erasure: bool = False
     update_megabytes: float = DEFAULT_UPDATE_MEGABYTES
     burst_interval: float | None = None
+    storage_directories: tuple[Path, ...] = ()
 
     def create_settings(self):
         rounds = {"deadline_seconds": self.deadline_seconds, "grace_seconds": 1.0}
@@ -85,6 +90,17 @@ def write_layout(path, update_megabytes=DEFAULT_UPDATE_MEGABYTES):
     ]
     path.write_text(json.dumps({"dtype": "float32", "tensors": tensors}))
     return path
+
+
+@contextmanager
+def _distribute_storage(cluster, directories):
+    """Move the stopped storage nodes' data to the new `directories`, round-robin, and delete it on exit."""
+    with ExitStack() as stack:
+        parents = [stack.enter_context(create_guarded_directory(path.absolute())) for path in directories]
+        for name, parent in zip(cluster.list_names("storage"), cycle(parents)):
+            path = cluster.get_data_directory(name)
+            path.symlink_to(shutil.move(path, parent))
+        yield
 
 
 def _run_phases(system, scenario, report_progress):
@@ -133,6 +149,7 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             start=False,
             **scenario.create_settings(),
         ) as cluster,
+        _distribute_storage(cluster, scenario.storage_directories),
         run_proxies(cluster) as set_partition,
         scenario.create_system(cluster, set_partition, history_directory) as system,
     ):
