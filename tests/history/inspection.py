@@ -5,10 +5,15 @@ import asyncio
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.errors import FedvaultError
 from fedvault.formats import requests
-from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import DEFAULT_TASK, KeyId
+from fedvault.formats.encoding import decode
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry
+from fedvault.ledger.chain import put_opening_rows
+from fedvault.ledger.executor import apply_block
+from fedvault.ledger.heads import Head
+from fedvault.ledger.proofs import create_genesis_head
+from fedvault.ledger.tables import Table, Tables
 from fedvault.remote.keyring import Keyring, fetch_group_key
 from fedvault.shards.geometry import HASH_BYTES, Geometry
 from fedvault.shards.hashes import hash_chunk, verify_table
@@ -61,11 +66,22 @@ async def _has_shard(session, node, entry, shard_index):
     return table[shard_index * HASH_BYTES :][:HASH_BYTES] == hash_chunk(chunk)
 
 
-async def _list_blobs(ledger, head, round_number):
-    state = await get_round_state(ledger, head, round_number)
-    members = [MODEL_MEMBER, *(entry.member for entry in state.updates)]
-    queries = [requests.BlobQuery(state.round_id, member) for member in members]
-    return await asyncio.gather(*(ledger.run_query(item, BlobEntry | None, head) for item in queries))
+async def list_stored_blobs(ledger, head):
+    """Return the entries of the ended rounds at `head`, by executing the committed blocks.
+
+    A query for each blob would go to every validator, which is 1,600 requests a round with 40 members.
+    """
+    chain_head, tables = create_genesis_head(ledger.genesis), Tables(lambda key: None)
+    put_opening_rows(tables, chain_head)
+    rows = tables.writes
+    async for block in ledger.iterate_blocks(1, head.header.height):
+        transition = apply_block(ledger.genesis, chain_head, block, Tables(rows.get))
+        chain_head = Head(block.header, transition.state, transition.config, transition.round_configs)
+        rows |= transition.tables.writes
+    assert chain_head.state == head.state, f"the replay has another state at height={head.header.height}"
+    open_rounds = {state.round_id for state in head.state.current_rounds.values()}
+    entries = [decode(row, BlobEntry) for key, row in rows.items() if key.startswith(Table.BLOB.value)]
+    return [item for item in entries if not item.is_erased and item.blob.header.round_id not in open_rounds]
 
 
 async def count_degraded_blobs(session, lying_members):
@@ -95,9 +111,5 @@ async def count_degraded_blobs(session, lying_members):
         counts["degraded_count"] += not all(present) or any(node.state != "active" for node in nodes)
         counts["unreadable_count"] += sum(present) < entry.blob.header.code.data_shards
 
-    entries = []
-    for task_head in head.list_tasks():
-        for number in range(task_head.state.round.number):
-            entries += await _list_blobs(session.ledger, task_head, number)
-    await asyncio.gather(*(count_blob(entry) for entry in entries if entry and not entry.is_erased))
+    await asyncio.gather(*map(count_blob, await list_stored_blobs(session.ledger, head)))
     return counts

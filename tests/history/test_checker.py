@@ -9,8 +9,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.requests import BlobQuery
+from fedvault.formats.state import BlobEntry
 from tests.history import payloads
-from tests.history.inspection import count_degraded_blobs, list_opened_rounds
+from tests.history.inspection import count_degraded_blobs, list_opened_rounds, list_stored_blobs
 from tests.history.promises import check_history
 from tests.history.readback import read_back, scan_disks
 from tests.history.recorder import Recorder
@@ -369,6 +372,13 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
         opened = auditor.run(list_opened_rounds(auditor.session.ledger, home, ["updates"], 2, chosen_keys))
         observation = Event("injector", "open_rounds", {}, 0, 0, opened)
         assert bool(check_history([*events, observation], store)["former_readers"]) == expected
+
+    # The replay has each blob of the ended rounds, with the entry on which the validators agree.
+    ledger, names = auditor.session.ledger, [MODEL_MEMBER, *small_cluster.members]
+    head = auditor.run(ledger.read_barrier())
+    queries = [BlobQuery(number, name) for number in range(head.state.round.number) for name in names]
+    expected_entries = {auditor.run(ledger.run_query(query, BlobEntry | None, head)) for query in queries}
+    assert set(auditor.run(list_stored_blobs(ledger, head))) == expected_entries - {None} != set()
 
     # A missing shard counts, unless a lying member holds it.
     small_cluster.kill(holder := locate_shards(small_cluster, 2)[0])
