@@ -1,7 +1,8 @@
 """The final reads, after the faults and the load have ended: the whole ledger, every blob and every disk."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -14,7 +15,7 @@ from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
 
 READ_TIMEOUT_SECONDS = 120.0
-THREAD_COUNT = 8
+THREAD_COUNT = SCAN_PROCESS_COUNT = 8
 ROUND_RECORD_KINDS = {
     "update",
     "revocation",
@@ -110,20 +111,27 @@ def audit_rounds(auditor_home, history_directory, task="default"):
         writer.record_call("audit", {"rounds": rounds}, partial(verify_bundle, *rounds), str)
 
 
+def _scan_directory(markers, directory):
+    byte_count, matches = 0, []
+    for path in directory.rglob("*"):
+        try:
+            content = path.read_bytes()
+        except (IsADirectoryError, FileNotFoundError):
+            continue  # A running node may delete a file after the listing.
+        byte_count += len(content)
+        if any(marker in content for marker in markers):
+            matches.append(str(path))
+    return {"byte_count": byte_count, "plaintext_files": matches}
+
+
 def scan_disks(home, history_directory, data_directories, task="default"):
     """Search servers' files for the plaintext that every update and model of `task` contains."""
     with Client(home, task=task) as client:
         markers = list_markers(client.get_model(0, timeout=READ_TIMEOUT_SECONDS).tensors)
         writer = HistoryWriter(history_directory, f"scan-{client.home.name}")
-    for directory in map(Path, data_directories):
-        byte_count, matches = 0, []
-        for path in directory.rglob("*"):
-            try:
-                content = path.read_bytes()
-            except (IsADirectoryError, FileNotFoundError):
-                continue  # A running node may delete a file after the listing.
-            byte_count += len(content)
-            if any(marker in content for marker in markers):
-                matches.append(str(path))
-        result = {"byte_count": byte_count, "plaintext_files": matches}
-        writer.record_event("scan_disk", {"directory": str(directory)}, result)
+    directories = list(map(Path, data_directories))
+    # The search holds the GIL, and a store of 60 MB updates has about 100 GB.
+    with ProcessPoolExecutor(SCAN_PROCESS_COUNT, get_context("spawn")) as executor:
+        results = executor.map(partial(_scan_directory, markers), directories)
+        for directory, result in zip(directories, results, strict=True):
+            writer.record_event("scan_disk", {"directory": str(directory)}, result)
