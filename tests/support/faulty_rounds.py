@@ -6,6 +6,7 @@ import numpy as np
 
 from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
+from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.round_records import TimedCloseRecord
 from fedvault.home.directory import Home
 from tests.cluster.harness import TIMEOUT
@@ -32,10 +33,10 @@ def compute_expected_model(rule, parent, updates):
 
 
 class ControlledRound:
-    """The cluster's open round. `updates` has each member's tensors, which a test may replace."""
+    """A task's open round. `updates` has each member's tensors, which a test may replace."""
 
-    def __init__(self, cluster):
-        self.cluster, self.auditor = cluster, cluster.get_client()
+    def __init__(self, cluster, task="default"):
+        self.cluster, self.task, self.auditor = cluster, task, cluster.get_client(task=task)
         self.parent = self.auditor.get_model(timeout=TIMEOUT)
         self.number = self.parent.next_round
         self.updates = {
@@ -45,7 +46,9 @@ class ControlledRound:
     def submit_updates(self, members=None, **options):
         options.setdefault("timeout", TIMEOUT)
         return [
-            self.cluster.get_client(member).submit_update(self.updates[member], self.number, **options)
+            self.cluster.get_client(member, self.task).submit_update(
+                self.updates[member], self.number, **options
+            )
             for member in members or self.cluster.members
         ]
 
@@ -57,9 +60,10 @@ class ControlledRound:
 
     def close(self):
         """Commit the close record with every validator's key, so that no test depends on a timer."""
+        round_id = build_round_id(self.task, self.number)
         consortium_id, value = (
             self.cluster.genesis.consortium_id,
-            (0, self.number, False, time.time_ns() // 10**6),
+            (0, round_id, False, time.time_ns() // 10**6),
         )
         keys = [
             Home(self.cluster.get_home(name)).load_signing_key("validator") for name in self.cluster.members
@@ -67,7 +71,7 @@ class ControlledRound:
         votes = {
             index: (key.sign(Tag.CLOSE, consortium_id, value), value[-1]) for index, key in enumerate(keys)
         }
-        record = TimedCloseRecord.from_votes(self.number, 0, False, votes)
+        record = TimedCloseRecord.from_votes(round_id, 0, False, votes)
         ledger = self.auditor.session.ledger
         try:
             self.auditor.run(ledger.submit_record(record), TIMEOUT)
