@@ -32,10 +32,10 @@ def setup(tmp_path):
     database = AssignmentDatabase(":memory:")
     replica = LedgerReplica(GENESIS, GENESIS.config.nodes[0].name, database, files.get_size)
     node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
-    repairer = repairer_module.Repairer(
+    state = SimpleNamespace(node=node, is_elected=True, offset=0.0)
+    repairer = state.repairer = repairer_module.Repairer(
         node, lambda: time.monotonic() + state.offset, lambda: 1e9 + state.offset
     )
-    state = SimpleNamespace(repairer=repairer, node=node, is_elected=True, offset=0.0)
 
     async def obtain_shards(assignment, indexes):
         raise UnavailableError("too few sources")

@@ -234,7 +234,8 @@ class InitialModels:
 
         async def ask_peers() -> bytes | None:
             payload = None
-            while remaining and payload is None:
+            # A task that has just finished may have fewer aggregators than the threshold.
+            while remaining and endpoints and payload is None:
                 if (endpoint := endpoints.popleft()) not in remaining:
                     await asyncio.sleep(RETRY_SECONDS)
                     payload = await self._find_local_model(config)

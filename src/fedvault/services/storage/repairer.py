@@ -60,7 +60,7 @@ class Repairer:
         self.rebuilder = Rebuilder(node)
         self.relocator = Relocator(node)
         self.restorer = Restorer(node, self.rebuilder)
-        self.election = RepairerElection(node)
+        self.election = RepairerElection(node, read_clock)
         # The part of one of the CONCURRENT_REPAIRS that each job takes.
         self._running: dict[Position, Fraction] = {}
         self._job_ended = asyncio.Event()

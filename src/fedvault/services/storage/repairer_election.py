@@ -5,7 +5,7 @@ unreachable or has stopped committing relocations. Two repairers only waste work
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blocks import Block
@@ -52,23 +52,42 @@ def order_repairers(config: Config, entry: BlobEntry) -> list[int]:
 
 
 class RepairerElection:
-    def __init__(self, node: NodeContext) -> None:
-        self._node = node
-        self._start_time = time.monotonic()
+    def __init__(self, node: NodeContext, read_clock: Callable[[], float] = time.monotonic) -> None:
+        self._node, self._read_clock = node, read_clock
+        self._start_time = self._term_start_time = self._read_clock()
+        # By node id and reinstatement count: when a blob first had to leave that node.
+        self._due_times: dict[tuple[int, int], float] = {}
         self._progress_times: dict[int, float] = {}
         self._next_probe_times: dict[int, float] = {}
         self._unreachable: set[int] = set()
         node.follower.listeners.append(self._record_progress)
 
     def restart(self) -> None:
-        """Call when node states have changed, which gives every repairer new work."""
-        self._start_time = time.monotonic()
+        """Call when node states have changed, which gives every repairer new work.
+
+        Members can cause that in turn. So while shards are moving, the terms restart only once those of all
+        faulty holders have ended, and a correct holder has had as long.
+        """
+        now = self._start_time = self._read_clock()
+        is_idle = all(now > item + MAX_TERM_SECONDS / 2 for item in self._progress_times.values())
+        parity_shards = self._node.replica.config.storage.code.parity_shards
+        if is_idle or now > self._term_start_time + 2 * parity_shards * MAX_TERM_SECONDS:
+            self._term_start_time = now
+
+    def _compute_term_seconds(self, entry: BlobEntry, now: float) -> float:
+        """Return the time since the blob's repair became due, or since a later restart of the terms."""
+        config = self._node.replica.config
+        holders = (config.nodes[entry.holders[index]] for index in repair.find_movable_shards(config, entry))
+        due_times = [
+            self._due_times.setdefault((item.node_id, item.reinstatement_count), now) for item in holders
+        ]
+        return now - max(min(due_times), self._term_start_time)
 
     def _record_progress(self, blocks: Sequence[Block]) -> None:
         for block in blocks:
             for record in block.records:
                 if isinstance(record, RelocationRecord):
-                    self._progress_times[record.repairer_id] = time.monotonic()
+                    self._progress_times[record.repairer_id] = self._read_clock()
 
     async def _probe_node(self, node_id: int) -> None:
         node, is_ready = self._node, True
@@ -77,7 +96,7 @@ class RepairerElection:
             await probe_node(node.pool, node.consortium_id, node.replica.config.nodes[node_id])
         except FedvaultError:
             is_ready = False
-        self._next_probe_times[node_id] = time.monotonic() + PROBE_INTERVAL_SECONDS
+        self._next_probe_times[node_id] = self._read_clock() + PROBE_INTERVAL_SECONDS
         if is_ready:
             self._unreachable.discard(node_id)
         elif node_id not in self._unreachable:
@@ -98,11 +117,11 @@ class RepairerElection:
         return node_id not in self._unreachable
 
     def is_elected(self, entry: BlobEntry) -> bool:
-        order, now = order_repairers(self._node.replica.config, entry), time.monotonic()
+        order, now = order_repairers(self._node.replica.config, entry), self._read_clock()
         if self._node.node_id not in order:
             return False
         idle_seconds, skipped_count = now - self._start_time, 0
-        own_index = order.index(self._node.node_id)
+        own_index, term_seconds = order.index(self._node.node_id), self._compute_term_seconds(entry, now)
         for index, node_id in enumerate(order[:own_index]):
             if not self._is_reachable(node_id, now, own_index - index):
                 continue
@@ -110,7 +129,7 @@ class RepairerElection:
             idle_seconds = min(idle_seconds, now - self._progress_times.get(node_id, self._start_time))
             if (
                 idle_seconds < skipped_count * TAKEOVER_SECONDS
-                and now - self._start_time < skipped_count * MAX_TERM_SECONDS
+                and term_seconds < skipped_count * MAX_TERM_SECONDS
             ):
                 return False
         return True
