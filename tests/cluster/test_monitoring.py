@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.cluster.governance_support import approve_proposal, execute_proposal
+from tests.cluster.governance_support import approve_proposal, create_newcomer, execute_proposal
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import (
     fetch,
@@ -209,6 +209,17 @@ def test_each_task_is_watched_with_only_the_monitor_key(cluster, tmp_path):
         auditor.run(auditor.session.ledger.submit_record(record), TIMEOUT)
         problems = wait_for_conditions(cluster, MEMBER, url, ["model_disputed"], True)
         assert "auditor-0 disputes round 1" in problems["model_disputed"]["message"]
+
+
+def test_auditor_that_confirms_the_latest_round_does_not_hide_the_lag_of_another(cluster):
+    execute_proposal(cluster, "--add", create_newcomer(cluster, "auditor-1"))
+    last_round = [cluster.run_round().round_number for _ in range(4)][-1]
+    for name, round_number in [("auditor-0", 0), ("auditor-1", last_round)]:
+        auditor = cluster.get_client(name)
+        key = auditor.home.load_signing_key("client")
+        record = sign_audit(cluster.genesis.consortium_id, key, round_number, "confirmed", auditor=name)
+        auditor.run(auditor.session.ledger.submit_record(record), TIMEOUT)
+    assert run_doctor(cluster, MEMBER)[1]["audit_lagging"]["subject"] == "default/auditor-0"
 
 
 def test_unknown_result_has_the_error_that_caused_it(cluster):
