@@ -278,7 +278,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 
 | Entry | Decision or result | Status |
 | --- | --- | --- |
-| [19 Review of speed and repair](19-review-of-the-speed-and-repair-changes.md) | Code must not assume that config changes are rare, because any member can make them. | Revised by [101](101-ledger-version-2.md) (limits), [124](124-spare-copies.md) (voided shards) |
+| [19 Review of speed and repair](19-review-of-the-speed-and-repair-changes.md) | Code must not assume that config changes are rare, because any member can make them. | Revised by [101](101-ledger-version-2.md) (limits), [124](124-spare-copies.md) (voided shards), [362](362-terms-of-repairers.md) (terms) |
 | [85 Unknown outcomes](85-unknown-outcomes.md) | A test accepts an input without a certificate only with the fingerprint that an inactive member sent. | Holds |
 | [90 Library assumptions](90-library-assumptions.md) | Six assumptions about libraries were wrong, and were fixed. | Revised by [114](114-initializers-of-model-0.md) (initializers) |
 | [91 Design review](91-design-review.md) | Duplicate logic was merged. Retry loops and the two hedging loops stay separate. | Revised by [102](102-layers-and-one-executor.md) (the layout) |
@@ -295,7 +295,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [232 An update is an input of one model](232-inputs-of-one-model.md) | The ledger refuses an input of a disclosed model in every task, and a client refuses a near copy. | Revised by [301](301-second-review.md) (other tasks) |
 | [300 Review of tasks and erasure](300-review-of-tasks-and-erasure.md) | Eight faults were fixed, of which two could lose data and two could halt rounds. | Revised by [301](301-second-review.md) (what it left) |
 | [301 Second review](301-second-review.md) | An update is repeated only in its own task, and proposed models have limits on parts and on free disk space. | Holds |
-| [330 Review of the round with lying members](330-review-of-the-round-with-lying-members.md) | Three faults were fixed, of which two let one aggregator delay rounds. Three smaller ones were left. | Holds |
+| [330 Review of the round with lying members](330-review-of-the-round-with-lying-members.md) | Three faults were fixed, of which two let one aggregator delay rounds. Three smaller ones were left. | Revised by [360](360-second-pass-with-lying-members.md) (what it left) |
+| [360 Second pass with lying members](360-second-pass-with-lying-members.md) | Seven faults were fixed, of which one halted rounds and one blocked repairs. | Holds |
+| [361 A member with many nodes](361-members-with-many-nodes.md) | An upload counts failures and refusals by member. | Holds |
+| [362 Terms of repairers](362-terms-of-repairers.md) | A term runs from when the blob's repair became due, and all members together restart it once in 16 hours. | Holds |
 | [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
 | [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
 | [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
