@@ -310,7 +310,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [320 Design review of tasks, audits and operations](320-design-review-of-tasks-and-operations.md) | Two bugs lay between features: `model verify` with a pinned base, and `audit signatures` in a second task. Four repeated pieces are written once. | Revised by [347](347-design-review-before-release-0-2.md) (what it left) |
 | [345 The fixture of release 0.2](345-fixture-of-release-0-2.md) | A cluster with three tasks and a chain with every kind of record pin version 2. The upgrade is interrupted around its commits. | Holds |
 | [346 Second reading of seven changed tests](346-second-reading-of-seven-tests.md) | Four checks were weaker than their rules, and were tightened. | Holds |
-| [347 Design review before release 0.2](347-design-review-before-release-0-2.md) | No version 1 code runs a round. Three scans are indexed, and four files with two jobs are split. | Holds |
+| [347 Design review before release 0.2](347-design-review-before-release-0-2.md) | No version 1 code runs a round. Three scans are indexed, and four files with two jobs are split. | Revised by [370](370-reading-of-the-goals-and-the-manual.md) (what it left) |
+| [370 A reading of the goals and the manual](370-reading-of-the-goals-and-the-manual.md) | The thresholds have their own module. The tests, and 11 scripts that reproduced faults of 0.1, pass. | Holds |
 | [340 Caveats for operators](340-caveats-for-operators.md) | Six caveats covered for a fault and were fixed. One leak remains. | Holds |
 | [341 A second empty vote log](341-second-empty-vote-log.md) | The founding's log is discarded if the ledger has a restart record of its key. | Holds |
 | [342 Swap and core dumps](342-swap-and-core-dumps.md) | Every process disables core dumps, and the units disable swap. | Holds |

@@ -72,7 +72,10 @@ def wait_until(predicate, timeout=TIMEOUT, interval=0.05):
 
 
 class Cluster(ClusterDirectory):
-    """Methods take process names, such as member-00-validator. `spare_ports` are free for added processes."""
+    """A local cluster under test.
+
+    Methods take process names, such as member-00-validator. `spare_ports` are free for added processes.
+    """
 
     def __init__(self, directory, genesis, spare_ports, stack):
         super().__init__(directory)

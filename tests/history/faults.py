@@ -61,7 +61,10 @@ def corrupt_files(directory, generator):
 
 
 class FaultInjector:
-    """`system` is a System. Each `_inject_*` returns the affected names and the undo function."""
+    """The source of a run's faults.
+
+    `system` is a System. Each `_inject_*` returns the affected names and the undo function.
+    """
 
     def __init__(self, system, seed, max_fault_seconds):
         self.system, self.cluster, self.writer = system, system.cluster, system.writer

@@ -34,7 +34,9 @@ LAYER_COUNT, LORA_RANK = 2, 4
 
 @dataclass
 class Scenario:
-    """`seconds` counts only the phases with faults. `required_kinds` are injected first, in order.
+    """The parameters of a run.
+
+    `seconds` counts only the phases with faults. `required_kinds` are injected first, in order.
 
     Every `loss_phase_interval`-th phase begins with a loss of storage nodes; 0 disables that. The loss needs
     a phase's whole damage budget, so a random draw rarely permits it.
