@@ -324,7 +324,7 @@ def main():
     arguments = parser.parse_args()
     node_count = {"year": 8, "catch-up": 2, "relocate": 8, "soak": 4}[arguments.scenario]
     options = {"storage_nodes": node_count, "start": False, "storage": {"lost_after_seconds": 10**6}}
-    # The synthetic rounds are generated in parallel, so they all need one config.
+    # The synthetic rounds are generated in parallel, and have only the rotations that the ledger requires.
     options["rounds"] = {"key_rotation_rounds": 10**9}
     with run_cluster(arguments.directory, arguments.members, **options) as cluster:
         if arguments.scenario == "catch-up":

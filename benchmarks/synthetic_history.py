@@ -17,7 +17,9 @@ from msgspec.structs import replace
 from fedvault.formats import merkle
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import Block, CommitProof, QuorumCertificate
+from fedvault.formats.config import DEFAULT_TASK, MAX_UPDATES_ROTATION_ROUNDS, KeyId
 from fedvault.formats.encoding import Tag, decode, encode
+from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.repair import Move, Relocation, RelocationRecord
 from fedvault.formats.round_records import ModelRecord, TimedCloseRecord, UpdateRecord
 from fedvault.formats.state import BlobEntry, State
@@ -34,6 +36,7 @@ from fedvault.home.directory import Home
 from fedvault.ledger.chain import Checkpoint, Ledger
 from fedvault.ledger.executor import build_history_key
 from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.repair import create_move_claim, select_new_holder
 from fedvault.ledger.tables import Table, build_key
 from fedvault.local_cluster.directory import ClusterDirectory
@@ -42,6 +45,7 @@ from fedvault.services.storage.service import DATABASE_FILE_NAME
 from fedvault.services.storage.shard_files import ShardFiles, ShardKey, compute_file_size
 from fedvault.services.validator.data_directory import DATABASE_NAME
 from fedvault.services.validator.ledger_database import LedgerDatabase
+from fedvault.shards.keys import KEY_BYTES, build_group_key
 from tests.support.blocks import begin_unchecked_transition
 from tests.support.memory_store import MemoryStore
 
@@ -52,6 +56,20 @@ MAX_WORKER_COUNT = 12
 
 class UncheckedLedger(Ledger):
     begin_transition = begin_unchecked_transition
+
+
+def get_generation(round_number):
+    """Return the generation of `updates` in that round, if only the ledger's own limit rotates it."""
+    return (round_number - 1) // MAX_UPDATES_ROTATION_ROUNDS
+
+
+def build_config(genesis, generation):
+    """The secret follows from `generation`, so every worker builds the same config."""
+    config, key_id = genesis.config, KeyId(DEFAULT_TASK, "updates", generation)
+    if generation == 0:
+        return config
+    key = build_group_key(generation.to_bytes(KEY_BYTES), key_id, list_reader_keys(config, "updates"))
+    return config.replace_group_key(config.get_group_key("updates"), key)
 
 
 class SyntheticHistory:
@@ -91,7 +109,9 @@ class SyntheticHistory:
                 path.parent.mkdir(exist_ok=True)
                 with path.open("wb") as file:
                     file.truncate(compute_file_size(header))
-            statement = Statement(blob, os.urandom(32), parent, genesis.spec_digest, 0, bytes(80))
+            statement = Statement(
+                blob, os.urandom(32), parent, genesis.spec_digest, get_generation(number), bytes(80)
+            )
             selected = (receipts[0 if has_file else 1], *receipts[2:])
             records.append(
                 UpdateRecord(CertificationRequest(statement, bytes(64), list_holders(selected)), selected)
@@ -110,27 +130,47 @@ class SyntheticHistory:
         genesis = self.genesis
         ledger, record_count = UncheckedLedger(genesis, MemoryStore()), len(genesis.config.members) + 2
         files = ShardFiles(self.cluster.get_data_directory(self.measured.name), b"", None)
-        height = first_state.round.open_height + offset * -(-record_count // RECORDS_PER_BLOCK)
+        number = first_state.round.number + offset
+        # Each rotation adds a block with one record.
+        rotation_count = get_generation(number) - get_generation(first_state.round.number)
+        height = (
+            first_state.round.open_height + offset * -(-record_count // RECORDS_PER_BLOCK) + rotation_count
+        )
+        config = round_config = build_config(genesis, get_generation(number))
+        if number % MAX_UPDATES_ROTATION_ROUNDS == 0:
+            config = config.request_rotation("updates")
         state = replace(
             first_state,
-            record_count=first_state.record_count + offset * record_count,
-            round=replace(first_state.round, round_id=first_state.round.number + offset, open_height=height),
+            record_count=first_state.record_count + offset * record_count + rotation_count,
+            config_digest=config.digest,
+            round=replace(
+                first_state.round, round_id=number, config_digest=round_config.digest, open_height=height
+            ),
         )
-        blocks, writes = [], {}
+        blocks, writes, round_configs = [], {}, {DEFAULT_TASK: round_config}
         for _ in range(round_count):
             records = self._create_round(genesis, files, state.round)
-            for start in range(0, record_count, RECORDS_PER_BLOCK):
+            batches = [
+                records[start : start + RECORDS_PER_BLOCK]
+                for start in range(0, record_count, RECORDS_PER_BLOCK)
+            ]
+            if config.awaits_keys:
+                key = build_config(genesis, get_generation(state.round.number + 1)).get_group_key("updates")
+                batches.insert(0, [KeyGenerationRecord(key, ())])
+            for candidates in batches:
                 header = replace(ledger.head.header, height=height)
                 parent = replace_fields(
                     ledger.head,
                     block=Block(header, ()),
                     state=state,
+                    config=config,
+                    round_configs=round_configs,
                     history_peaks=[bytes(32)] * (height + 1).bit_count(),
                 )
-                candidates = records[start : start + RECORDS_PER_BLOCK]
                 snapshot = ledger.build_block(parent, 0, 0, candidates)
                 assert len(snapshot.block.records) == len(candidates)
-                state, height = snapshot.state, height + 1
+                state, config, round_configs = snapshot.state, snapshot.config, snapshot.round_configs
+                height += 1
                 blocks.append(snapshot.block)
                 writes |= {key: row for key, row in snapshot.writes.items() if key[:1] != Table.HISTORY.value}
         return encode((blocks, writes, state))

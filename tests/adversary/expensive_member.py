@@ -16,7 +16,7 @@ from fedvault.ledger import budgets
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.ledger.governance_checks import MAX_PROPOSAL_BYTES, MAX_REGISTERED_NODES_PER_MEMBER
-from fedvault.ledger.readers import list_entitled_readers
+from fedvault.ledger.readers import list_entitled_readers, list_readers, list_round_recipients
 from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT
 from fedvault.ledger.restarts import create_restart_record
 from tests.support import governance, repair
@@ -162,17 +162,30 @@ class ExpensiveMember:
         config, round_config = self._head.config, self._head.round_config
         signers = [NAME, *(f"{name}-aggregator" for name in config.aggregators)]
         key_ids = dict.fromkeys(key.key_id for key in (*config.group_keys, *round_config.group_keys))
+        recipients = [
+            (key_id, reader, None)
+            for key_id in key_ids
+            for reader in list_entitled_readers(config, round_config, key_id, is_parent_key=False)
+        ]
+        recipients += [
+            (key_id, reader, self._head.state.round.number)
+            for key_id in key_ids
+            for reader in list_readers(config, "updates")
+            if reader.key in list_round_recipients(config, round_config, key_id)
+        ]
         for signer in signers:
             slots = [
-                (signer, key_id, reader.key)
-                for key_id in key_ids
-                for reader in list_entitled_readers(config, round_config, key_id, is_parent_key=False)
+                (signer, key_id, reader.key, number)
+                for key_id, reader, number in recipients
                 if signer.startswith(NAME) or reader.name.startswith(NAME)
             ]
             ciphertext = create_digest(signer) * 4
             if slots := [slot for slot in slots if slot not in self._shared_slots]:
                 self._shared_slots.update(slots)
-                shares = (SecretShare(key_id, WrappedSecret(key, ciphertext)) for _, key_id, key in slots)
+                shares = (
+                    SecretShare(key_id, WrappedSecret(key, ciphertext, number))
+                    for _, key_id, key, number in slots
+                )
                 self._build_and_commit(governance.create_shares, signer, *shares)
 
     def _list_holders(self):

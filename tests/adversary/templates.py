@@ -16,7 +16,7 @@ from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint
 from fedvault.formats.encoding import decode, decode_typed
 from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation
 from fedvault.ledger.governance_changes import get_endpoints
-from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.readers import list_reader_keys, list_round_recipients
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
 from fedvault.ledger.restarts import create_restart_record
 from fedvault.shards import keys
@@ -88,7 +88,9 @@ class Templates:
             view.state.round.parent.fingerprint,
             view.genesis.spec_digest,
             group_key.generation,
-            keys.wrap_content_key(content_key, group_key.public_key, view.consortium_id, header),
+            keys.wrap_content_key(
+                content_key, group_key.get_round_key(header.round_number), view.consortium_id, header
+            ),
         )
 
     def create_statement(self) -> statements.Statement:
@@ -267,7 +269,12 @@ class Templates:
     def create_shares(self) -> key_records.SecretSharesRecord:
         key = self._choice(self._view.config.group_keys)
         reader_key = self._choice(list_reader_keys(self._view.config, key.group))
-        wrapped = keys.wrap_group_secret(self._generator.randbytes(32), key.key_id, reader_key)
+        round_number, round_config = None, self._view.ledger.head.round_config
+        round_key = round_config.get_group_key("updates")
+        if recipients := list_round_recipients(self._view.config, round_config, round_key.key_id):
+            key, reader_key = round_key, self._choice(sorted(recipients))
+            round_number = self._view.state.round.number
+        wrapped = keys.wrap_group_secret(self._generator.randbytes(32), key.key_id, reader_key, round_number)
         signer_key = self._signer.get_key(self._choice(("client", "aggregator"))).public_key
         return key_records.SecretSharesRecord(
             (key_records.SecretShare(key.key_id, wrapped),), signer_key, UNSIGNED

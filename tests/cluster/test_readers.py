@@ -1,23 +1,28 @@
 """Who can read which round's updates after the readers or the code change. No auditor runs `keys sync`."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, Code
+from fedvault.formats.config import WrappedSecret
+from fedvault.formats.key_records import SecretShare
 from fedvault.home.directory import Home
 from fedvault.home.identity import create_member_home, write_public_file
 from fedvault.local_cluster.creation import list_processes
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import Keyring
+from fedvault.shards.keys import derive_round_secret, wrap_group_secret
 from tests.cluster.governance_support import (
     complete_key_rotation,
     execute_proposal,
     read_group_keys,
     read_head,
     read_shard,
+    submit_shares,
 )
 from tests.cluster.harness import TIMEOUT, wait_until
 
@@ -26,6 +31,25 @@ def list_update_generations(cluster, member):
     """Return the generations of the `updates` key that the member's aggregator key unwraps."""
     keyring = Keyring(Home(cluster.get_home(member)), "aggregator-decryption")
     return [key.generation for key in read_group_keys(cluster, "updates") if keyring.unwrap_secret(key)]
+
+
+def list_opened_rounds(cluster, member, last_round):
+    """Return the rounds up to `last_round` in which the member's aggregator key opens an update."""
+    client, keyring = cluster.get_client(), Keyring(Home(cluster.get_home(member)), "aggregator-decryption")
+    ledger, opened = client.session.ledger, []
+    for number in range(1, last_round + 1):
+        statement = client.run(ledger.find_record(number, "member-00"), TIMEOUT).proof.record.signed.statement
+        with suppress(RefusedError):
+            client.run(keyring.wait_for_content_keys(ledger, statement), TIMEOUT)
+            opened.append(number)
+    return opened
+
+
+def close_round(cluster, round_number):
+    for member in cluster.members:
+        update = cluster.create_update(member, round_number)
+        cluster.get_client(member).submit_update(update, round_number=round_number)
+    wait_until(lambda: read_head(cluster).state.round.phase == "closed")
 
 
 def get_round_generation(cluster):
@@ -57,7 +81,7 @@ def test_replaced_and_new_aggregator_have_no_key_in_common(cluster):
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3)["matches"]
 
 
-def test_auditor_releases_the_key_of_a_stalled_round_when_no_old_aggregator_is_left(create_cluster):
+def test_auditor_releases_only_the_stalled_rounds_key_when_no_old_aggregator_is_left(create_cluster):
     aggregation = {"aggregators": ["member-00"], "threshold": 1}
     cluster = create_cluster(aggregation=aggregation, rounds={"deadline_seconds": 100})
     cluster.run_round()
@@ -65,23 +89,45 @@ def test_auditor_releases_the_key_of_a_stalled_round_when_no_old_aggregator_is_l
     execute_proposal(cluster, "--remove-aggregator", "member-00", "--add-aggregator", "member-01")
     cluster.start("member-01-aggregator")
     complete_key_rotation(cluster)
-    cluster.run_cli("keys", "sync")
-    assert list_update_generations(cluster, "member-01") == [1]
-    for member in cluster.members:
-        cluster.get_client(member).submit_update(cluster.create_update(member, 2), round_number=2)
-    wait_until(lambda: read_head(cluster).state.round.phase == "closed")
+    close_round(cluster, 2)
     cluster.run_cli("keys", "sync")
     assert len(cluster.get_client().wait_for_model(2, TIMEOUT).manifest.inputs) == 4
-    assert list_update_generations(cluster, "member-01") == [0, 1]
+    assert list_update_generations(cluster, "member-01") == [1]
+    assert list_opened_rounds(cluster, "member-01", 2) == [2]
+
+
+def test_stalled_round_resumes_despite_invalid_shares_and_opens_no_earlier_round(cluster):
+    cluster.run_round()
+    replaced, stopped, remaining = cluster.genesis.config.aggregators
+    (newcomer,) = set(cluster.members) - set(cluster.genesis.config.aggregators)
+    cluster.kill(*cluster.list_names("aggregator"))
+    close_round(cluster, 2)
+    execute_proposal(cluster, "--remove-aggregator", replaced, "--add-aggregator", newcomer)
+    head = read_head(cluster)
+    key = head.round_config.get_group_key("updates")
+    reader_key = head.config.active_aggregators[newcomer].decryption_key
+    # Both former holders lie: one with random bytes, the other with the valid secret of the wrong round.
+    secret = Keyring(Home(cluster.get_home(stopped)), "aggregator-decryption").unwrap_secret(key)
+    other_secret = derive_round_secret(secret, key.key_id, 3)
+    for name, wrapped in (
+        (replaced, WrappedSecret(reader_key, bytes(80), 2)),
+        (stopped, wrap_group_secret(other_secret, key.key_id, reader_key, 2)),
+    ):
+        submit_shares(cluster, name, SecretShare(key.key_id, wrapped))
+    cluster.start(f"{newcomer}-aggregator", f"{remaining}-aggregator")
+    assert len(cluster.get_client().wait_for_model(2, TIMEOUT).manifest.inputs) == 4
+    assert len(cluster.run_round().manifest.inputs) == 4
+    assert list_update_generations(cluster, newcomer) == [1]
+    assert list_opened_rounds(cluster, newcomer, 3) == [2, 3]
+    assert cluster.get_client().list_evidence(timeout=TIMEOUT) == []
+    assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3)["matches"]
 
 
 def test_rollback_ends_a_stalled_round_without_giving_its_key_to_the_new_aggregator(create_cluster):
     cluster = create_cluster(aggregation={"aggregators": ["member-00"], "threshold": 1})
     cluster.run_round()
     cluster.kill("member-00-aggregator")
-    for member in cluster.members:
-        cluster.get_client(member).submit_update(cluster.create_update(member, 2), round_number=2)
-    wait_until(lambda: read_head(cluster).state.round.phase == "closed")
+    close_round(cluster, 2)
     options = ("--remove-aggregator", "member-00", "--add-aggregator", "member-01")
     execute_proposal(cluster, *options, "--rollback", 1)
     cluster.start("member-01-aggregator")

@@ -74,6 +74,13 @@ def create_encryption_key(*parts):
     return derive_encryption_public_key(create_digest(*parts))
 
 
+def create_round_keys(group, version=2):
+    """Return placeholders of the size that a generation of `group` has."""
+    return (
+        create_encryption_key(group) * formats.ROUND_KEY_COUNT if (group, version) == ("updates", 2) else b""
+    )
+
+
 def create_member(index, node_count=2):
     name = f"member-{index:02}"
 
@@ -122,7 +129,14 @@ def create_genesis(
         rounds=formats.RoundParameters(deadline_seconds, True, deadline_seconds / 20, min_updates),
         storage=formats.StorageParameters(Code(2, 1), 1, 1, 1800.0),
         group_keys=tuple(
-            formats.GroupKey(group, 0, create_encryption_key(group), (), version=version)
+            formats.GroupKey(
+                group,
+                0,
+                create_encryption_key(group),
+                (),
+                version=version,
+                round_keys=create_round_keys(group, version),
+            )
             for group in formats.GROUPS
         ),
         version=version,
@@ -308,6 +322,7 @@ class Consortium:
             wrapped_secrets,
             version=2,
             task=config.task.name,
+            round_keys=create_round_keys(group),
         )
         value = build_confirmation(config, key)
         return KeyGenerationRecord(

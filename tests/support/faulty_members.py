@@ -46,7 +46,9 @@ class CraftedUpdate:
             round_state.parent.fingerprint,
             cluster.genesis.spec_digest,
             group_key.generation,
-            wrap_content_key(self.content_key, group_key.public_key, self.consortium_id, header),
+            wrap_content_key(
+                self.content_key, group_key.get_round_key(header.round_number), self.consortium_id, header
+            ),
         )
 
     def _create_blob(self):

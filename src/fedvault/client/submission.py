@@ -245,7 +245,9 @@ class _Submission:
             BlobCipher(consortium_id, header, content_key), self.payload, self._slice_hashes, shards
         )
         blob = Blob(header, compute_shard_root(consortium_id, header, table))
-        wrapped_key = wrap_content_key(content_key, group_key.public_key, consortium_id, header)
+        wrapped_key = wrap_content_key(
+            content_key, group_key.get_round_key(header.round_number), consortium_id, header
+        )
         statement = Statement(
             blob,
             fingerprint,

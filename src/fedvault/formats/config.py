@@ -31,6 +31,11 @@ Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 GROUPS: tuple[Group, ...] = ("updates", "models")
 MEMBER_ROLES: tuple[MemberRole, ...] = get_args(MemberRole)
 DEFAULT_KEY_ROTATION_ROUNDS = 144
+# `updates` rotates at each multiple of this, whatever `key_rotation_rounds` is. A generation can be in force
+# in the rounds of two successive multiples. With one more round key, no two of its rounds have the same.
+MAX_UPDATES_ROTATION_ROUNDS = 144
+ROUND_KEY_COUNT = MAX_UPDATES_ROTATION_ROUNDS + 1
+ROUND_KEYS_BYTES = 32 * ROUND_KEY_COUNT
 DEFAULT_LINK_MBIT = 1000
 MAX_AGGREGATOR_MACHINES = 16
 
@@ -142,8 +147,11 @@ class Auditor(Document, frozen=True):
 
 
 class WrappedSecret(Document, frozen=True):
+    """A generation's secret, or with `round_number` only that round's, which derives from it."""
+
     reader_key: PublicKey
     ciphertext: Annotated[bytes, Meta(max_length=128)]
+    round_number: Unsigned | None = None
 
 
 class KeyId(Struct, frozen=True):
@@ -158,7 +166,8 @@ class GroupKey(Document, frozen=True):
     """One generation of a group's secret, wrapped to each reader's decryption key.
 
     `needs_rotation` is set when a reader leaves, by age or by a proposal. Only then can another generation
-    follow. `version` is that of the ledger when the generation was created.
+    follow. `version` is that of the ledger when the generation was created. In version 2, an `updates`
+    generation has `round_keys`: ROUND_KEY_COUNT concatenated public keys, to which senders wrap content keys.
     """
 
     group: Group
@@ -168,10 +177,15 @@ class GroupKey(Document, frozen=True):
     needs_rotation: bool = False
     version: Literal[1, 2] = 1
     task: TaskName = DEFAULT_TASK
+    round_keys: Annotated[bytes, Meta(max_length=ROUND_KEYS_BYTES)] = b""
 
     @property
     def key_id(self) -> KeyId:
         return KeyId(self.task, self.group, self.generation)
+
+    def get_round_key(self, round_number: int) -> bytes:
+        offset = 32 * (round_number % ROUND_KEY_COUNT)
+        return self.round_keys[offset : offset + 32]
 
 
 class FormerReader(Document, frozen=True):

@@ -76,6 +76,7 @@ class Tag(Enum):
     KEY_GENERATION = b"fedvault/2/key-generation\0"
     SECRET_SHARES = b"fedvault/2/secret-shares\0"
     GROUP_PRIVATE_KEY = b"fedvault/2/group-private-key\0"
+    ROUND_SECRET = b"fedvault/2/round-secret\0"
     SECRET_WRAP = b"fedvault/2/secret-wrap\0"
     KEY_POSSESSION = b"fedvault/2/key-possession\0"
     DAMAGE = b"fedvault/2/damage\0"

@@ -23,7 +23,7 @@ class KeyGenerationRecord(Struct, frozen=True, tag="key_generation"):
 
 
 class SecretShare(Struct, frozen=True):
-    """The secret of an existing generation, wrapped to one more reader."""
+    """The secret of an existing generation, or of one of its rounds, wrapped to one more reader."""
 
     key_id: KeyId
     wrapped: WrappedSecret

@@ -33,7 +33,7 @@ def _map_key_owners(config: Config) -> dict[str, set[bytes | None]]:
 
 
 def _find_holders(owners: dict[str, set[bytes | None]], key: GroupKey) -> set[str]:
-    reader_keys = {item.reader_key for item in key.wrapped_secrets}
+    reader_keys = {item.reader_key for item in key.wrapped_secrets if item.round_number is None}
     return {name for name, public_keys in owners.items() if not public_keys.isdisjoint(reader_keys)}
 
 

@@ -3,14 +3,20 @@
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.config import Config, GroupKey, KeyId, WrappedSecret
+from fedvault.formats.config import ROUND_KEYS_BYTES, Config, GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import compute_record_digest
 from fedvault.formats.round_ids import build_round_id
 from fedvault.ledger.authorization import check_aggregator_signatures, check_unfinished
 from fedvault.ledger.budgets import SHARE_BYTES, measure_record
-from fedvault.ledger.readers import list_entitled_readers, list_proposer_keys, list_reader_keys, list_readers
+from fedvault.ledger.readers import (
+    list_entitled_readers,
+    list_proposer_keys,
+    list_reader_keys,
+    list_readers,
+    list_round_recipients,
+)
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 
@@ -38,6 +44,8 @@ def check_next_generation(config: Config, key: GroupKey) -> None:
     current = config.get_group_key(key.group)
     if key.needs_rotation or key.version != config.version:
         raise InvalidInputError(f"a new generation must have version {config.version}, and need no rotation")
+    if len(key.round_keys) != (expected := ROUND_KEYS_BYTES if key.group == "updates" else 0):
+        raise InvalidInputError(f"round_keys has {len(key.round_keys)} bytes, expected {expected}")
     if not current.needs_rotation or key.key_id != replace(current.key_id, generation=current.generation + 1):
         raise RefusedError(f"generation {key.generation} of the {key.group} key is not due", "replay")
     if [item.reader_key for item in key.wrapped_secrets] != list_reader_keys(config, key.group):
@@ -90,16 +98,19 @@ def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> N
         key = transition.tables.get(build_group_key_row(key_id), GroupKey)
         if key is None:
             raise RefusedError(f"task {key_id.task!r} has no {subject}", "not_found")
-        entitled = {
-            item.key for item in list_entitled_readers(config, round_config, key_id, key_id == parent_key_id)
+        readers = list_entitled_readers(config, round_config, key_id, key_id == parent_key_id)
+        recipients = {
+            None: {item.key for item in readers},
+            transition.state.round.number: list_round_recipients(config, round_config, key_id),
         }
         if not set(key.wrapped_secrets).isdisjoint(wrapped_secrets):
             raise RefusedError(f"a recipient already has {subject}", "replay")
         for item in wrapped_secrets:
-            slot = build_key(
-                Table.SHARE, compute_digest(Tag.SECRET_SHARES, (key_id, item.reader_key, signer.name))
-            )
-            if item.reader_key not in entitled or transition.tables.read_value(slot):
+            slot_id = key_id, item.round_number, item.reader_key, signer.name
+            slot = build_key(Table.SHARE, compute_digest(Tag.SECRET_SHARES, slot_id))
+            if item.reader_key not in recipients.get(item.round_number, ()) or transition.tables.read_value(
+                slot
+            ):
                 raise RefusedError(
                     f"a recipient may not have {subject}, or has it from {signer.name}", "replay"
                 )

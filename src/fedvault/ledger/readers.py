@@ -38,15 +38,27 @@ def list_entitled_readers(
 ) -> list[Reader]:
     """Return the readers with which an existing generation may be shared.
 
-    Auditors get every generation. An `updates` generation also opens earlier rounds, so the only other
-    recipients are aggregators, for the round that uses it. `is_parent_key` is for that round's parent model.
+    Auditors get every generation, and nobody else one of `updates`, because it also opens earlier rounds.
+    `is_parent_key` is for the parent model of the round that has `round_config`.
     """
     readers, round_key = list_readers(config, key_id.group), round_config.get_group_key(key_id.group)
     if key_id.group == "models" and (is_parent_key or key_id.generation >= round_key.generation):
         return readers
-    is_in_use = key_id == round_key.key_id and not round_key.needs_rotation
-    roles = ("auditor", "aggregator") if is_in_use else ("auditor",)
-    return [reader for reader in readers if reader.role in roles]
+    return [reader for reader in readers if reader.role == "auditor"]
+
+
+def list_round_recipients(config: Config, round_config: Config, key_id: KeyId) -> set[bytes]:
+    """Return the decryption keys with which the secret of the round that has `round_config` may be shared.
+
+    They belong to the aggregators that neither have nor may get its `updates` generation, `key_id`.
+    """
+    key = round_config.get_group_key("updates")
+    if key.key_id != key_id or key.needs_rotation:
+        return set()
+    return {item.decryption_key for item in config.active_aggregators.values()}.difference(
+        (item.reader_key for item in key.wrapped_secrets),
+        (item.key for item in list_entitled_readers(config, round_config, key_id, is_parent_key=False)),
+    )
 
 
 def request_due_rotations(previous: Config, config: Config) -> Config:

@@ -32,7 +32,7 @@ class Table(Enum):
     TASK = b"t"  # name in lower case: FinishedTask
     UNIQUE = b"u"  # round, record kind and subject: ledger index
     EPOCH = b"v"  # epoch: validator keys
-    SHARE = b"w"  # digest of generation, reader key and signer: ledger index
+    SHARE = b"w"  # digest of generation, round, reader key and signer: ledger index
     REVOCATION = b"x"  # digest: RevocationEntry
 
 

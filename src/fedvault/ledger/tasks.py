@@ -31,7 +31,7 @@ def remove_finished_tasks(transition: Transition) -> None:
             continue
         name, state, config = task_state.round.task, transition.state, transition.config
         task_config = config.for_task(name).selected_task
-        group_keys = tuple(replace(key, wrapped_secrets=()) for key in task_config.group_keys)
+        group_keys = tuple(replace(key, wrapped_secrets=(), round_keys=b"") for key in task_config.group_keys)
         finished = FinishedTask(
             transition.ledger_index, replace(task_config, group_keys=group_keys), task_state
         )

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.config import GROUPS, Config, Identity
+from fedvault.formats.config import GROUPS, MAX_UPDATES_ROTATION_ROUNDS, Config, Identity
 from fedvault.formats.encoding import Tag, decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.plans import parse_plan
@@ -198,6 +198,8 @@ class Transition:
         if config.version > 1 and opened.number % config.rounds.key_rotation_rounds == 0:
             # The opened round keeps the old generations, so the aggregators have a round to replace them.
             self.put_config(config.request_rotation(*GROUPS))
+        elif config.version > 1 and opened.number % MAX_UPDATES_ROTATION_ROUNDS == 0:
+            self.put_config(config.request_rotation("updates"))
 
 
 class AcceptedTransition(Transition):

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Awaitable, Callable
-from functools import partial
+from typing import NamedTuple
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -12,17 +12,20 @@ from fedvault.formats.key_records import MAX_SHARE_COUNT, SecretShare, SecretSha
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import ModelReference
-from fedvault.ledger.readers import list_entitled_readers
+from fedvault.ledger.readers import list_entitled_readers, list_round_recipients
 from fedvault.remote.keyring import Keyring, fetch_group_key, iterate_group_keys, read_upgraded_head
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.runtime.tasks import gather_all, wait_at_most
+from fedvault.runtime.tasks import gather_all
 from fedvault.shards.keys import wrap_group_secret
 
-# A round counts as stalled once it has been closed for this fraction of `deadline_seconds`.
-STALL_DEADLINE_FRACTION = 0.05
-MIN_STALL_SECONDS = 5.0
-
 logger = logging.getLogger(__name__)
+
+
+class SecretId(NamedTuple):
+    """The name of a generation's secret, or with `round_number` of that round's."""
+
+    key_id: KeyId
+    round_number: int | None = None
 
 
 class KeySharer:
@@ -41,8 +44,8 @@ class KeySharer:
     ) -> None:
         self._ledger, self._keyring, self._load_signing_keys = ledger, keyring, load_signing_keys
         self._report, self._task_sharers = report, dict[str, KeySharer]()
-        # For each generation in use, the reader keys that are known to have it.
-        self._holders: dict[KeyId, set[bytes]] = {}
+        # For each secret in use, the reader keys that are known to have it.
+        self._holders: dict[SecretId, set[bytes]] = {}
         self._parent: tuple[ModelReference | None, KeyId | None] = None, None
 
     async def _find_parent_key_id(self, head: Head) -> KeyId | None:
@@ -56,48 +59,59 @@ class KeySharer:
             )
         return self._parent[1]
 
-    async def _list_recipients(self, head: Head, key_id: KeyId, is_stalled: bool) -> set[bytes]:
-        """An `updates` generation opens earlier rounds, so a new aggregator gets it only in a stall."""
+    async def _list_recipients(self, head: Head, secret_id: SecretId) -> set[bytes]:
         if head.state.is_finished:
             return set()
-        is_parent_key = key_id == await self._find_parent_key_id(head)
-        return {
-            reader.key
-            for reader in list_entitled_readers(head.config, head.round_config, key_id, is_parent_key)
-            if is_stalled or key_id.group == "models" or reader.role == "auditor"
-        } - self._holders.get(key_id, set())
+        key_id = secret_id.key_id
+        if secret_id.round_number is None:
+            is_parent_key = key_id == await self._find_parent_key_id(head)
+            readers = list_entitled_readers(head.config, head.round_config, key_id, is_parent_key)
+            recipients = {reader.key for reader in readers}
+        else:
+            recipients = list_round_recipients(head.config, head.round_config, key_id)
+        return recipients - self._holders.get(secret_id, set())
 
-    def _create_shares(self, key: GroupKey, reader_keys: set[bytes]) -> list[SecretShare]:
-        if (secret := self._keyring.unwrap_secret(key)) is None:
+    def _unwrap_secret(self, key: GroupKey, round_number: int | None) -> bytes | None:
+        if round_number is None:
+            return self._keyring.unwrap_secret(key)
+        secret = self._keyring.find_secret(key.key_id, round_number, key)
+        return secret.derive_round_secret(round_number) if secret else None
+
+    def _create_shares(
+        self, key: GroupKey, reader_keys: set[bytes], round_number: int | None = None
+    ) -> list[SecretShare]:
+        if (secret := self._unwrap_secret(key, round_number)) is None:
             return []
-        valid = {wrap_group_secret(secret, key.key_id, reader_key) for reader_key in reader_keys}
-        if key.key_id in self._holders:
-            self._holders[key.key_id].update(
-                item.reader_key for item in valid.intersection(key.wrapped_secrets)
-            )
+        valid = {wrap_group_secret(secret, key.key_id, item, round_number) for item in reader_keys}
+        if (holders := self._holders.get(SecretId(key.key_id, round_number))) is not None:
+            holders.update(item.reader_key for item in valid.intersection(key.wrapped_secrets))
         return [SecretShare(key.key_id, item) for item in valid.difference(key.wrapped_secrets)]
 
-    async def list_current_shares(self, head: Head, is_stalled: bool) -> list[SecretShare]:
+    async def list_current_shares(self, head: Head) -> list[SecretShare]:
         """Return the missing shares of the generations in force, of the current round and of its parent."""
-        key_ids = {key.key_id for key in (*head.config.group_keys, *head.round_config.group_keys)}
+        secret_ids = {
+            SecretId(key.key_id) for key in (*head.config.group_keys, *head.round_config.group_keys)
+        }
+        secret_ids.add(SecretId(head.round_config.get_group_key("updates").key_id, head.state.round.number))
         if parent_key_id := await self._find_parent_key_id(head):
-            key_ids.add(parent_key_id)
-        self._holders = {key_id: self._holders.get(key_id, set()) for key_id in key_ids}
+            secret_ids.add(SecretId(parent_key_id))
+        self._holders = {item: self._holders.get(item, set()) for item in secret_ids}
         shares = []
-        for key_id in key_ids:
-            if recipients := await self._list_recipients(head, key_id, is_stalled):
-                shares += self._create_shares(await fetch_group_key(self._ledger, head, key_id), recipients)
+        for secret_id in secret_ids:
+            if recipients := await self._list_recipients(head, secret_id):
+                key = await fetch_group_key(self._ledger, head, secret_id.key_id)
+                shares += self._create_shares(key, recipients, secret_id.round_number)
         return shares
 
     async def _list_all_shares(self, head: Head) -> list[SecretShare]:
         shares = []
         for group in GROUPS:
             async for key in iterate_group_keys(self._ledger, head, group):
-                shares += self._create_shares(key, await self._list_recipients(head, key.key_id, False))
+                shares += self._create_shares(key, await self._list_recipients(head, SecretId(key.key_id)))
         return shares
 
-    async def _submit_shares(self, list_shares: Callable[[Head], Awaitable[list[SecretShare]]]) -> Head:
-        """Submit records until `list_shares` returns nothing, and return the head for which it did."""
+    async def _submit_shares(self, list_shares: Callable[[Head], Awaitable[list[SecretShare]]]) -> None:
+        """Submit records until `list_shares` returns nothing."""
         ledger = self._ledger
         while shares := tuple(
             (await list_shares(head := await read_upgraded_head(ledger)))[:MAX_SHARE_COUNT]
@@ -114,26 +128,16 @@ class KeySharer:
                 # The refusal came after a read barrier, so a newer head means that another holder was faster.
                 if ledger.head.state == head.state:
                     raise
-        return head
 
     async def share_restored_key(self, head: Head) -> None:
         """Share the generations in use if a rollback chose the parent, which may predate every aggregator."""
         parent, rollbacks = head.state.round.parent, head.state.rollbacks
         if parent and rollbacks and rollbacks[-1].restored_round == parent.round_number:
-            await self._submit_shares(partial(self.list_current_shares, is_stalled=False))
+            await self.share_current_keys()
 
     async def share_current_keys(self) -> None:
-        """Share what rounds need. A closed round whose key an aggregator lacks must first end or stall."""
-        head = await self._submit_shares(partial(self.list_current_shares, is_stalled=False))
-        closed = head.state.round
-        if closed.phase == "closed" and await self.list_current_shares(head, is_stalled=True):
-            timeout = max(
-                STALL_DEADLINE_FRACTION * head.round_config.rounds.deadline_seconds, MIN_STALL_SECONDS
-            )
-            await wait_at_most(self._ledger.wait_for_head(min_round=closed.number + 1), timeout)
-            await self._submit_shares(
-                lambda head: self.list_current_shares(head, head.state.round.number == closed.number)
-            )
+        """Share what the current round and the next need."""
+        await self._submit_shares(self.list_current_shares)
 
     def _list_task_sharers(self, head: Head) -> list["KeySharer"]:
         self._task_sharers = {

@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import product
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from fedvault.formats.requests import GroupKeyQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.home.directory import Home
-from fedvault.ledger.readers import list_entitled_readers
+from fedvault.ledger.readers import list_entitled_readers, list_round_recipients
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
 from fedvault.shards import keys
@@ -62,14 +63,26 @@ async def try_content_keys(content_keys: Sequence[bytes], read: Callable[[bytes]
 
 @dataclass(frozen=True, slots=True)
 class GroupSecret:
-    """An unwrapped secret that matches `key`, which is kept without its wrapped secrets."""
+    """An unwrapped secret that matches `key`, which is kept without its wrapped secrets and round keys.
+
+    With `round_number`, it is only that round's secret.
+    """
 
     key: GroupKey
     value: bytes = field(repr=False)
+    round_number: int | None = None
+
+    def derive_round_secret(self, round_number: int) -> bytes:
+        """A version 1 generation has one secret for all its rounds."""
+        if self.key.version == 1 or self.round_number == round_number:
+            return self.value
+        if self.round_number is not None:
+            raise AssertionError(f"round_number={round_number}, expected {self.round_number}")
+        return keys.derive_round_secret(self.value, self.key.key_id, round_number)
 
     def unwrap_update_key(self, consortium_id: bytes, statement: Statement) -> bytes:
         """Raise InvalidBlobError if the sender's wrapped key is invalid."""
-        private_key = keys.derive_private_key(self.value, self.key)
+        private_key = keys.derive_private_key(self.derive_round_secret(statement.round_number), self.key)
         return keys.unwrap_content_key(
             statement.wrapped_key, private_key, consortium_id, statement.blob.header
         )
@@ -88,45 +101,62 @@ class Keyring:
 
     def __init__(self, home: Home, *key_names: str) -> None:
         self._home, self._key_names = home, key_names
-        self._secrets: dict[KeyId, GroupSecret] = {}
+        self._secrets: dict[tuple[KeyId, int | None], GroupSecret] = {}
 
     def _load_secrets(self) -> dict[bytes, bytes]:
         """A rotation adds to a key file, so the files are read each time."""
         own_secrets = (secret for name in self._key_names for secret in self._home.load_secrets(name))
         return {keys.derive_encryption_public_key(secret): secret for secret in own_secrets}
 
-    def unwrap_secret(self, key: GroupKey) -> bytes | None:
-        """Return the secret of `key` if one of its wrapped secrets holds it for this reader."""
+    def unwrap_secret(self, key: GroupKey, round_number: int | None = None) -> bytes | None:
+        """Return the secret of `key`, or of its round `round_number`, if it is wrapped to this reader."""
         own = self._load_secrets()
         for item in key.wrapped_secrets:
-            if item.reader_key in own and (
-                secret := keys.unwrap_group_secret(key, item.ciphertext, own[item.reader_key])
+            if (
+                item.reader_key in own
+                and item.round_number == round_number
+                and (
+                    secret := keys.unwrap_group_secret(
+                        key, item.ciphertext, own[item.reader_key], round_number
+                    )
+                )
             ):
                 return secret
         return None
 
-    def _find_secret(self, key_id: KeyId, *committed: GroupKey) -> GroupSecret | None:
-        for key in committed:
-            if key_id not in self._secrets and key.key_id == key_id and (secret := self.unwrap_secret(key)):
-                self._secrets[key_id] = GroupSecret(replace(key, wrapped_secrets=()), secret)
-        return self._secrets.get(key_id)
+    def find_secret(self, key_id: KeyId, round_number: int, *committed: GroupKey) -> GroupSecret | None:
+        """Return the secret of the generation, or else of its round, from the cache or from `committed`."""
+        if cached := self._secrets.get((key_id, None)) or self._secrets.get((key_id, round_number)):
+            return cached
+        for scope, key in product((None, round_number), committed):
+            if key.key_id == key_id and (value := self.unwrap_secret(key, scope)):
+                secret = GroupSecret(replace(key, wrapped_secrets=(), round_keys=b""), value, scope)
+                return self._secrets.setdefault((key_id, scope), secret)
+        return None
 
     async def wait_for_secret(
         self, ledger: LedgerClient, group: Group, generation: int, round_number: int
     ) -> GroupSecret:
-        """Return the secret of the generation that `round_number` uses.
+        """Return the secret of the generation that `round_number` uses, or that round's own.
 
         A new reader waits until another has shared it. Raise RefusedError if this reader may not have it.
         """
         key_id, head = KeyId(ledger.task, group, generation), ledger.head
-        if secret := self._find_secret(key_id, *head.config.group_keys, *head.round_config.group_keys):
+        if secret := self.find_secret(
+            key_id, round_number, *head.config.group_keys, *head.round_config.group_keys
+        ):
             return secret
         head = await read_upgraded_head(ledger)
-        while not (secret := self._find_secret(key_id, await fetch_group_key(ledger, head, key_id))):
+        while not (
+            secret := self.find_secret(key_id, round_number, await fetch_group_key(ledger, head, key_id))
+        ):
             parent = head.state.round.parent
             is_parent = parent is not None and parent.round_number == round_number
-            entitled = list_entitled_readers(head.config, head.round_config, key_id, is_parent)
-            if self._load_secrets().keys().isdisjoint(reader.key for reader in entitled):
+            readers = list_entitled_readers(head.config, head.round_config, key_id, is_parent)
+            recipients = {reader.key for reader in readers}
+            if round_number == head.state.round.number:
+                recipients |= list_round_recipients(head.config, head.round_config, key_id)
+            if recipients.isdisjoint(self._load_secrets()):
                 name, config = self._home.name, head.config
                 is_outside_task = name in config.all_trainers and name not in config.trainers
                 cause = (

@@ -15,7 +15,7 @@ from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import BlobHeader
-from fedvault.formats.config import GroupKey, KeyId, WrappedSecret
+from fedvault.formats.config import ROUND_KEY_COUNT, GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import Tag, encode
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 
@@ -73,10 +73,21 @@ def unwrap_content_key(
 
 
 def derive_private_key(secret: bytes, key: GroupKey) -> bytes:
-    """Return the X25519 private key of a generation. The hash leaves `key.public_key` only one secret."""
+    """Return the X25519 private key of a generation or round. Its public key has only one secret."""
     if key.version == 1:
         return secret
     return blake3(Tag.GROUP_PRIVATE_KEY.value + encode(key.key_id), key=secret).digest()
+
+
+def _derive_public_key(secret: bytes, key: GroupKey) -> bytes:
+    return derive_encryption_public_key(derive_private_key(secret, key))
+
+
+def derive_round_secret(secret: bytes, key_id: KeyId, round_number: int) -> bytes:
+    """Return the secret that opens the updates of one round, from that of its generation."""
+    return blake3(
+        Tag.ROUND_SECRET.value + encode((key_id, round_number % ROUND_KEY_COUNT)), key=secret
+    ).digest()
 
 
 def list_equivalent_secrets(secret: bytes, key: GroupKey) -> list[bytes]:
@@ -103,18 +114,24 @@ def list_equivalent_secrets(secret: bytes, key: GroupKey) -> list[bytes]:
     ]
 
 
-def wrap_group_secret(secret: bytes, key_id: KeyId, reader_key: bytes) -> WrappedSecret:
+def wrap_group_secret(
+    secret: bytes, key_id: KeyId, reader_key: bytes, round_number: int | None = None
+) -> WrappedSecret:
     """The ephemeral key derives from `secret`, so every holder can check every reader's ciphertext."""
     ephemeral_secret = blake3(Tag.SECRET_WRAP.value + encode((key_id, reader_key)), key=secret).digest()
     box = bindings.crypto_box(secret, _WRAP_NONCE, reader_key, ephemeral_secret)
-    return WrappedSecret(reader_key, derive_encryption_public_key(ephemeral_secret) + box)
+    return WrappedSecret(reader_key, derive_encryption_public_key(ephemeral_secret) + box, round_number)
 
 
 def build_group_key(secret: bytes, key_id: KeyId, reader_keys: Iterable[bytes]) -> GroupKey:
     """Return the only valid generation with this `secret` for these readers."""
     wrapped_secrets = tuple(wrap_group_secret(secret, key_id, reader_key) for reader_key in reader_keys)
     key = GroupKey(key_id.group, key_id.generation, b"", wrapped_secrets, version=2, task=key_id.task)
-    return replace(key, public_key=derive_encryption_public_key(derive_private_key(secret, key)))
+    round_keys = b"".join(
+        _derive_public_key(derive_round_secret(secret, key_id, index), key)
+        for index in range(ROUND_KEY_COUNT if key_id.group == "updates" else 0)
+    )
+    return replace(key, public_key=_derive_public_key(secret, key), round_keys=round_keys)
 
 
 def _open_box(ciphertext: bytes, reader_secret: bytes) -> bytes | None:
@@ -127,13 +144,15 @@ def _open_box(ciphertext: bytes, reader_secret: bytes) -> bytes | None:
     return secret if len(secret) == KEY_BYTES else None
 
 
-def unwrap_group_secret(key: GroupKey, ciphertext: bytes, reader_secret: bytes) -> bytes | None:
-    """Return the secret of `key` if `ciphertext` holds it for this reader. Version 1 wrapped it with HPKE."""
+def unwrap_group_secret(
+    key: GroupKey, ciphertext: bytes, reader_secret: bytes, round_number: int | None = None
+) -> bytes | None:
+    """Return the secret of `key`, or of its round `round_number`, if `ciphertext` holds it for this reader.
+
+    Version 1 wrapped it with HPKE.
+    """
     secret = _open_box(ciphertext, reader_secret)
     if secret is None and key.version == 1:
         secret = _unwrap_key(ciphertext, reader_secret, Tag.GROUP_KEY_WRAP.value + key.public_key)
-    return (
-        secret
-        if secret and derive_encryption_public_key(derive_private_key(secret, key)) == key.public_key
-        else None
-    )
+    expected = key.public_key if round_number is None else key.get_round_key(round_number)
+    return secret if secret and _derive_public_key(secret, key) == expected else None

@@ -75,6 +75,10 @@ def commit_governance_records():
     scenario.commit_changes(governance.AddAuditor(auditor))
     share = SecretShare(key_id, WrappedSecret(auditor.decryption_key, bytes(80)))
     commit(scenario.create_shares("auditor-0", share))
+    commit(scenario.create_key_rotation("member-05", "aggregator-decryption"))
+    reader_key = scenario.config.active_aggregators["member-05"].decryption_key
+    share = SecretShare(key_id, WrappedSecret(reader_key, bytes(80), scenario.state.round.number))
+    commit(scenario.create_shares("auditor-0", share))
     scenario.commit_changes(build_task_creation(ledger.head, "second"))
     for task in ("default", "second"):
         consortium.run_round(ledger, task)

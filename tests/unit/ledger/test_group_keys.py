@@ -1,7 +1,7 @@
 """The rules for generations and shares of the group keys, applied to a ledger in memory."""
 
 from contextlib import suppress
-from itertools import product
+from itertools import groupby, product
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import governance as formats
 from fedvault.formats import v1
-from fedvault.formats.config import DEFAULT_TASK, GROUPS, GroupKey, KeyId, WrappedSecret
+from fedvault.formats.config import DEFAULT_TASK, GROUPS, ROUND_KEY_COUNT, GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import encode
 from fedvault.formats.key_records import SecretShare
 from fedvault.ledger.budgets import KEY_ROTATIONS
@@ -31,8 +31,9 @@ def create_generation(scenario, group, **options):
     return scenario.consortium.create_key_generation(scenario.ledger.head, group, **options)
 
 
-def create_share(group, generation, reader_key, ciphertext=bytes(range(80))):
-    return SecretShare(KeyId(DEFAULT_TASK, group, generation), WrappedSecret(reader_key, ciphertext))
+def create_share(group, generation, reader_key, ciphertext=bytes(range(80)), round_number=None):
+    wrapped = WrappedSecret(reader_key, ciphertext, round_number)
+    return SecretShare(KeyId(DEFAULT_TASK, group, generation), wrapped)
 
 
 def list_due_groups(scenario):
@@ -56,6 +57,8 @@ def test_generation_needs_the_aggregator_threshold_and_exactly_the_readers(scena
         replace(key, task="other"),
         replace(key, version=1),
         replace(key, needs_rotation=True),
+        replace(key, round_keys=b""),
+        replace(key, round_keys=key.round_keys[32:]),
         replace(key, wrapped_secrets=key.wrapped_secrets[1:]),
         replace(key, wrapped_secrets=(*key.wrapped_secrets, WrappedSecret(bytes(32), b""))),
     ):
@@ -136,6 +139,77 @@ def test_keys_rotate_by_age_and_block_only_an_overdue_round(scenario):
     assert scenario.ledger.head.round_config.awaits_keys
 
 
+@pytest.mark.parametrize(
+    "intervals", [{}, {1: 10**9}, {101: 100, 199: 143, 285: 144}], ids=["default", "never", "changing"]
+)
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_no_two_rounds_of_a_generation_have_the_same_round_key(scenario, intervals, is_rolled_back):
+    """A rollback that replaces an aggregator opens round 144 without a key, which gives the longest span."""
+    generations = []
+    while (number := scenario.state.round.number) < 2 * ROUND_KEY_COUNT + 10:
+        if number in intervals:
+            scenario.commit_changes(formats.SetParameters(key_rotation_rounds=intervals[number]))
+        scenario.consortium.rotate_due_keys(scenario.ledger)
+        generations.append(list_round_generations(scenario)[0])
+        if is_rolled_back and number in (143, 287):
+            changes = [REPLACE_AGGREGATOR] if number == 143 else []
+            scenario.commit_changes(*changes, formats.RollBack(0, create_digest("model", 0)))
+        else:
+            scenario.run_round()
+    longest = max(len(list(rounds)) for _, rounds in groupby(generations))
+    assert longest <= ROUND_KEY_COUNT
+    if is_rolled_back and len(intervals) < 2:
+        assert longest == ROUND_KEY_COUNT
+
+
+def test_only_a_new_aggregator_gets_a_round_secret_and_only_that_of_the_current_round(scenario):
+    scenario.run_round()
+    auditor = create_auditor("auditor-1")
+    scenario.commit_changes(REPLACE_AGGREGATOR, formats.AddAuditor(auditor))
+    for group in GROUPS:
+        scenario.commit(create_generation(scenario, group))
+    members = scenario.config.members
+    new_key = members[6].aggregator.decryption_key
+    reader_keys = [
+        new_key,
+        members[2].aggregator.decryption_key,
+        members[6].decryption_key,
+        auditor.decryption_key,
+    ]
+
+    def find_shareable():
+        shareable = set()
+        for reader_key, group, generation, number in product(reader_keys, GROUPS, range(2), range(1, 5)):
+            share = create_share(group, generation, reader_key, round_number=number)
+            with suppress(RefusedError):
+                scenario.ledger.check_record(scenario.create_shares("auditor-0", share))
+                shareable.add((reader_key, group, generation, number))
+        return shareable
+
+    assert find_shareable() == {(new_key, "updates", 0, 2)}
+    scenario.commit(scenario.create_shares("member-00", create_share("updates", 0, new_key, bytes(80), 2)))
+    assert find_shareable() == {(new_key, "updates", 0, 2)}
+    scenario.run_round()
+    assert find_shareable() == set()
+
+
+def test_round_that_awaits_a_generation_has_no_secret_to_share(scenario):
+    scenario.commit_changes(REPLACE_AGGREGATOR, formats.RollBack(0, create_digest("model", 0)))
+    share = create_share("updates", 0, scenario.config.members[6].aggregator.decryption_key, round_number=2)
+    scenario.assert_refused(scenario.create_shares("auditor-0", share), match="may not have")
+
+
+def test_share_of_a_round_secret_does_not_block_that_of_the_generation(scenario):
+    """Else an auditor that copies a new aggregator's key would void every record of that signer."""
+    scenario.commit_changes(REPLACE_AGGREGATOR)
+    reader_key = scenario.config.members[6].aggregator.decryption_key
+    scenario.commit(scenario.create_shares("member-00", create_share("updates", 0, reader_key, bytes(80), 1)))
+    scenario.commit(scenario.create_edit("auditor-0", formats.SetKey("decryption", reader_key)))
+    scenario.commit(scenario.create_shares("member-00", share := create_share("updates", 0, reader_key)))
+    key = scenario.ledger.tables.get(build_group_key_row(share.key_id), GroupKey)
+    assert [item.round_number for item in key.wrapped_secrets] == [1, None]
+
+
 def test_rotations_of_a_decryption_key_are_limited_and_do_not_grow_the_config(scenario):
     sizes = set()
     for _ in range(KEY_ROTATIONS.capacity):
@@ -182,7 +256,7 @@ def test_new_readers_get_only_the_generations_of_their_role(scenario):
 
     assert len(find_shareable(auditor.decryption_key)) == 6
     assert find_shareable(member.decryption_key) == {("models", 1), ("models", 2)}
-    assert find_shareable(member.aggregator.decryption_key) == {("models", 1), ("models", 2), ("updates", 2)}
+    assert find_shareable(member.aggregator.decryption_key) == {("models", 1), ("models", 2)}
     assert find_shareable(create_member(8).decryption_key) == set()
     scenario.commit(scenario.create_shares("member-01", create_share("models", 1, member.decryption_key)))
     scenario.commit_changes(

@@ -5,13 +5,14 @@ from nacl.public import Box, PrivateKey, PublicKey
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
-from fedvault.formats.config import GroupKey, KeyId
+from fedvault.formats.config import ROUND_KEY_COUNT, GroupKey, KeyId
 from fedvault.formats.encoding import encode
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.keys import (
     build_group_key,
     derive_content_key,
     derive_encryption_public_key,
+    derive_round_secret,
     list_equivalent_secrets,
     unwrap_content_key,
     unwrap_group_secret,
@@ -114,6 +115,24 @@ def test_generation_has_the_documented_bytes():
     key = build_group_key(SECRET, KEY_ID, [READER_KEY])
     assert key.public_key == bytes(PrivateKey(private_key).public_key)
     assert key.wrapped_secrets[0].ciphertext == bytes(ephemeral.public_key) + box
+
+
+def test_round_keys_have_the_documented_bytes():
+    key, key_id = build_group_key(SECRET, KeyId("other", "updates", 1), []), ["other", "updates", 1]
+    round_secret = blake3(b"fedvault/2/round-secret\0" + encode([key_id, 5]), key=SECRET).digest()
+    private_key = blake3(b"fedvault/2/group-private-key\0" + encode(key_id), key=round_secret).digest()
+    assert key.get_round_key(150) == key.round_keys[160:192] == bytes(PrivateKey(private_key).public_key)
+    assert (len(key.round_keys), build_group_key(SECRET, KEY_ID, []).round_keys) == (145 * 32, b"")
+
+
+def test_round_secret_matches_only_its_own_round():
+    key = build_group_key(SECRET, replace(KEY_ID, group="updates"), [READER_KEY])
+    secret = derive_round_secret(SECRET, key.key_id, 200)
+    ciphertext = wrap_group_secret(secret, key.key_id, READER_KEY, 200).ciphertext
+    scopes = [None, *range(144, 144 + ROUND_KEY_COUNT)]
+    unwrapped = {scope: unwrap_group_secret(key, ciphertext, OTHER, scope) for scope in scopes}
+    assert unwrapped == dict.fromkeys(scopes) | {200: secret}
+    assert unwrap_group_secret(key, key.wrapped_secrets[0].ciphertext, OTHER, 200) is None
 
 
 @pytest.mark.parametrize(

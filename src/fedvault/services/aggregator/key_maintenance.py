@@ -50,13 +50,10 @@ async def maintain_group_keys(
     async def is_rotation_due(head: Head) -> bool:
         return head.config.awaits_keys
 
-    async def is_sharing_due(head: Head) -> bool:
-        return bool(await sharer.list_current_shares(head, is_stalled=head.state.round.phase == "closed"))
-
     repeat = partial(_repeat_when_due, context, wait_for_change)
     await gather_all(
         [
             repeat(is_rotation_due, partial(rotate_due_keys, context)),
-            repeat(is_sharing_due, sharer.share_current_keys),
+            repeat(sharer.list_current_shares, sharer.share_current_keys),
         ]
     )

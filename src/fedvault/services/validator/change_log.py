@@ -17,7 +17,7 @@ from fedvault.services.access_log import log_event
 _LOGGED_RECORDS = GovernanceRecord | NodeStateRecord | RevocationRecord | SecretSharesRecord
 # Each part is truncated, so that a long reason cannot displace the changes from a description.
 _MAX_PART_CHARACTERS = 250
-_OMITTED_FIELDS = frozenset({"name", "sequence", "wrapped_secrets", "definition"})
+_OMITTED_FIELDS = frozenset({"name", "sequence", "wrapped_secrets", "round_keys", "definition"})
 
 
 def _get_children(value: object) -> dict[str, object] | None:
