@@ -28,7 +28,23 @@ from tests.support.storage import get_shard_root, list_shard_files, locate_shard
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
 REJECTED_FILE_PATTERN = "discarding|is damaged"
-FIRST_FIXTURE_SHA256 = "da0582357049b7bba7a01d73e27efb9c355c3a02e0d2eddd3b111fc9afbbb468"
+FIXTURE_SHA256 = {
+    "0.1.0": "da0582357049b7bba7a01d73e27efb9c355c3a02e0d2eddd3b111fc9afbbb468",
+    "0.2.0": "882843bc6e241bffc174fd053db1eb5948f02d6d91e5a7d0c53a80172b41c1b2",
+}
+# For each release, the paths of the keys that `describe_history` has gained since. A list adds no component.
+ADDED_KEY_PATHS = {
+    "0.1.0": {
+        "/records/details",
+        "/rounds/audits",
+        "/rounds/closed_at",
+        "/rounds/parent_round",
+        "/rounds/rolled_back_index",
+        "/rounds/updates/erased_index",
+        "/tasks",
+    },
+    "0.2.0": set(),
+}
 
 
 def extract_fixture(version, directory):
@@ -37,9 +53,14 @@ def extract_fixture(version, directory):
     return directory
 
 
-@pytest.fixture(params=[path.name.removesuffix(".tar.xz") for path in FIXTURE_PATHS])
-def directory(request, tmp_path):
-    return extract_fixture(request.param, tmp_path)
+@pytest.fixture(params=FIXTURE_SHA256)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def directory(release, tmp_path):
+    return extract_fixture(release, tmp_path)
 
 
 def read_expected(directory):
@@ -54,37 +75,41 @@ def list_rejected_files(cluster):
     return [line for line in lines if re.search(REJECTED_FILE_PATTERN, line)]
 
 
-def remove_added_keys(actual, expected):
-    """Return the JSON value `actual` without the keys that the release which wrote `expected` lacked."""
-    if isinstance(actual, dict) and isinstance(expected, dict):
-        return {key: remove_added_keys(actual[key], value) for key, value in expected.items()}
-    if isinstance(actual, list) and isinstance(expected, list):
-        return [remove_added_keys(*pair) for pair in zip(actual, expected, strict=True)]
-    return actual
+def remove_added_keys(value, release, path=""):
+    """Return the JSON `value` without the keys that ADDED_KEY_PATHS names for `release`."""
+    if isinstance(value, dict):
+        return {
+            key: remove_added_keys(item, release, f"{path}/{key}")
+            for key, item in value.items()
+            if f"{path}/{key}" not in ADDED_KEY_PATHS[release]
+        }
+    return [remove_added_keys(item, release, path) for item in value] if isinstance(value, list) else value
 
 
 def test_fixture_of_each_published_release_is_unchanged():
-    assert [path.name for path in FIXTURE_PATHS] == ["0.1.0.tar.xz", "0.2.0.tar.xz"]
-    assert sha256(FIXTURE_PATHS[0].read_bytes()).hexdigest() == FIRST_FIXTURE_SHA256
+    actual = {
+        path.name.removesuffix(".tar.xz"): sha256(path.read_bytes()).hexdigest() for path in FIXTURE_PATHS
+    }
+    assert actual == FIXTURE_SHA256
 
 
-def test_exports_verify(directory):
+def test_exports_verify(release, directory):
     expected, reports = read_expected(directory), verify_exports(directory)
     fingerprints = [model["fingerprint"] for model in expected["models"]]
     assert [item["fingerprint"] for item in reports["rounds"]["rounds"]] == fingerprints
     assert reports["ledger"]["epoch_count"] == 2
     assert reports["evidence"]["member"] == "member-00"
-    for name, report in expected.get("exports", {}).items():
-        assert remove_added_keys(reports[name], report) == report
+    # The fixture of 0.1.0 has no reports.
+    assert release == "0.1.0" or reports == expected["exports"]
 
 
-def test_cluster_serves_and_repairs_its_history_and_runs_another_round(directory):
+def test_cluster_serves_and_repairs_its_history_and_runs_another_round(release, directory):
     expected = read_expected(directory)
     expected.pop("exports", None)
     with open_cluster(directory / "cluster") as cluster:
         cluster.start()
         history = describe_history(cluster, len(expected["models"]) - 1, len(expected["records"]))
-        assert remove_added_keys(history, expected) == expected
+        assert remove_added_keys(history, release) == expected
         model, parent = cluster.run_round(), history["tasks"]["default"]["models"][-1]
         assert (model.manifest.parent, len(model.manifest.inputs)) == (parent["fingerprint"], 4)
         assert list_rejected_files(cluster) == []
@@ -151,7 +176,7 @@ def test_upgrade_that_is_interrupted_around_each_commit_loses_nothing(tmp_path):
                 cluster.get_log_path(name).unlink()
         cluster.start()
         history = describe_history(cluster, 3, len(expected["records"]))
-        assert remove_added_keys(history, expected) == expected
+        assert remove_added_keys(history, "0.1.0") == expected
         assert cluster.run_round().round_number == 5
         assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
         assert list_rejected_files(cluster) == []
