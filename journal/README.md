@@ -41,9 +41,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | --- | --- | --- |
 | [02 Keys](02-keys.md) | The first group keys are in the genesis, a peer is its Ed25519 key, and the current config decides signatures. | Revised by [100](100-verifiable-group-keys.md) (later generations), [133](133-evidence-and-restored-homes.md) (evidence) |
 | [66 Group key rotation](66-group-key-rotation.md) | Readers confirm or reject pending generations, all of which stay in the config. | Superseded by [100](100-verifiable-group-keys.md) (`needs_rotation` remains) |
-| [86 Readers that change](86-readers-that-change.md) | Rotation needs no auditor, and a new aggregator gets the old generation only in a stalled round. | Revised by [100](100-verifiable-group-keys.md) (the protocol), [128](128-who-may-repair.md) (storage keys) |
+| [86 Readers that change](86-readers-that-change.md) | Rotation needs no auditor, and a new aggregator gets the old generation only in a stalled round. | Revised by [100](100-verifiable-group-keys.md) (the protocol), [128](128-who-may-repair.md) (storage keys), [350](350-round-keys.md) (stalled rounds) |
 | [100 Verifiable group keys](100-verifiable-group-keys.md) | A generation is a pure function of its secret and readers, so every holder can verify all wraps. | Revised by [158](158-second-reading-of-the-group-keys.md) (three faults) |
 | [158 Second reading of the group keys](158-second-reading-of-the-group-keys.md) | A replaced aggregator key rotates both groups, and senders share a restored model's key. | Holds |
+| [350 Round keys](350-round-keys.md) | A generation has a public key for each round, so a new aggregator gets only the current round's secret. | Holds |
 | [67 Rotation without a lockout](67-rotation-without-lockout.md) | The connection pool tries each of the home's keys, per server. | Holds |
 | [47 Lagging servers](47-lagging-servers-after-a-rotation.md) | The pool repeats a refused call with the next key, and a revocation selects its key again. | Holds |
 | [142 Admin key](142-admin-key-authenticates.md) | The admin key authenticates to validators, with a role that has no access to blobs. | Holds |
@@ -315,5 +316,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [340 Caveats for operators](340-caveats-for-operators.md) | Six caveats covered for a fault and were fixed. One leak remains. | Holds |
 | [341 A second empty vote log](341-second-empty-vote-log.md) | The founding's log is discarded if the ledger has a restart record of its key. | Holds |
 | [342 Swap and core dumps](342-swap-and-core-dumps.md) | Every process disables core dumps, and the units disable swap. | Holds |
-| [343 The key of a stalled round](343-key-of-a-stalled-round.md) | A new aggregator can still get a key of earlier rounds. A rollback avoids that, and a fix needs a key for each round. | Holds |
+| [343 The key of a stalled round](343-key-of-a-stalled-round.md) | A new aggregator could get a key of earlier rounds, and a fix needs a key for each round. | Superseded by [350](350-round-keys.md) |
 | [344 Commands of the operators' pages](344-commands-of-the-operator-pages.md) | The commands ran as written, except those for systemd and containers. | Holds |
