@@ -52,6 +52,7 @@ from tests.support.memory_store import MemoryStore
 RECORDS_PER_BLOCK = 6
 CERTIFICATES_PER_TASK = 5000
 MAX_WORKER_COUNT = 12
+CLOSE_TIME_MS = 1_800_000_000_000
 
 
 class UncheckedLedger(Ledger):
@@ -116,7 +117,7 @@ class SyntheticHistory:
             records.append(
                 UpdateRecord(CertificationRequest(statement, bytes(64), list_holders(selected)), selected)
             )
-        signatures = dict.fromkeys(range(compute_quorum(len(members))), (bytes(64), 1_800_000_000_000))
+        signatures = dict.fromkeys(range(compute_quorum(len(members))), (bytes(64), CLOSE_TIME_MS))
         excluded = tuple(Exclusion(member, "non_finite") for member in members)
         manifest = Manifest(number, parent, config.rule, (), excluded, None)
         close = TimedCloseRecord.from_votes(number, 0, False, signatures)
@@ -143,6 +144,7 @@ class SyntheticHistory:
             first_state,
             record_count=first_state.record_count + offset * record_count + rotation_count,
             config_digest=config.digest,
+            last_close_ms=CLOSE_TIME_MS if offset else first_state.last_close_ms,
             round=replace(
                 first_state.round, round_id=number, config_digest=round_config.digest, open_height=height
             ),

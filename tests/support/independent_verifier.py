@@ -76,7 +76,8 @@ def compute_path_root(leaf, index, count, path):
 
 
 def decode_base64_fields(fields):
-    names = [name for name in fields if name.endswith("_key") or name in ("model_fingerprint", "ciphertext")]
+    other_names = ("model_fingerprint", "ciphertext", "round_keys")
+    names = [name for name in fields if name.endswith("_key") or name in other_names]
     return fields | {name: base64.b64decode(fields[name]) for name in names if fields[name]}
 
 
