@@ -164,8 +164,9 @@ class Checker:
         assert later, f"no update follows removal_round={removal_round}"
         for statement in later:
             row = build_group_key_row(KeyId(DEFAULT_TASK, "updates", statement.key_generation))
+            key = self.view.ledger.tables.get(row, GroupKey)
             require(
-                keyring.unwrap_secret(self.view.ledger.tables.get(row, GroupKey)) is None,
+                keyring.find_secret(key.key_id, statement.round_number, key) is None,
                 f"confidentiality: the aggregator that left by round {removal_round} "
                 f"opens the update of {statement.member} in round {statement.round_number}",
             )
