@@ -28,6 +28,8 @@ from benchmarks.synthetic_history import SyntheticHistory
 from fedvault import Client
 from fedvault.formats.repair import MAX_RECORD_MOVES
 from fedvault.formats.requests import SubmitRecord
+from fedvault.founding.planning import MAX_DEFAULT_DATA_SHARDS
+from fedvault.founding.settings import StorageSettings
 from fedvault.local_cluster.bench import usage
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.validator.data_directory import DATABASE_NAME
@@ -36,6 +38,7 @@ from tests.support.storage import set_node_states
 
 TIMEOUT = 3600
 ROUNDS_PER_YEAR = 52_560
+MAX_DEFAULT_SHARD_COUNT = MAX_DEFAULT_DATA_SHARDS + StorageSettings().parity_shards
 # 1.5 million relocations in 64 minutes, from about 100 repairers at a time.
 MOVES_PER_SECOND = 400
 MOVES_PER_RECORD = 4
@@ -322,7 +325,9 @@ def main():
     parser.add_argument("--rounds", type=int, default=25, help="rounds in each comparison")
     parser.add_argument("--soak-rounds", type=int, default=1000)
     arguments = parser.parse_args()
-    node_count = {"year": 8, "catch-up": 2, "relocate": 8, "soak": 4}[arguments.scenario]
+    # A synthetic history starts half of each member's nodes, and those must hold every shard of model 0.
+    min_node_count = 2 * -(-MAX_DEFAULT_SHARD_COUNT // arguments.members)
+    node_count = {"year": 8, "catch-up": min_node_count, "relocate": 8, "soak": 4}[arguments.scenario]
     options = {"storage_nodes": node_count, "start": False, "storage": {"lost_after_seconds": 10**6}}
     # The synthetic rounds are generated in parallel, and have only the rotations that the ledger requires.
     options["rounds"] = {"key_rotation_rounds": 10**9}

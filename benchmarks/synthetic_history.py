@@ -222,6 +222,7 @@ class SyntheticHistory:
         """Move a node that holds no synthetic shard to `head`, as executing the blocks would."""
         with closing(AssignmentDatabase(self.cluster.get_data_directory(name) / DATABASE_FILE_NAME)) as file:
             file.put_property("checkpoint", ((self.genesis.consortium_id, name), head.header, head.state))
+            file.put_property("configs", [head.config, *head.round_configs.values()])
 
     def iterate_relocations(self, first_round, moves_per_record):
         """Yield signed records that move shard 1 of each synthetic blob from `first_round` on."""
