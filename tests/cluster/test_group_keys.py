@@ -85,6 +85,20 @@ def test_lying_aggregator_gets_only_a_generation_confirmed_that_every_reader_ope
     assert cluster.get_client().list_evidence() == []
 
 
+def test_aggregator_confirms_no_generation_with_a_wrong_round_key(cluster):
+    liar, honest, stopped = cluster.genesis.config.aggregators
+    cluster.kill(f"{liar}-aggregator", f"{stopped}-aggregator")
+    cluster.run_cli("keys", "rotate", "aggregator-decryption", home=liar)
+    signing_key = Home(cluster.get_home(liar)).load_signing_key("aggregator")
+    reader_keys = list_reader_keys(read_head(cluster).config, "updates")
+    key = build_group_key(secrets.token_bytes(32), KeyId(DEFAULT_TASK, "updates", 1), reader_keys)
+    for last_key in (key.get_round_key(0), key.public_key, bytes(32)):
+        invalid = replace(key, round_keys=key.round_keys[:-32] + last_key)
+        with pytest.raises(IntegrityError, match="invalid wrapped secret"):
+            request_confirmation(cluster, signing_key, honest, invalid)
+    assert request_confirmation(cluster, signing_key, honest, key).member == honest
+
+
 def test_round_ends_after_a_rollback_to_a_model_whose_key_no_aggregator_has(create_cluster):
     cluster = create_cluster(rounds={"key_rotation_rounds": 1})
     first, *_ = (cluster.run_round() for _ in range(4))

@@ -25,6 +25,7 @@ from tests.cluster.governance_support import (
     submit_shares,
 )
 from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 
 
 def list_update_generations(cluster, member):
@@ -33,9 +34,10 @@ def list_update_generations(cluster, member):
     return [key.generation for key in read_group_keys(cluster, "updates") if keyring.unwrap_secret(key)]
 
 
-def list_opened_rounds(cluster, member, last_round):
+def list_opened_rounds(cluster, member, last_round, task="default"):
     """Return the rounds up to `last_round` in which the member's aggregator key opens an update."""
-    client, keyring = cluster.get_client(), Keyring(Home(cluster.get_home(member)), "aggregator-decryption")
+    client = cluster.get_client(task=task)
+    keyring = Keyring(Home(cluster.get_home(member)), "aggregator-decryption")
     ledger, opened = client.session.ledger, []
     for number in range(1, last_round + 1):
         statement = client.run(ledger.find_record(number, "member-00"), TIMEOUT).proof.record.signed.statement
@@ -45,10 +47,15 @@ def list_opened_rounds(cluster, member, last_round):
     return opened
 
 
+def submit_updates(cluster, members, round_number, task="default"):
+    parent = cluster.get_client(task=task).get_model()
+    for member in members:
+        update = cluster.create_update(member, round_number, parent)
+        cluster.get_client(member, task).submit_update(update, round_number=round_number)
+
+
 def close_round(cluster, round_number):
-    for member in cluster.members:
-        update = cluster.create_update(member, round_number)
-        cluster.get_client(member).submit_update(update, round_number=round_number)
+    submit_updates(cluster, cluster.members, round_number)
     wait_until(lambda: read_head(cluster).state.round.phase == "closed")
 
 
@@ -121,6 +128,54 @@ def test_stalled_round_resumes_despite_invalid_shares_and_opens_no_earlier_round
     assert list_opened_rounds(cluster, newcomer, 3) == [2, 3]
     assert cluster.get_client().list_evidence(timeout=TIMEOUT) == []
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3)["matches"]
+
+
+def test_readmitted_aggregator_of_two_machines_and_a_new_key_opens_no_round_of_its_absence(create_cluster):
+    members = [{"name": f"member-{index:02}", "aggregator_machines": 2} for index in range(4)]
+    cluster = create_cluster(members, aggregation={"aggregators": ["member-00", "member-01", "member-02"]})
+    cluster.run_round()
+    execute_proposal(cluster, "--remove-aggregator", "member-02", "--add-aggregator", "member-03")
+    complete_key_rotation(cluster)
+    for _ in range(2):
+        cluster.run_round()
+    cluster.kill(*cluster.list_names("aggregator"))
+    close_round(cluster, 4)
+    execute_proposal(cluster, "--remove-aggregator", "member-03", "--add-aggregator", "member-02")
+    cluster.run_cli("keys", "sync")
+    cluster.run_cli("keys", "rotate", "aggregator-decryption", home="member-02")
+    # The secret that the auditor shared is now unreadable, so member-00 must share it again.
+    home = Home(cluster.get_home("member-02"))
+    all_secrets = home.load_secrets("aggregator-decryption")
+    home.save_secrets("aggregator-decryption", all_secrets[-1:])
+    cluster.start(
+        *(name for item in ("member-00", "member-02") for name in cluster.list_names("aggregator", item))
+    )
+    assert len(cluster.get_client().wait_for_model(4, TIMEOUT).manifest.inputs) == 4
+    assert len(cluster.run_round().manifest.inputs) == 4
+    home.save_secrets("aggregator-decryption", all_secrets)
+    assert list_opened_rounds(cluster, "member-02", 5) == [1, 2, 4, 5]
+    assert cluster.get_client().list_evidence(timeout=TIMEOUT) == []
+    assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
+
+
+def test_member_that_joins_a_paused_task_as_its_aggregator_opens_no_earlier_round(create_cluster):
+    cluster = create_cluster(update_readers="members", aggregation={"aggregators": "members"})
+    create_task(cluster, "second", *PARTICIPANT_OPTIONS)
+    cluster.run_round(PARTICIPANTS, "second")
+    submit_updates(cluster, PARTICIPANTS[:1], 2, "second")
+    execute_proposal(cluster, "--pause-task", "second")
+    execute_proposal(cluster, "--task", "second", "--participant", OUTSIDER)
+    execute_proposal(cluster, "--resume-task", "second")
+    # The remaining aggregators reach the threshold only with the new one.
+    assert read_head(cluster).config.aggregator_threshold == 3
+    cluster.kill(f"{PARTICIPANTS[0]}-aggregator")
+    submit_updates(cluster, PARTICIPANTS[1:], 2, "second")
+    assert len(cluster.get_client(task="second").wait_for_model(2, TIMEOUT).manifest.inputs) == 3
+    assert len(cluster.run_round(task="second").manifest.inputs) == 4
+    execute_proposal(cluster, "--finish-task", "second")
+    assert list_opened_rounds(cluster, OUTSIDER, 3, "second") == [2, 3]
+    assert cluster.get_client().list_evidence(timeout=TIMEOUT) == []
+    assert cluster.run_cli("audit", "replay", "--task", "second", "--round", 1, "--last-round", 3)["matches"]
 
 
 def test_rollback_ends_a_stalled_round_without_giving_its_key_to_the_new_aggregator(create_cluster):

@@ -129,6 +129,15 @@ def test_member_refuses_a_wrong_secret_and_an_extra_reader(founding):
             ceremony.approve_genesis(replace_config(genesis, group_keys=group_keys), founding.homes["north"])
 
 
+def test_aggregator_refuses_round_keys_that_the_secret_does_not_give(founding):
+    updates, models = founding.genesis.config.group_keys
+    home = founding.homes[founding.genesis.config.aggregators[0]]
+    for round_keys in (b"", updates.round_keys[:-32] + updates.get_round_key(0)):
+        group_keys = replace(updates, round_keys=round_keys), models
+        with pytest.raises(IntegrityError, match="does not match"):
+            ceremony.approve_genesis(replace_config(founding.genesis, group_keys=group_keys), home)
+
+
 def test_steps_in_the_wrong_order_or_by_the_wrong_party(founding):
     with pytest.raises(InvalidInputError, match="found keys"):
         ceremony.approve_genesis(founding.draft, founding.homes["north"])
