@@ -45,6 +45,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [100 Verifiable group keys](100-verifiable-group-keys.md) | A generation is a pure function of its secret and readers, so every holder can verify all wraps. | Revised by [158](158-second-reading-of-the-group-keys.md) (three faults) |
 | [158 Second reading of the group keys](158-second-reading-of-the-group-keys.md) | A replaced aggregator key rotates both groups, and senders share a restored model's key. | Holds |
 | [350 Round keys](350-round-keys.md) | A generation has a public key for each round, so a new aggregator gets only the current round's secret. | Holds |
+| [385 A second reading of the round keys](385-second-reading-of-round-keys.md) | No leak or halt was found. The round keys explain the ledger's growth exactly, and two benchmark faults are fixed. | Holds |
 | [67 Rotation without a lockout](67-rotation-without-lockout.md) | The connection pool tries each of the home's keys, per server. | Holds |
 | [47 Lagging servers](47-lagging-servers-after-a-rotation.md) | The pool repeats a refused call with the next key, and a revocation selects its key again. | Holds |
 | [142 Admin key](142-admin-key-authenticates.md) | The admin key authenticates to validators, with a role that has no access to blobs. | Holds |
