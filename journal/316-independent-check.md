@@ -22,13 +22,16 @@ All have `--deadline-seconds 4 --phase-seconds 180 --second-task`, and 180 s of 
 | Final | 31511 | 7, 1 | 60 | Bursts, members aggregate | Passed |
 | Final | 31512 | 7, 1 | 60 | Bursts | Passed |
 | Final | 31513 | 7, 1 | 0.6 | Erasure, audit watch | Passed |
-| Final | 31514 | 40, 4 | 0.03 | Bursts, audit watch | No verdict: ended for time after more than 30 minutes, before the final reads. All nine changes finished, rounds resumed, and no node was declared lost |
+| Final | 31514 | 40, 4 | 0.03 | Bursts, audit watch | `repair` failed: in the last phase, the checker's `count_degraded_blobs` got `timeout after 240 s while reading the ledger`. The first phase's wait took 9.6 s. The 16 other exercised checks passed. It had 8 cores, at a load near 100 |
 
 "Final" is 3ad7966 with more proxies, of which the busiest had about 5,000 descriptors instead of 20,000. It lacks the fix of the read limit below.
 Seeds 9101, 31505, 31513 and 31514 ran in a file system in memory, where `fsync` costs nothing. The 60 MB runs with bursts kept only their histories there.
 
 I expected fewer cores to bound the disk use. They only stretched the run, because the cycle of changes needs about 15 rounds at any speed. `run` now takes
 `--burst-interval`, here 25 s, or 30 s with 40 members. That is a lighter load, in which repair is unpaced between rounds, and it still needed about 45 GB.
+
+This entry first gave seed 31514 no verdict, because it was written before that run ended. [365](365-history-runs-under-continuous-load.md) has the cause, and
+the runs without bursts.
 
 ## Simulators and the message generator
 
