@@ -39,7 +39,7 @@ class Verdict(Enum):
     KEEP = auto()
     DELETE = auto()
     DELETE_IF_COPIED = auto()
-    # DELETE_IF_COPIED if the ledger state is newer than the file, and otherwise KEEP.
+    # DELETE_IF_COPIED if the file has no sender and the ledger state is newer than it, and otherwise KEEP.
     ABOVE_NEXT_GENERATION = auto()
 
 
@@ -167,7 +167,10 @@ class Collector:
         # A file that cannot be read or moved must not stay first in the queue.
         self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS)
         entry, verdict = await self._fetch_verdict(ledger, key)
-        if verdict is Verdict.ABOVE_NEXT_GENERATION:
+        if verdict is Verdict.ABOVE_NEXT_GENERATION and self._database.count_sender_shards(key):
+            # The sender has a receipt, which later moves or reinstatements can make valid. Its limit applies.
+            verdict = Verdict.KEEP
+        elif verdict is Verdict.ABOVE_NEXT_GENERATION:
             head = await ledger.read_barrier()
             await self._node.follower.wait_for_height(head.header.height, None)
             entry, verdict = await self._fetch_verdict(ledger, key)
