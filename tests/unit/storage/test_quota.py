@@ -14,10 +14,12 @@ from fedvault.formats.config import Identity
 from fedvault.formats.governance import SetTaskState
 from fedvault.formats.spec import TensorSpec
 from fedvault.formats.storage_requests import StoreRepairedShard
+from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.ledger.proofs import AcceptedBlock
 from fedvault.services.storage.quota import REPAIR_RESERVE_FRACTION, compute_reserve_fraction
 from fedvault.services.storage.uploads import Uploads
 from fedvault.shards.geometry import Geometry
+from tests.support.consortium import create_member
 from tests.support.governance import TASK_SPEC, build_task_creation
 from tests.support.ledger_scenario import Scenario
 from tests.support.storage_node import create_node
@@ -64,3 +66,13 @@ def test_node_takes_repaired_shards_of_a_large_task_that_has_finished(tmp_path):
 @pytest.mark.parametrize("node_count", [0, 14, 23, 160])
 def test_reserve_is_minimal_with_no_or_many_spare_nodes(node_count):
     assert compute_reserve_fraction(node_count, 14) == REPAIR_RESERVE_FRACTION
+
+
+def test_nodes_that_one_member_adds_do_not_lower_the_reserve(tmp_path):
+    node = create_node(tmp_path)
+    config, capacity = node.replica.config, 10**9
+    config = replace(config, storage=replace(config.storage, node_capacity_bytes=capacity))
+    size = int(capacity * (1 - compute_reserve_fraction(len(config.nodes), config.storage.code.shard_count)))
+    for last_member in (config.members[-1], create_member(3, MAX_NODES_PER_MEMBER)):
+        node.replica.config = replace(config, members=(*config.members[:-1], last_member))
+        assert node.quota.has_capacity(size - 10**7, "update") and not node.quota.has_capacity(size, "update")

@@ -59,9 +59,13 @@ class DiskQuota:
         return used_bytes, max(free_bytes, 0)
 
     def _get_reserve_fraction(self) -> float:
-        """Inactive nodes may also count, so that a loss never releases to updates what its repair needs."""
+        """Inactive nodes may also count, so that a loss never releases to updates what its repair needs.
+
+        A member can register nodes without disks, so those by which it exceeds every other may not count.
+        """
         config = self._replica.config
-        active_count = sum(node.state == "active" for node in config.nodes.values())
+        counts = sorted(sum(node.state == "active" for node in item.storage_nodes) for item in config.members)
+        active_count = sum(counts[:-1]) + counts[-2]
         return max(
             compute_reserve_fraction(node_count, config.storage.code.shard_count)
             for node_count in range(active_count, len(config.nodes) + 1)
