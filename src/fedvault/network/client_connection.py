@@ -16,12 +16,15 @@ from fedvault.network.proxy import find_proxy, open_tunnel
 from fedvault.network.resolver import Resolver
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import TlsContext
+from fedvault.network.turns import TurnQueue
 
 # As an endpoint's public_key, this value accepts any server. It is only for replies that verify themselves
 # (epoch proofs).
 ANY_SERVER_KEY = b"any server key"
 # A busy server prolongs a handshake, which is the only sample of a tunnel's round trip.
 MAX_TUNNEL_ROUND_TRIP_SECONDS = 0.3
+# The client has asked for a reply's body, so its download is charged only as far as it costs more than this.
+FREE_SECONDS_PER_BODY_BYTE = 1e-8
 
 
 class UnexpectedServerKeyError(UnavailableError):
@@ -72,8 +75,9 @@ class ClientConnection(Connection):
         peer: Peer,
         switch_key: Callable[[Peer], bool],
         resolver: Resolver,
+        turns: TurnQueue,
     ) -> None:
-        super().__init__(context, limits)
+        super().__init__(context, limits, turns, peer.address)
         self._switch_key = switch_key
         self.call_slots = asyncio.Semaphore(limits.max_client_calls)
         self.handshake_ended = asyncio.Event()
@@ -220,6 +224,7 @@ class ClientConnection(Connection):
             call.set_result(payload)
 
     def handle_body_progress(self, body: IncomingBody, length: int) -> None:
+        self.turns.charge_time(self.party, -FREE_SECONDS_PER_BODY_BYTE * length)
         if body.offset == body.length:
             call = self._calls[body.call_id]
             assert call.payload is not None

@@ -18,6 +18,7 @@ from fedvault.network.frames import DATA, HEADER, FrameParser, IncomingBody, Out
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
 from fedvault.network.sockets import read_round_trip
 from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, ProtocolVersionError, TlsContext, TlsSession
+from fedvault.network.turns import TurnQueue
 from fedvault.runtime.loop import stop_process
 
 # Chunks that one connection moves before the event loop serves the others.
@@ -50,11 +51,14 @@ def run_callback(callback: Callable[..., object] | None, *arguments: object) -> 
 
 
 class Connection(ABC):
-    """One end of a TLS connection. Frames may be queued before the socket is attached."""
+    """One end of a TLS connection. Frames may be queued before the socket is attached.
 
-    def __init__(self, context: TlsContext, limits: Limits) -> None:
+    Once it has a `party`, its reads are charged to that party of `turns`.
+    """
+
+    def __init__(self, context: TlsContext, limits: Limits, turns: TurnQueue, party: str = "") -> None:
         self.loop = asyncio.get_running_loop()
-        self.limits = limits
+        self.limits, self.turns, self.party = limits, turns, party
         self.is_established = False
         self.is_closed = False
         self.queued_bytes = 0
@@ -73,6 +77,8 @@ class Connection(ABC):
         # While true, a flush is certain to follow: it is scheduled, or waits for the handshake or the socket.
         self._is_flush_pending = True
         self._is_writer_registered = False
+        # Pending while reading is paused, and done while this connection uses its turn.
+        self._turn: asyncio.Future[None] | None = None
 
     @abstractmethod
     def handle_handshake(self, peer_key: bytes) -> None:
@@ -126,6 +132,8 @@ class Connection(ABC):
         self.is_closed = self._is_flush_pending = True
         self.parser.stop()
         self.cancel_timer()
+        if self._turn:
+            self._turn.cancel()
         if self._descriptor >= 0:
             self.loop.remove_reader(self._descriptor)
             self.loop.remove_writer(self._descriptor)
@@ -163,7 +171,7 @@ class Connection(ABC):
     def _read(self) -> None:
         try:
             for _ in range(CHUNKS_PER_EVENT):
-                if self._read_chunk() < CHUNK_BYTES or self.is_closed:
+                if self._read_chunk_in_turn() < CHUNK_BYTES or self.is_closed:
                     break
             if not self.is_closed and (self.parser.fragment_bytes or self._low_watermark > 1):
                 self._update_low_watermark()
@@ -181,7 +189,27 @@ class Connection(ABC):
             self._low_watermark = low_watermark
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_watermark)
 
-    def _read_chunk(self, max_bytes: int = CHUNK_BYTES) -> int:
+    def _read_chunk_in_turn(self) -> int:
+        max_bytes = CHUNK_BYTES
+        if not self.party:
+            return self._read_chunk(max_bytes)
+        if self._turn and self._turn.done():
+            # A turn covers the rest of the current frame, and one TLS record of further frames.
+            self._turn, max_bytes = None, min(max_bytes, self.parser.missing_bytes + RECORD_BYTES)
+        elif self.turns.is_over_share(self.party):
+            self.loop.remove_reader(self._descriptor)
+            self._turn = self.turns.request_turn(self.party)
+            self._turn.add_done_callback(self._resume_reading)
+            return 0
+        with self.turns.charge_duration(self.party):
+            return self._read_chunk(max_bytes)
+
+    def _resume_reading(self, _: asyncio.Future[None]) -> None:
+        if not self.is_closed:
+            self.loop.add_reader(self._descriptor, self._read)
+            self._read()
+
+    def _read_chunk(self, max_bytes: int) -> int:
         """Receive and handle up to `max_bytes`; return their count."""
         session, parser = self._session, self.parser
         try:

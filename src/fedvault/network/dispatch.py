@@ -13,7 +13,7 @@ from fedvault.network.connection import Connection, report_exception, run_callba
 from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
 from fedvault.network.limits import BODY_WINDOW_BYTES, DECODED_SIZE_FACTOR
 from fedvault.network.quotas import OrganizationUsage
-from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, ProtocolVersionError
+from fedvault.network.tls import RECORD_BYTES, ProtocolVersionError
 
 if TYPE_CHECKING:
     from fedvault.network.server import Server
@@ -53,7 +53,7 @@ class ServerConnection(Connection):
     """An accepted connection. `source` identifies the network that `peer_address` belongs to."""
 
     def __init__(self, server: "Server", source: bytes, peer_address: str) -> None:
-        super().__init__(server.context, server.limits)
+        super().__init__(server.context, server.limits, server.turns)
         self.source, self._peer_address = source, peer_address
         self.peer_key = b""
         # The organization's shared usage replaces this one when the connection is admitted.
@@ -74,8 +74,6 @@ class ServerConnection(Connection):
         self._spooled_bytes = 0
         self._is_body_timer_set = False
         self._reply_timer: asyncio.TimerHandle | None = None
-        # Pending while reading is paused, and done while this connection uses its turn.
-        self._turn: asyncio.Future[None] | None = None
 
     def handle_handshake(self, peer_key: bytes) -> None:
         self.peer_key = peer_key
@@ -84,7 +82,7 @@ class ServerConnection(Connection):
             message = f"the server uses protocol {versions[0].decode()} and this client {version.decode()}"
             self.refuse(ProtocolVersionError(f"{message}; install the same fedvault release on both"))
         elif identity := self._server.find_identity(peer_key):
-            self.usage = self._server.get_usage(identity.organization)
+            self.usage, self.party = self._server.get_usage(identity.organization), identity.organization
             self._server.admit_connection(self)
             return
         else:
@@ -109,26 +107,6 @@ class ServerConnection(Connection):
         self._cancel_calls()
         self.send_frame(frames.ERROR, 0, frames.encode_error(error))
         self.close_after(self.limits.refusal_timeout, error)
-
-    def _read_chunk(self, max_bytes: int = CHUNK_BYTES) -> int:
-        turns, organization = self._server.turns, self.usage.organization
-        if not organization:
-            return super()._read_chunk(max_bytes)
-        if self._turn and self._turn.done():
-            # A turn covers the rest of the current frame, and one TLS record of further frames.
-            self._turn, max_bytes = None, min(max_bytes, self.parser.missing_bytes + RECORD_BYTES)
-        elif turns.is_over_share(organization):
-            self.loop.remove_reader(self._descriptor)
-            self._turn = turns.request_turn(organization)
-            self._turn.add_done_callback(self._resume_reading)
-            return 0
-        with turns.charge_duration(organization):
-            return super()._read_chunk(max_bytes)
-
-    def _resume_reading(self, _: asyncio.Future[None]) -> None:
-        if not self.is_closed:
-            self.loop.add_reader(self._descriptor, self._read)
-            self._read()
 
     def _count_usage(self) -> None:
         call_count = self._running_task_count + len(self._uploads) + len(self.outgoing_bodies)
@@ -165,8 +143,6 @@ class ServerConnection(Connection):
     def handle_close(self, error: FedvaultError) -> None:
         if self._reply_timer:
             self._reply_timer.cancel()
-        if self._turn:
-            self._turn.cancel()
         self._cancel_calls()
         self._server.remove_connection(self)
         self._count_usage()
@@ -232,7 +208,7 @@ class ServerConnection(Connection):
         self._request_bytes -= request_bytes
         self._server.tasks.discard(task)
         try:
-            with self._server.turns.charge_duration(self.usage.organization):
+            with self.turns.charge_duration(self.party):
                 deliver(task)
         except Exception as error:
             self._fail(error)
@@ -373,7 +349,9 @@ class ServerConnection(Connection):
         self._is_body_timer_set = body is not None
         if body is None:
             return
-        if body is previous_body and body.offset - previous_offset < limits.min_body_bytes:
+        is_slow = body is previous_body and body.offset - previous_offset < limits.min_body_bytes
+        # While the connection waits for a turn, the missing bytes may be in this server's socket.
+        if is_slow and self._turn is None:
             message = f"fewer than {limits.min_body_bytes} body bytes arrived in {limits.body_timeout} s"
             self.refuse(UnavailableError(message, "timeout"))
         else:

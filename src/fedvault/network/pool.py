@@ -22,6 +22,7 @@ from fedvault.network.client_connection import (
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.resolver import Resolver
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
+from fedvault.network.turns import TurnQueue
 from fedvault.runtime.tasks import gather_all
 
 __all__ = ["ANY_SERVER_KEY", "ConnectionPool", "EndpointLike", "UnexpectedServerKeyError"]
@@ -61,6 +62,7 @@ class ConnectionPool:
         self._resolver = resolver or Resolver(limits=limits)
         # The least recently used peer is first.
         self._peers: OrderedDict[tuple[str, bytes], Peer] = OrderedDict()
+        self._turns = TurnQueue()
         self._is_closed = False
 
     @property
@@ -81,6 +83,7 @@ class ConnectionPool:
         idle_peers = (peer for peer in self._peers.values() if not peer.connection or peer.connection.is_idle)
         for peer in list(islice(idle_peers, peer_count)):
             del self._peers[peer.address, peer.public_key]
+            self._turns.remove_party(peer.address)
             if peer.connection:
                 peer.connection.close(UnavailableError("the pool has closed this idle connection"))
 
@@ -92,7 +95,12 @@ class ConnectionPool:
             if key.public_key not in self._contexts:
                 self._contexts[key.public_key] = TlsContext(key, is_server=False, versions=self._versions)
             peer.connection = ClientConnection(
-                self._contexts[key.public_key], self._limits, peer, self._switch_key, self._resolver
+                self._contexts[key.public_key],
+                self._limits,
+                peer,
+                self._switch_key,
+                self._resolver,
+                self._turns,
             )
         return peer.connection
 

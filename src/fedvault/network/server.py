@@ -36,15 +36,16 @@ class Server:
     Serves requests of `request_type` as the identity `key`.
 
     `handler(call)` returns a value, a `Reply` or an awaitable of either; a notification's result is ignored.
-    Its task always starts, and is cancelled when the caller cancels or the connection closes. A
-    FedvaultError goes to the caller, a DurabilityError stops the process, and any other exception is logged
-    and answered as `unavailable`.
+    Its task is cancelled when the caller cancels or the connection closes, but always starts if the call has
+    a body. A FedvaultError goes to the caller, a DurabilityError stops the process, and any other exception
+    is logged and answered as `unavailable`.
 
     `find_identity(peer_key)` is asked after the handshake, before each request and before a deferred reply.
     A key without an identity loses the connection with code `unauthorized`, and the cause that
     `explain_refusal(peer_key)` returns. The keys of one organization share its limits.
 
-    `turns` is charged for reading a request, calling `handler` and encoding its result, but not for its task.
+    `turns` is charged for reading a request, for each step of `handler` and `allocate_body`, and for encoding
+    the result. A step may wait for a turn, so see `run_outside_turns` before a handler takes a shared lock.
 
     `allocate_body(peer_key, request, length)` returns, or resolves to, a writable buffer of exactly `length`
     bytes for a request's body, or raises FedvaultError. The peer chooses `length`, so it must be checked.
@@ -66,14 +67,21 @@ class Server:
         versions: tuple[bytes, ...] = PROTOCOL_VERSIONS,
         resolver: Resolver | None = None,
     ) -> None:
-        self.handler = handler
+        # The count of calls with a body is limited by `allocate_body`, and their handlers must free it.
+        self.handler: Callable[[Call], object] = lambda call: self._run_in_turns(
+            call.peer_key, handler(call), starts_at_once=bool(len(call.body))
+        )
         self.request_type = request_type
         self.find_identity = find_identity
         self.explain_refusal = explain_refusal
         # `on_refusal` is called with the key, the IP address and the error of each refused connection and
         # failed request.
         self.on_refusal: Callable[[bytes, str, FedvaultError], object] | None = None
-        self.allocate_body = allocate_body
+        self.allocate_body = allocate_body and (
+            lambda peer_key, request, length: self._run_in_turns(
+                peer_key, allocate_body(peer_key, request, length)
+            )
+        )
         self.on_body_abandoned = on_body_abandoned
         self.limits = fit_to_descriptor_limit(limits)
         self.context = TlsContext(key, is_server=True, versions=versions)
@@ -88,6 +96,11 @@ class Server:
         self._handshaking, self._refused = ConnectionGroups(), ConnectionGroups()
         self._admitted = ConnectionGroups()
         self._usages: dict[str, OrganizationUsage] = {}
+
+    def _run_in_turns(self, peer_key: bytes, result: Any, *, starts_at_once: bool = False) -> Any:
+        if asyncio.iscoroutine(result) and (identity := self.find_identity(peer_key)):
+            return self.turns.run_in_turns(identity.organization, result, starts_at_once=starts_at_once)
+        return result
 
     @property
     def connection_count(self) -> int:

@@ -1,7 +1,8 @@
-"""How a server shares the time of its event loop among organizations (journal/355).
+"""How peers share the time of an event loop (journal/355, journal/375).
 
-An organization within its share is served at once. The others take turns, one in each iteration of the loop,
-and the one with the least usage is first. So no time stays unused, and no backlog delays another's work.
+A party is an organization for a server, and a server's address for a client. A party within its share is
+served at once. The others take turns, one in each iteration of the loop, and the one with the least usage is
+first. So no time stays unused, and no backlog delays another's work.
 """
 
 import asyncio
@@ -13,56 +14,75 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Any, TypeVar
 
+from fedvault.runtime.tasks import gather_all
+
 T = TypeVar("T")
 
 # Usage decays exponentially with this time constant, so all usages together stay below it.
 DECAY_SECONDS = 4.0
-# The time is divided equally among the organizations, and into at least this many shares.
+# The time is divided equally among the parties, and into at least this many shares.
 MIN_SHARE_COUNT = 40
+_MIN_USAGE_SECONDS = 1e-9
+
+
+async def run_outside_turns(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Await `coroutine` in its own task, which is not charged and never waits for a turn.
+
+    A handler needs this to hold a lock that other parties share, or they would wait for its party's backlog.
+    """
+    (result,) = await gather_all([coroutine])
+    return result
 
 
 class TurnQueue:
-    """The recent usage of the event loop by each organization, and the work that waits for a turn."""
+    """The recent usage of the event loop by each party, and the work that waits for a turn."""
 
     def __init__(self, read_clock: Callable[[], float] = time.monotonic) -> None:
         self._read_clock = read_clock
-        # By organization: the usage in seconds, and the time at which it had that value.
-        self._usages: dict[str, tuple[float, float]] = {}
+        # By party: the time at which its usage decays to 1 s. Time does not change the order of these ranks.
+        self._ranks: dict[str, float] = {}
         self._waiters: dict[str, dict[asyncio.Future[None], None]] = {}
         self._is_grant_scheduled = False
 
-    def _compute_usage(self, organization: str, now: float) -> float:
-        seconds, update_time = self._usages.get(organization, (0.0, now))
-        return seconds * math.exp((update_time - now) / DECAY_SECONDS)
-
-    def charge_time(self, organization: str, seconds: float) -> None:
+    def charge_time(self, party: str, seconds: float) -> None:
+        """A negative `seconds` refunds earlier usage."""
         now = self._read_clock()
-        self._usages[organization] = self._compute_usage(organization, now) + seconds, now
+        usage = math.exp((self._get_rank(party) - now) / DECAY_SECONDS) + seconds
+        self._ranks[party] = now + DECAY_SECONDS * math.log(max(usage, _MIN_USAGE_SECONDS))
+
+    def remove_party(self, party: str) -> None:
+        self._ranks.pop(party, None)
+
+    def _get_rank(self, party: str) -> float:
+        return self._ranks.get(party, -math.inf)
+
+    def _compute_share_rank(self) -> float:
+        share_seconds = DECAY_SECONDS / max(MIN_SHARE_COUNT, len(self._ranks))
+        return self._read_clock() + DECAY_SECONDS * math.log(share_seconds)
 
     @contextmanager
-    def charge_duration(self, organization: str) -> Iterator[None]:
+    def charge_duration(self, party: str) -> Iterator[None]:
         start_time = self._read_clock()
         try:
             yield
         finally:
-            self.charge_time(organization, self._read_clock() - start_time)
+            self.charge_time(party, self._read_clock() - start_time)
 
-    def is_over_share(self, organization: str) -> bool:
-        share_seconds = DECAY_SECONDS / max(MIN_SHARE_COUNT, len(self._usages))
-        return self._compute_usage(organization, self._read_clock()) > share_seconds
+    def is_over_share(self, party: str) -> bool:
+        return self._get_rank(party) > self._compute_share_rank()
 
-    def request_turn(self, organization: str) -> asyncio.Future[None]:
+    def request_turn(self, party: str) -> asyncio.Future[None]:
         """Return a future whose completion permits one step of work. Cancel it to leave the queue."""
         turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._waiters.setdefault(organization, {})[turn] = None
-        turn.add_done_callback(partial(self._remove_waiter, organization))
+        self._waiters.setdefault(party, {})[turn] = None
+        turn.add_done_callback(partial(self._remove_waiter, party))
         self._schedule_grant()
         return turn
 
-    def _remove_waiter(self, organization: str, turn: asyncio.Future[None]) -> None:
-        del self._waiters[organization][turn]
-        if not self._waiters[organization]:
-            del self._waiters[organization]
+    def _remove_waiter(self, party: str, turn: asyncio.Future[None]) -> None:
+        del self._waiters[party][turn]
+        if not self._waiters[party]:
+            del self._waiters[party]
 
     def _schedule_grant(self) -> None:
         if not self._is_grant_scheduled:
@@ -70,39 +90,50 @@ class TurnQueue:
             asyncio.get_running_loop().call_soon(self._grant_turn)
 
     def _grant_turn(self) -> None:
-        """The callbacks of the granted turn precede the next grant, which therefore sees their charge."""
+        """The callbacks of the granted turns precede the next grant, which therefore sees their charge."""
         self._is_grant_scheduled = False
-        if self._waiters:
-            organization = min(self._waiters, key=partial(self._compute_usage, now=self._read_clock()))
-            if not (turn := next(iter(self._waiters[organization]))).done():
+        if not self._waiters:
+            return
+        share_rank = self._compute_share_rank()
+        over_share = {party: rank for party in self._waiters if (rank := self._get_rank(party)) > share_rank}
+        # A party that has regained its share does not compete, or a cheap backlog would take every turn.
+        parties = [party for party in self._waiters if party not in over_share]
+        if over_share:
+            parties.append(min(over_share, key=over_share.__getitem__))
+        for party in parties:
+            if not (turn := next(iter(self._waiters[party]))).done():
                 turn.set_result(None)
-            self._schedule_grant()
+        self._schedule_grant()
 
-    async def run_in_turns(self, organization: str, coroutine: Coroutine[Any, Any, T]) -> T:
-        """Await `coroutine`, and charge the time between each two of its suspensions to `organization`.
+    async def run_in_turns(
+        self, party: str, coroutine: Coroutine[Any, Any, T], *, starts_at_once: bool = False
+    ) -> T:
+        """Await `coroutine`, and charge the time between each two of its suspensions to `party`.
 
-        A cancellation also waits for a turn. It may reach `coroutine` before its first step.
+        A cancellation also waits for a turn. Unless `starts_at_once`, it may precede the first step.
         """
-        return await self._run_steps(organization, coroutine)
+        return await self._run_steps(party, coroutine, starts_at_once)
 
     @types.coroutine
-    def _run_steps(self, organization: str, coroutine: Coroutine[Any, Any, T]) -> Generator[Any, None, T]:
+    def _run_steps(
+        self, party: str, coroutine: Coroutine[Any, Any, T], is_exempt: bool
+    ) -> Generator[Any, None, T]:
         error: BaseException | None = None
         while True:
-            while self.is_over_share(organization):
+            while not is_exempt and self.is_over_share(party):
                 try:
-                    yield from self.request_turn(organization)
+                    yield from self.request_turn(party)
                     break
                 except asyncio.CancelledError as cancellation:
                     error = cancellation
             try:
-                with self.charge_duration(organization):
+                with self.charge_duration(party):
                     awaited = coroutine.send(None) if error is None else coroutine.throw(error)
             except StopIteration as stop:
                 result: T = stop.value
                 return result
             finally:
-                error = None
+                error, is_exempt = None, False
             try:
                 yield awaited
             except (Exception, asyncio.CancelledError) as raised:

@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from fedvault.formats.config import Identity
+from fedvault.network import frames
+from fedvault.network.limits import Limits
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.turns import DECAY_SECONDS, MIN_SHARE_COUNT, TurnQueue
-from fedvault.runtime.tasks import cancel_tasks
+from fedvault.runtime.tasks import cancel_tasks, start_tasks
 from tests.unit.network.support import (
     CLIENT,
     CLIENT_KEY,
@@ -111,3 +113,110 @@ async def test_large_messages_and_bodies_arrive_in_turns():
         server.turns.charge_time(CLIENT.organization, 1e30)
         calls = pool.call(endpoint, Echo(data), bytes), pool.call(endpoint, Transfer(), bytes, body=data)
         assert await asyncio.gather(*calls) == [data, data]
+
+
+async def take_turns_forever(turns, organization):
+    while True:
+        await turns.request_turn(organization)
+
+
+@run_async
+async def test_waiter_that_has_regained_its_share_does_not_wait_for_a_cheaper_backlog():
+    turns = TurnQueue(clock := Clock())
+    turns.charge_time("north", 2 * SHARE_SECONDS)
+    backlog = [turns.request_turn("east") for _ in range(100)]
+    turn = turns.request_turn("north")
+    clock.now += DECAY_SECONDS
+    await turn
+    assert sum(item.done() for item in backlog) < len(backlog) // 2
+
+
+@run_async
+async def test_body_that_waits_for_a_turn_is_not_refused_as_slow():
+    limits, data = Limits(body_timeout=0.2), bytes(8 << 20)
+    pair = start_pair(lambda call: len(call.body), allocate_body=allocate_bytearray, limits=limits)
+    async with pair as (pool, endpoint, server):
+        await pool.connect(endpoint)
+
+        def allocate_and_charge(*arguments):
+            server.turns.charge_time(CLIENT.organization, 1e30)
+            return allocate_bytearray(*arguments)
+
+        server.allocate_body = allocate_and_charge
+        server.turns.charge_time("east", 1e20)
+        async with start_tasks(pool.call(endpoint, Transfer(), int, body=data)) as (upload,):
+            async with start_tasks(*(take_turns_forever(server.turns, "east") for _ in range(4))):
+                await asyncio.sleep(4 * limits.body_timeout)
+            assert await upload == len(data)
+
+
+@run_async
+@pytest.mark.parametrize("is_allocation", [False, True])
+async def test_tasks_of_one_organization_run_in_separate_iterations(is_allocation):
+    events, release = [], asyncio.Event()
+
+    async def wait_for_release(*arguments):
+        events.append("start")
+        await release.wait()
+        events.append("step")
+        return memoryview(bytearray(1)) if is_allocation else None
+
+    handler = (lambda call: None) if is_allocation else wait_for_release
+    async with start_pair(handler, allocate_body=wait_for_release) as (pool, endpoint, server):
+        calls = (pool.call(endpoint, Echo(), None, body=bytes(is_allocation)) for _ in range(100))
+        async with start_tasks(*calls) as tasks:
+            await wait_until(lambda: len(events) == len(tasks))
+            server.turns.charge_time(CLIENT.organization, 1e30)
+            release.set()
+            for _ in range(10):
+                await asyncio.sleep(0)
+            assert events.count("step") <= 10
+            await asyncio.gather(*tasks)
+
+
+@run_async
+@pytest.mark.parametrize("is_suspended", [False, True])
+async def test_handler_with_a_body_starts_although_it_is_cancelled_before_its_turn(is_suspended):
+    events = []
+
+    async def free_body():
+        try:
+            if is_suspended:
+                await asyncio.Future()
+        finally:
+            events.append("freed")
+
+    def handle_call(call):
+        server.turns.charge_time(CLIENT.organization, 1e30)
+        events.append("called")
+        return free_body()
+
+    async with start_pair(handle_call, allocate_body=allocate_bytearray) as (pool, endpoint, server):
+        server.turns.charge_time("east", 1e20)
+        backlog = (take_turns_forever(server.turns, "east") for _ in range(4))
+        async with start_tasks(pool.call(endpoint, Transfer(), None, body=b"x"), *backlog):
+            await wait_until(lambda: events)
+            for task in server.tasks:
+                task.cancel()
+        await wait_until(lambda: not server.tasks)
+        assert events == ["called", "freed"]
+
+
+@run_async
+@pytest.mark.parametrize("kind", [frames.REPLY, frames.DATA])
+async def test_frames_of_a_faulty_server_do_not_occupy_each_iteration_of_the_client(kind):
+    """The frames belong to no call, and are followed by the reply."""
+    frame_count, iteration_count = 400_000, 0
+
+    def send_frames(call):
+        (connection,) = server.get_usage(CLIENT.organization).connections
+        for _ in range(frame_count):
+            connection.send_frame(kind, 1 << 40)
+
+    async with start_pair(send_frames) as (pool, endpoint, server):
+        await pool.connect(endpoint)
+        async with start_tasks(pool.call(endpoint, Echo(), None)) as (call,):
+            while not call.done():
+                iteration_count += 1
+                await asyncio.sleep(0)
+            assert call.result() is None and iteration_count > frame_count // 2000

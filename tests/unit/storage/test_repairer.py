@@ -222,3 +222,19 @@ def test_restorations_are_limited_by_the_bytes_that_this_node_receives(
 
     setup.runner.run(run_until_blocked())
     assert len(jobs) == expected_count
+
+
+def test_restoration_does_not_become_a_move_without_the_cost_of_one(setup):
+    setup.is_elected, calls = False, []
+    setup.node.database.put_assignment(Assignment(ASSIGNMENT.entry, 0, True, 1))
+
+    async def fail_repair(assignment, *indexes):
+        calls.append("move" if indexes else "restoration")
+        raise UnavailableError("too few sources")
+
+    setup.repairer.rebuilder.obtain_shards = setup.repairer.restorer.obtain_own_shard = fail_repair
+    job = create_job(setup)
+    setup.is_elected = True
+    setup.offset += run_job(setup, job)
+    run_job(setup)
+    assert calls == ["restoration", "move"]

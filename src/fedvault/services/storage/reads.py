@@ -15,6 +15,7 @@ from fedvault.formats.storage_requests import (
     ParityTerms,
 )
 from fedvault.network.server import Reply
+from fedvault.network.turns import run_outside_turns
 from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.storage.access import authorize_read
@@ -155,12 +156,14 @@ class Reads:
         elif peer.role != "storage":
             byte_count = end - start if stripes else geometry.table_bytes
             async with self._pacer_slots[peer.organization]:
-                await node.pacer.wait_for_budget("audit", byte_count, MAX_READ_DELAY_SECONDS)
+                await run_outside_turns(
+                    node.pacer.wait_for_budget("audit", byte_count, MAX_READ_DELAY_SECONDS)
+                )
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
         is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES
         if shard is None and is_round_traffic and is_cacheable:
-            shard = await self._load_model_shard(blob, key)
+            shard = await run_outside_turns(self._load_model_shard(blob, key))
         if shard is None:
             return await self._read_from_disk(peer, blob, key, stripes, request.include_table)
         return Reply(shard.table.hashes if request.include_table else b"", shard.data[start:end])

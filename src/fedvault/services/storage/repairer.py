@@ -174,7 +174,8 @@ class Repairer:
     async def _repair_blob(self, assignment: Assignment) -> None:
         node, entry, start_time = self._node, assignment.entry, self._read_clock()
         await self._wait_for_declarations(entry)
-        is_elected = self.election.is_elected(entry)
+        # A job that started as a restoration has not reserved the memory of a move, so a later job moves.
+        is_elected = self._running[assignment.position] == 1 and self.election.is_elected(entry)
         movable = list(self.relocator.plan_moves(entry)) if is_elected else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
         if not movable and not in_place:

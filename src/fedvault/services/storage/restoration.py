@@ -13,6 +13,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.storage_requests import DamageReport, RebuildShard
 from fedvault.ledger.repairers import is_former_reader, select_repairers
 from fedvault.network.server import Reply
+from fedvault.network.turns import run_outside_turns
 from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND, compute_transfer_timeout
 from fedvault.services.storage.access import authorize_rebuild
 from fedvault.services.storage.assignments import Assignment
@@ -103,7 +104,7 @@ class Restorer:
         lock = self._member_locks[peer.organization]
         await lock.acquire()
         try:
-            image = await self._rebuild_shard(assignment, request.report)
+            image = await run_outside_turns(self._rebuild_shard(assignment, request.report))
         except BaseException:
             lock.release()
             raise

@@ -21,13 +21,15 @@ from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 
 STALL_SECONDS = 2.0
 FETCH_TIMEOUT_SECONDS = 5.0
+# The next source is asked after this long, because a faulty one can send each block just in time.
+MAX_SOURCE_SECONDS = 30.0
 
 
 async def fetch_blocks_when_stalled(
     replica: Replica, load_keys: Callable[[], Sequence[SigningKey]], add_event: Callable[[Event], None]
 ) -> None:
     """Run forever. Act only while the head of `replica` does not advance."""
-    ledger = replica.ledger
+    ledger, loop = replica.ledger, asyncio.get_running_loop()
     for attempt in count(replica.validators.own_index or 0):
         head = ledger.head
         await asyncio.sleep(STALL_SECONDS)
@@ -35,14 +37,16 @@ async def fetch_blocks_when_stalled(
         if not members or ledger.head is not head:
             continue
         source = head.config.validator_endpoints[members[attempt % len(members)].name]
-        endpoint = Endpoint(source.address, ANY_SERVER_KEY)
+        endpoint, deadline = Endpoint(source.address, ANY_SERVER_KEY), loop.time() + MAX_SOURCE_SECONDS
         for key in reversed(load_keys()):
             request = GetBlocks(head.header.height + 1, ledger.verifier.epoch, max_bytes=MAX_SYNC_BATCH_BYTES)
             pool = ConnectionPool(key)
             try:
                 with suppress(FedvaultError):
-                    while batch := await pool.call(
-                        endpoint, request, BlockBatch | None, timeout=FETCH_TIMEOUT_SECONDS
+                    while loop.time() < deadline and (
+                        batch := await pool.call(
+                            endpoint, request, BlockBatch | None, timeout=FETCH_TIMEOUT_SECONDS
+                        )
                     ):
                         add_event(BatchFetched(batch))
                         await asyncio.sleep(0.01)

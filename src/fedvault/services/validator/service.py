@@ -218,7 +218,7 @@ class Validator:
             isinstance(request, requests.GetBlocks) and sender in self._replica.validators.indexes
         ):
             raise UnavailableError(f"the validator of {self._options.home.name!r} is recovering")
-        return turns.run_in_turns(organization, self._answer_request(sender, request))
+        return self._answer_request(sender, request)
 
     def _get_status(self, task: str) -> requests.Status:
         replica, head, now = self._replica, self._ledger.head.for_task(task), time.time()

@@ -1,0 +1,35 @@
+"""A slow source does not keep a validator's bootstrap from asking the others."""
+
+import asyncio
+from types import SimpleNamespace
+
+from fedvault.runtime.tasks import wait_at_most
+from fedvault.services.validator import bootstrap
+from tests.support.consortium import create_genesis, get_key
+from tests.support.virtual_time import run_in_virtual_time
+
+
+def test_source_that_sends_one_block_at_a_time_is_replaced(monkeypatch):
+    config, addresses = create_genesis(4).config, set()
+    ledger = SimpleNamespace(verifier=SimpleNamespace(epoch=0), is_catching_up=True)
+    replica = SimpleNamespace(
+        ledger=ledger,
+        validators=SimpleNamespace(own_index=0),
+        list_bootstrap_sources=lambda: config.validators,
+    )
+
+    def set_height(height):
+        ledger.head = SimpleNamespace(config=config, header=SimpleNamespace(height=height))
+
+    async def send_one_block(pool, endpoint, request, response_type, timeout):
+        addresses.add(endpoint.address)
+        await asyncio.sleep(0.9 * timeout)
+        return request.first_height
+
+    set_height(0)
+    monkeypatch.setattr(bootstrap.ConnectionPool, "call", send_one_block)
+    fetch = bootstrap.fetch_blocks_when_stalled(
+        replica, lambda: [get_key("member-00", "validator")], lambda event: set_height(event.batch)
+    )
+    run_in_virtual_time(wait_at_most(fetch, 300))
+    assert addresses == {endpoint.address for endpoint in config.validator_endpoints.values()}
