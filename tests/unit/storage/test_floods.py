@@ -1,6 +1,7 @@
 """Members' expensive requests do not keep a storage node from serving the others."""
 
 import asyncio
+import time
 from contextlib import AsyncExitStack
 
 import pytest
@@ -8,15 +9,16 @@ import pytest
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Code
 from fedvault.formats.requests import GetStatus, ReadShard, Status
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import GetNodeReport, NodeReport
+from fedvault.formats.storage_requests import ChallengeParity, GetNodeReport, NodeReport
 from fedvault.network.pool import ConnectionPool
-from fedvault.network.turns import TurnQueue
+from fedvault.network.turns import DECAY_SECONDS, TurnQueue
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage import server as server_module
 from fedvault.services.storage.assignments import Assignment
 from tests.support.consortium import get_key
 from tests.support.storage_node import create_node
 from tests.unit.network.support import create_endpoint, run_async, wait_until
+from tests.unit.network.test_turns import Clock, take_turns_forever
 from tests.unit.storage.test_reads import StoredShard
 
 
@@ -68,15 +70,29 @@ async def test_read_that_waits_for_a_turn_does_not_block_the_queue_of_the_pacer(
             turns.charge_time(liar.organization, 1e30)
             await asyncio.sleep(0)
 
-    async def take_turns_forever():
-        while True:
-            await turns.request_turn("another liar")
-
     stored.node.pacer.wait_for_budget = wait_in_queue
     turns.charge_time("another liar", 1e20)
     read = turns.run_in_turns(liar.organization, stored.reads.read_shard(liar, request))
-    async with start_tasks(read) as (task,), start_tasks(*(take_turns_forever() for _ in range(4))):
+    async with (
+        start_tasks(read) as (task,),
+        start_tasks(*(take_turns_forever(turns, "another liar") for _ in range(4))),
+    ):
         await asyncio.sleep(0)
         async with asyncio.timeout(20):
             assert (await stored.reads.read_shard(reader, request)).body == stored.data
         assert not task.done()
+
+
+@run_async
+async def test_terms_of_a_parity_challenge_are_charged_to_the_challenger(tmp_path, monkeypatch):
+    stored, turns = StoredShard(tmp_path), TurnQueue(clock := Clock())
+    peer = next(item for item in stored.node.genesis.config.identities.values() if item.role == "validator")
+
+    def compute_slowly(*arguments):
+        time.sleep(0.05)
+        clock.now += DECAY_SECONDS
+
+    monkeypatch.setattr("fedvault.services.storage.reads.compute_terms", compute_slowly)
+    answer = stored.reads.answer_parity_challenge(peer, ChallengeParity(stored.blob, bytes(32), ()))
+    await turns.run_in_turns(peer.organization, answer)
+    assert turns.is_over_share(peer.organization)

@@ -200,11 +200,8 @@ class Reads:
         keys = [
             node.replica.config.nodes[node_id].endpoint.public_key for node_id in assignment.entry.holders
         ]
-
-        def compute_answer(chunk: bytes) -> ParityTerms:
-            shared_secrets = list(map(node.key.derive_shared_secret, keys))
-            return compute_terms(seed, shard_index, chunk, request.groups, shared_secrets)
-
         async with self._disk_slots[peer.organization, peer.role]:
             shard = await node.read_shard(blob, assignment.key, range(stripe, stripe + 1))
-            return await asyncio.to_thread(compute_answer, bytes(shard.data))
+        # In a thread, this Python code would hold the GIL without being charged to the challenger.
+        shared_secrets = list(map(node.key.derive_shared_secret, keys))
+        return compute_terms(seed, shard_index, bytes(shard.data), request.groups, shared_secrets)
