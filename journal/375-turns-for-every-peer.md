@@ -45,7 +45,9 @@ With turns alone the last row took 4.1 to 9.3 s, because the terms were computed
 computed in the handler. Long polls for a future model hardly slowed the aggregators, before or after: 1.8 s at most. In a first run the three
 also submitted, and one's upload failed on its own flood's memory limit.
 
-Three alternating runs of `bench --members 4` with 60 MB showed no difference beyond the noise. I ran no flood during a repair, none with 13 of 40,
+While the three flooded it with `GetNodeReport`, a wiped node restored 102 shards in 17.5 s before, and 84 in 2.5 s after.
+
+Three alternating runs of `bench --members 4` with 60 MB showed no difference beyond the noise. I ran no flood with 13 of 40,
 and no round with 600 MB or 1,000 trainers.
 
 ## The items that [356](356-review-of-consensus-and-submission.md) left
