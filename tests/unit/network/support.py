@@ -60,6 +60,11 @@ async def wait_until(predicate):
         await asyncio.sleep(0.002)
 
 
+async def take_turns_forever(turns, organization):
+    while True:
+        await turns.request_turn(organization)
+
+
 async def expect_error(awaitable, code, match=None):
     with pytest.raises(FedvaultError, match=match) as caught:
         await awaitable

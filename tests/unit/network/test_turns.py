@@ -19,6 +19,7 @@ from tests.unit.network.support import (
     allocate_bytearray,
     run_async,
     start_pair,
+    take_turns_forever,
     wait_until,
 )
 
@@ -113,11 +114,6 @@ async def test_large_messages_and_bodies_arrive_in_turns():
         server.turns.charge_time(CLIENT.organization, 1e30)
         calls = pool.call(endpoint, Echo(data), bytes), pool.call(endpoint, Transfer(), bytes, body=data)
         assert await asyncio.gather(*calls) == [data, data]
-
-
-async def take_turns_forever(turns, organization):
-    while True:
-        await turns.request_turn(organization)
 
 
 @run_async

@@ -17,9 +17,8 @@ from fedvault.services.storage import server as server_module
 from fedvault.services.storage.assignments import Assignment
 from tests.support.consortium import get_key
 from tests.support.storage_node import create_node
-from tests.unit.network.support import create_endpoint, run_async, wait_until
-from tests.unit.network.test_turns import Clock, take_turns_forever
-from tests.unit.storage.test_reads import StoredShard
+from tests.support.stored_shard import StoredShard
+from tests.unit.network.support import create_endpoint, run_async, take_turns_forever, wait_until
 
 
 @run_async
@@ -85,12 +84,14 @@ async def test_read_that_waits_for_a_turn_does_not_block_the_queue_of_the_pacer(
 
 @run_async
 async def test_terms_of_a_parity_challenge_are_charged_to_the_challenger(tmp_path, monkeypatch):
-    stored, turns = StoredShard(tmp_path), TurnQueue(clock := Clock())
+    stored, now = StoredShard(tmp_path), 0.0
+    turns = TurnQueue(lambda: now)
     peer = next(item for item in stored.node.genesis.config.identities.values() if item.role == "validator")
 
     def compute_slowly(*arguments):
+        nonlocal now
         time.sleep(0.05)
-        clock.now += DECAY_SECONDS
+        now += DECAY_SECONDS
 
     monkeypatch.setattr("fedvault.services.storage.reads.compute_terms", compute_slowly)
     answer = stored.reads.answer_parity_challenge(peer, ChallengeParity(stored.blob, bytes(32), ()))
