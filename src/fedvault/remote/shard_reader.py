@@ -38,6 +38,7 @@ class BlobSource:
     """A blob and its `holders`, in shard order. Shards are preferred from `first_shard` on, cyclically.
 
     While it `is_uploading`, the caller adds holders, and reads wait for them. `table` is kept once read.
+    `failed_shards` has the indexes whose errors have made a read fail.
     """
 
     blob: Blob
@@ -46,6 +47,7 @@ class BlobSource:
     is_uploading: bool = False
     table: VerifiedTable | None = None
     table_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    failed_shards: set[int] = field(default_factory=set)
 
 
 class ShardReader:
@@ -93,10 +95,11 @@ class ShardReader:
             lambda: self.priority,
             lambda: blob_source.is_uploading,
         )
-        errors: list[FedvaultError] = []
-        results = await self._transfers.run_job(job, read, lambda _, error: errors.append(error))
+        errors: list[tuple[Source, FedvaultError]] = []
+        results = await self._transfers.run_job(job, read, lambda *item: errors.append(item))
         if len(results) < required_count:
-            raise _create_read_error(blob_source.blob, len(results), errors)
+            blob_source.failed_shards.update(source.part for source, _ in errors)
+            raise _create_read_error(blob_source.blob, len(results), [error for _, error in errors])
         return results
 
     async def read_table(self, blob_source: BlobSource) -> VerifiedTable:

@@ -1,8 +1,9 @@
 """Obtains a blob's missing shards, checked against its shard root. It needs no key."""
 
 import asyncio
+import time
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -11,12 +12,14 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
+from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
 from fedvault.remote.shard_reader import BlobSource, ShardReader
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.buffers import HUGE_PAGE_BYTES
 from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.penalties import FAILED_REPAIR_SECONDS, MemberPenalties
 from fedvault.services.storage.shard_files import BLOCK_BYTES, ShardImage
 from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.geometry import Geometry
@@ -61,10 +64,27 @@ class _SourceReader(ShardReader):
 class Rebuilder:
     """A node's reads for repairs. The transfer scheduler limits the bytes that they have in flight."""
 
-    def __init__(self, node: NodeContext) -> None:
-        self._node = node
+    def __init__(self, node: NodeContext, read_clock: Callable[[], float] = time.monotonic) -> None:
+        self._node, self._read_clock = node, read_clock
+        self._failing_members = MemberPenalties(read_clock)
         # At the paced rate, concurrent blobs would all finish as late as the last one.
         self._pacing_locks: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    def _list_source_members(self, entry: BlobEntry) -> dict[int, str]:
+        """Return the owner of each shard whose holder is neither lost nor known to be down."""
+        config, pool = self._node.replica.config, self._node.pool
+        return {
+            index: config.node_owners[node_id].name
+            for index, node_id in enumerate(entry.holders)
+            if config.nodes[node_id].state != "lost" and not pool.is_down(config.nodes[node_id].endpoint)
+        }
+
+    def needs_failing_member(self, entry: BlobEntry) -> bool:
+        """Return whether the blob has too few sources without the members that have recently failed."""
+        if not (failing := self._failing_members.get_end_times()):
+            return False
+        source_count = sum(member not in failing for member in self._list_source_members(entry).values())
+        return source_count < entry.blob.header.code.data_shards
 
     async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
@@ -78,21 +98,22 @@ class Rebuilder:
         await asyncio.to_thread(image.verify_data)
         return image
 
-    async def _rebuild_shards(
-        self, assignment: Assignment, indexes: Collection[int], report: DamageReport | None
-    ) -> dict[int, ShardImage]:
-        node, blob = self._node, assignment.entry.blob
-        geometry = Geometry(blob.header)
+    def _create_source(self, assignment: Assignment) -> BlobSource:
         holders: list[Endpoint | None] = []
         for index, node_id in enumerate(assignment.entry.holders):
-            holder = node.replica.config.nodes[node_id]
+            holder = self._node.replica.config.nodes[node_id]
             if holder.state == "lost":
                 # A node that was declared lost may have returned with its data, so it is the last resort.
                 self._node.repair_downloads.record_failure(holder.endpoint)
             holders.append(
                 None if assignment.is_damaged and index == assignment.shard_index else holder.endpoint
             )
-        source = BlobSource(blob, holders, first_shard=assignment.shard_index)
+        return BlobSource(assignment.entry.blob, holders, first_shard=assignment.shard_index)
+
+    async def _rebuild_shards(
+        self, source: BlobSource, indexes: Collection[int], report: DamageReport | None
+    ) -> dict[int, ShardImage]:
+        node, geometry = self._node, Geometry(source.blob.header)
         reader = _SourceReader(node, report)
         work_class: WorkClass = "restoration" if report else "repair"
 
@@ -153,4 +174,12 @@ class Rebuilder:
                     self._node.repair_downloads.record_failure(holder.endpoint)
             if len(images) == len(indexes):
                 return images
-        return await self._rebuild_shards(assignment, indexes, report)
+        source, start_time = self._create_source(assignment), self._read_clock()
+        try:
+            return await self._rebuild_shards(source, indexes, report)
+        except FedvaultError:
+            wasted_seconds = FAILED_REPAIR_SECONDS + self._read_clock() - start_time
+            for index, member in self._list_source_members(entry).items():
+                if index in source.failed_shards:
+                    self._failing_members.add_penalty(member, wasted_seconds)
+            raise

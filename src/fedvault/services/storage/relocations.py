@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Receipt
@@ -18,11 +19,14 @@ from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.penalties import FAILED_REPAIR_SECONDS, MemberPenalties
 from fedvault.services.storage.shard_files import ShardImage
 
 # Repair waits while this many relocations await their commit.
 MAX_PENDING_RELOCATIONS = 256
 MAX_PLACEMENT_ATTEMPTS = 8
+# The part of an upload's duration above this counts as wasted.
+EXPECTED_UPLOAD_SECONDS = 2.0
 # All nodes submit at multiples of these intervals of Unix time, so that their records share a few blocks.
 COMMIT_INTERVAL_SECONDS = 1.0
 FINAL_COMMIT_INTERVAL_SECONDS = 0.25
@@ -37,24 +41,27 @@ class Relocator:
     `pending` has the relocations whose shards are durable on their new holders, until they commit.
     """
 
-    def __init__(self, node: NodeContext) -> None:
-        self._node = node
+    def __init__(self, node: NodeContext, read_clock: Callable[[], float] = time.monotonic) -> None:
+        self._node, self._read_clock = node, read_clock
+        # The members whose uploads were slow, and those that left a shard without a new holder.
+        self._slow_members, self._failing_members = MemberPenalties(read_clock), MemberPenalties(read_clock)
         self.pending: dict[Position, Relocation] = {}
         self.has_more_work = False
         self._has_pending = asyncio.Event()
 
-    def plan_moves(
-        self, entry: BlobEntry, failed_nodes: Sequence[int] = (), done: Sequence[Move] = ()
+    def _select_targets(
+        self, entry: BlobEntry, failed_nodes: Sequence[int], done: Sequence[Move], skipped: Collection[str]
     ) -> dict[int, int]:
-        """Return the best node within the caps for each shard that has to move after `done`."""
         config, header = self._node.replica.config, entry.blob.header
         ranking = rank_nodes(config, self._node.consortium_id, header.round_id, header.member)
-        excluded = repair.find_excluded_members(config, entry, self._node.node_id)
+        excluded = repair.find_excluded_members(config, entry, self._node.node_id).union(skipped)
         ranking = [
             node_id
             for node_id in ranking
             if node_id not in failed_nodes and config.node_owners[node_id].name not in excluded
         ]
+        end_times = self._slow_members.get_end_times()
+        ranking.sort(key=lambda node_id: end_times.get(config.node_owners[node_id].name, 0.0))
         ranking.sort(
             key=lambda node_id: self._node.repair_downloads.is_suspect(config.nodes[node_id].endpoint)
         )
@@ -67,6 +74,23 @@ class Relocator:
             if (node_id := repair.select_new_holder(config, holders, index, ranking)) is not None:
                 holders[index] = targets[index] = node_id
         return targets
+
+    def plan_moves(
+        self, entry: BlobEntry, failed_nodes: Sequence[int] = (), done: Sequence[Move] = ()
+    ) -> dict[int, int]:
+        """Return the best node within the caps for each shard that has to move after `done`.
+
+        Members that have recently failed are used only if no shard can move without them.
+        """
+        failing = self._failing_members.get_end_times()
+        targets = self._select_targets(entry, failed_nodes, done, failing)
+        return (
+            targets if targets or done or not failing else self._select_targets(entry, failed_nodes, (), ())
+        )
+
+    def needs_failing_member(self, entry: BlobEntry) -> bool:
+        failing = self._failing_members.get_end_times()
+        return bool(failing) and not self._select_targets(entry, (), (), failing)
 
     async def _send_shard(self, entry: BlobEntry, image: ShardImage, node_id: int) -> Receipt | None:
         node = self._node
@@ -100,15 +124,24 @@ class Relocator:
         """Store `images` on new holders, queue the relocation, and return the number of shards placed."""
         moves: list[Move] = []
         failed_nodes: list[int] = []
+        wasted_seconds: defaultdict[str, float] = defaultdict(lambda: FAILED_REPAIR_SECONDS)
+
+        async def send_shard(index: int, node_id: int) -> Receipt | None:
+            member, start_time = self._node.replica.config.node_owners[node_id].name, self._read_clock()
+            receipt = await self._send_shard(entry, images[index], node_id)
+            seconds = self._read_clock() - start_time
+            self._slow_members.add_penalty(member, seconds - EXPECTED_UPLOAD_SECONDS)
+            if receipt is None:
+                wasted_seconds[member] += seconds
+            return receipt
+
         await self._node.pacer.wait_for_budget("repair", sum(len(image.data) for image in images.values()))
         for _ in range(MAX_PLACEMENT_ATTEMPTS):
             plan = self.plan_moves(entry, failed_nodes, moves)
             targets = [(index, node_id) for index, node_id in plan.items() if index in images]
             if not targets:
                 break
-            receipts = await gather_all(
-                self._send_shard(entry, images[index], node_id) for index, node_id in targets
-            )
+            receipts = await gather_all(send_shard(index, node_id) for index, node_id in targets)
             for (index, node_id), receipt in zip(targets, receipts, strict=True):
                 if receipt is None:
                     failed_nodes.append(node_id)
@@ -117,6 +150,9 @@ class Relocator:
                     moves.append(Move(index, receipt))
             if len(moves) == len(images):
                 break
+        if len(moves) < len(images):
+            for member, seconds in wasted_seconds.items():
+                self._failing_members.add_penalty(member, seconds)
         if moves:
             self.queue_relocation(Relocation(entry, tuple(moves)))
         return len(moves)

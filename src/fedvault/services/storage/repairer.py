@@ -57,8 +57,8 @@ class Repairer:
     ) -> None:
         self._read_clock, self._read_wall_clock = read_clock, read_wall_clock
         self._node, self._database = node, node.database
-        self.rebuilder = Rebuilder(node)
-        self.relocator = Relocator(node)
+        self.rebuilder = Rebuilder(node, read_clock)
+        self.relocator = Relocator(node, read_clock)
         self.restorer = Restorer(node, self.rebuilder)
         self.election = RepairerElection(node, read_clock)
         # The part of one of the CONCURRENT_REPAIRS that each job takes.
@@ -250,9 +250,30 @@ class Repairer:
         self.relocator.has_more_work = True
         self._node.start_task(self._run_job(position))
 
+    def _needs_failing_member(self, assignment: Assignment) -> bool:
+        entry = assignment.entry
+        return self.rebuilder.needs_failing_member(entry) or (
+            not self._is_repairable_in_place(assignment) and self.relocator.needs_failing_member(entry)
+        )
+
+    async def _start_deferred_jobs(self, positions: list[Position]) -> bool:
+        """Return whether the pass has reached its end. The deadline is new, because the scan may be long."""
+        deadline = self._read_clock() + MAX_PASS_SECONDS
+        for position in positions:
+            assignment = self._database.find_assignment(position)
+            if assignment and assignment.redundancy is not None and self._is_due(assignment):
+                await self._start_job(assignment)
+                if self._pass_outdated.is_set() or self._read_clock() > deadline:
+                    return False
+        return True
+
     async def run_pass(self) -> None:
-        """Start the repairs that are due, least redundancy first, and wait until more may be."""
-        node, last, scan_seconds = self._node, None, 0.0
+        """Start the repairs that are due, least redundancy first, and wait until more may be.
+
+        Those that need a member that has recently failed come last. It could otherwise fail them forever, and
+        every pass would end before the blobs after them.
+        """
+        node, last, scan_seconds, deferred = self._node, None, 0.0, list[Position]()
         deadline = self._read_clock() + MAX_PASS_SECONDS
         node.repair_needed.clear()
         self._pass_outdated.clear()
@@ -265,12 +286,18 @@ class Repairer:
             if not page:
                 break
             for assignment in due:
+                if self._needs_failing_member(assignment):
+                    deferred.append(assignment.position)
+                    await asyncio.sleep(0)
+                    continue
                 await self._start_job(assignment)
                 if self._pass_outdated.is_set() or self._read_clock() > deadline:
                     return
             last = page[-1]
             await asyncio.sleep(0)
             await node.pacer.wait_for_budget("repair", 0)
+        if not await self._start_deferred_jobs(deferred):
+            return
         if last is None:
             self._failing_since = None
         await wait_at_most(self._pass_outdated.wait(), scan_seconds / MAX_SCAN_CPU_FRACTION)

@@ -1,0 +1,165 @@
+"""A member that fails transfers does not keep a repairer from the blobs that it can repair without it.
+
+The queue, the rebuilder and the relocator are the real ones, in virtual time.
+"""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.blobs import BlobHeader, Code, PayloadShape, Receipt
+from fedvault.formats.encoding import Tag
+from fedvault.formats.state import BlobEntry
+from fedvault.formats.storage_requests import StoreRepairedShard
+from fedvault.ledger import repair
+from fedvault.remote.transfers import Transfers
+from fedvault.runtime.tasks import start_tasks
+from fedvault.services.storage.assignments import Assignment
+from fedvault.services.storage.repairer import Repairer
+from fedvault.services.storage.server import repeat_step
+from fedvault.shards.geometry import Geometry
+from tests.support.consortium import Consortium, create_member
+from tests.support.encoded_blobs import encode_blob
+from tests.support.storage_node import create_node
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
+
+NODES_PER_MEMBER, TRANSFER_SECONDS, BLOB_COUNT = 32, 0.1, 60
+FAULTY_MEMBER = "member-03"
+# A member holds at most 2 shards. Member 0 has 1 node, and members 1 and 2 have 2, of which LOST is the last.
+OWN, LOST, FAULTY = 0, 2 * NODES_PER_MEMBER + 1, 3 * NODES_PER_MEMBER
+CORRECT = (OWN, NODES_PER_MEMBER, NODES_PER_MEMBER + 1, 2 * NODES_PER_MEMBER)
+
+
+class Store:
+    """The repairer OWN and its peers. FAULTY_MEMBER has `upload_behavior` and `read_behavior`."""
+
+    def __init__(self, directory, upload_behavior=None, read_behavior=None):
+        self.node, self.consortium = create_node(directory), Consortium(4)
+        self.behaviors = {True: upload_behavior, False: read_behavior}
+        self.shards, self.repaired_rounds, self.upload_counts = {}, set(), Counter()
+        members = [create_member(index, NODES_PER_MEMBER) for index in range(4)]
+        for index, member in enumerate(members[:3]):
+            nodes = [
+                replace(item, state="lost") if item.node_id == LOST else item
+                for item in member.storage_nodes[: 2 if index else 1]
+            ]
+            members[index] = replace(member, storage_nodes=tuple(nodes))
+        config = self.node.replica.config
+        storage = replace(config.storage, member_cap=2, region_cap=2)
+        self.config = self.node.replica.config = replace(config, members=tuple(members), storage=storage)
+
+    def add_blobs(self, holders, data_shards=2):
+        """Queue BLOB_COUNT blobs after the earlier ones, and return their rounds."""
+        rounds = range(len(self.shards), len(self.shards) + BLOB_COUNT)
+        for number in rounds:
+            code = Code(data_shards, len(holders) - data_shards)
+            header = BlobHeader(number, "member-00", PayloadShape(96, 100, 4), code)
+            blob, *self.shards[number] = encode_blob(self.node.consortium_id, header, bytes(header.length))
+            entry = BlobEntry(0, bytes(32), blob, holders, (0,) * len(holders))
+            self.node.database.put_assignment(Assignment(entry, 0, False, 1))
+        return set(rounds)
+
+    async def call(self, endpoint, request, reply_type, *, timeout, body=None, into=None):
+        is_upload = isinstance(request, StoreRepairedShard)
+        (peer,) = (item for item in self.config.nodes.values() if item.endpoint == endpoint)
+        member = self.config.node_owners[peer.node_id].name
+        behavior = self.behaviors[is_upload] if member == FAULTY_MEMBER else None
+        self.upload_counts[member] += is_upload
+        await asyncio.sleep({"stall": timeout, "slow": 0.9 * timeout}.get(behavior, TRANSFER_SECONDS))
+        if behavior == "refuse":
+            raise RefusedError("a false refusal")
+        if behavior == "stall" or peer.state == "lost":
+            raise UnavailableError("the call timed out")
+        if is_upload:
+            return Receipt(
+                peer.node_id, self.consortium.sign(endpoint.public_key, Tag.RECEIPT, request.claim)
+            )
+        table, shards = self.shards[request.blob.header.round_number]
+        offset = request.first_stripe * Geometry(request.blob.header).chunk_bytes
+        into[:] = (
+            bytes(len(into)) if behavior == "corrupt" else shards[request.shard_index][offset:][: len(into)]
+        )
+        return table
+
+    def commit_relocation(self, relocation):
+        entry = repair.apply_moves(self.config, relocation.entry, relocation.moves)
+        redundancy = 1 if repair.find_movable_shards(self.config, entry) else None
+        self.node.database.put_assignment(Assignment(entry, 0, False, redundancy))
+        self.repaired_rounds.add(entry.blob.header.round_number)
+
+    def run_repairer(self, expected_rounds, max_seconds):
+        """Return those of `expected_rounds` of which no shard has moved after `max_seconds`."""
+
+        async def run_passes():
+            node = self.node
+            node.pool.call, node.start_task = self.call, asyncio.create_task
+            node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time)
+            repairer = Repairer(node, read_loop_time, lambda: 1e9 + read_loop_time())
+            repairer.election = SimpleNamespace(is_elected=lambda entry: True)
+            repairer.relocator.queue_relocation = self.commit_relocation
+            async with start_tasks(repeat_step(repairer.run_pass)):
+                while read_loop_time() < max_seconds and not expected_rounds <= self.repaired_rounds:
+                    await asyncio.sleep(1)
+
+        run_in_virtual_time(run_passes())
+        return expected_rounds - self.repaired_rounds
+
+
+@pytest.fixture(autouse=True)
+def run_threads_inline(monkeypatch):
+    async def call_function(function, *arguments):
+        return function(*arguments)
+
+    monkeypatch.setattr(asyncio, "to_thread", call_function)
+
+
+def test_blobs_that_only_a_stalling_member_can_take_do_not_starve_the_queue(tmp_path):
+    store = Store(tmp_path, upload_behavior="stall")
+    store.add_blobs((*CORRECT, LOST))
+    rounds = store.add_blobs((*CORRECT[:3], FAULTY, FAULTY + 1, LOST))
+    assert not store.run_repairer(rounds, 600)
+
+
+def test_shard_that_only_a_stalling_member_can_take_does_not_delay_the_blobs_other_shard(tmp_path):
+    store = Store(tmp_path, upload_behavior="stall")
+    owner = store.config.members[3]
+    nodes = (replace(owner.storage_nodes[0], state="lost"), *owner.storage_nodes[1:])
+    members = (*store.config.members[:3], replace(owner, storage_nodes=nodes))
+    store.config = store.node.replica.config = replace(store.config, members=members)
+    assert not store.run_repairer(store.add_blobs((*CORRECT[:3], LOST, FAULTY)), 600)
+
+
+@pytest.mark.parametrize("behavior", ["stall", "refuse", "corrupt"])
+def test_blobs_that_a_member_makes_unreadable_do_not_starve_the_queue(tmp_path, behavior, monkeypatch):
+    # In a real store, the failing blobs are so many that a pass ends before the last.
+    monkeypatch.setattr("fedvault.services.storage.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
+    store = Store(tmp_path, read_behavior=behavior)
+    for _ in range(1 if behavior == "stall" else 4):
+        store.add_blobs((*CORRECT[:3], FAULTY, FAULTY + 1, LOST), data_shards=4)
+    rounds = store.add_blobs((*CORRECT, FAULTY, LOST))
+    assert not store.run_repairer(rounds, 300 if behavior == "stall" else 15)
+
+
+@pytest.mark.parametrize("behavior", ["stall", "slow"])
+def test_slow_member_with_many_nodes_gets_few_shards(tmp_path, behavior):
+    store = Store(tmp_path, upload_behavior=behavior)
+    assert not store.run_repairer(store.add_blobs((*CORRECT[:3], LOST)), 3600)
+    assert store.upload_counts[FAULTY_MEMBER] <= BLOB_COUNT / 5
+
+
+def test_member_that_has_failed_gets_the_shards_that_no_other_can_take(tmp_path):
+    store = Store(tmp_path, upload_behavior="refuse")
+    rounds = store.add_blobs((*CORRECT, LOST))
+    refuse_upload = store.call
+
+    async def call(*arguments, **options):
+        if read_loop_time() > 2:
+            store.behaviors[True] = None
+        return await refuse_upload(*arguments, **options)
+
+    store.call = call
+    assert not store.run_repairer(rounds, 15)
