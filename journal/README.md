@@ -130,7 +130,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [26 Shard writes](26-shard-writes.md) | A shard is written to a temporary file from a huge-page buffer, and renamed. | Holds |
 | [27 Collection](27-collection.md) | A node deletes a shard only for a reason that stays true in every later state. | Revised by [46](46-voided-relocations.md), [124](124-spare-copies.md) |
 | [46 Voided relocations](46-voided-relocations.md) | A reinstatement skips a generation, so that a voided move's shard can be collected. | Revised by [124](124-spare-copies.md), [130](130-admitting-repaired-shards.md) |
-| [124 Spare copies](124-spare-copies.md) | A spare copy stays until the holder proves its own, up to 64 files per sender. | Holds |
+| [124 Spare copies](124-spare-copies.md) | A spare copy stays until the holder proves its own, up to 64 files per sender. | Revised by [380](380-third-pass-with-lying-members.md) (later generations) |
 | [122 Data directory owner](122-data-directory-owner.md) | A marker names a data directory's owner. Without one, the contents decide. | Holds |
 | [123 Unreadable files](123-nothing-is-discarded-on-a-doubt.md) | A server discards only bytes that it has read and found wrong. | Holds |
 | [126 File owners](126-file-owners-and-unreadable-keys.md) | A new file gets its directory's owner, and a server outlives an unreadable key file. | Holds |
@@ -298,9 +298,11 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [300 Review of tasks and erasure](300-review-of-tasks-and-erasure.md) | Eight faults were fixed, of which two could lose data and two could halt rounds. | Revised by [301](301-second-review.md) (what it left) |
 | [301 Second review](301-second-review.md) | An update is repeated only in its own task, and proposed models have limits on parts and on free disk space. | Holds |
 | [330 Review of the round with lying members](330-review-of-the-round-with-lying-members.md) | Three faults were fixed, of which two let one aggregator delay rounds. Three smaller ones were left. | Revised by [360](360-second-pass-with-lying-members.md) (what it left) |
-| [360 Second pass with lying members](360-second-pass-with-lying-members.md) | Seven faults were fixed, of which one halted rounds and one blocked repairs. | Holds |
+| [360 Second pass with lying members](360-second-pass-with-lying-members.md) | Seven faults were fixed, of which one halted rounds and one blocked repairs. | Revised by [380](380-third-pass-with-lying-members.md) (what it left) |
 | [361 A member with many nodes](361-members-with-many-nodes.md) | An upload counts failures and refusals by member. | Holds |
 | [362 Terms of repairers](362-terms-of-repairers.md) | A term runs from when the blob's repair became due, and all members together restart it once in 16 hours. | Holds |
+| [380 Third pass with lying members](380-third-pass-with-lying-members.md) | Three faults were fixed, of which one halted repairs. | Holds |
+| [381 A starved repair queue](381-starved-repair-queue.md) | Blobs that need a member that has recently failed come last in a pass. | Holds |
 | [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
 | [375 Turns for every peer](375-turns-for-every-peer.md) | Every server's handlers and a client's reads take turns. A cheap backlog no longer takes them all. | Holds |
 | [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
