@@ -5,6 +5,8 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest import mock
 
+import pytest
+
 from fedvault.services.storage import collector
 from fedvault.services.storage.shard_files import ShardKey
 from tests.support.blocks import list_committed_blocks
@@ -19,8 +21,12 @@ from tests.support.repair import (
 from tests.support.storage_node import create_node
 
 
-def test_shard_with_a_receipt_for_a_later_generation_is_kept(tmp_path, monkeypatch):
-    """A lying validator has confirmed the move, and a reinstatement then makes that generation the next."""
+@pytest.mark.parametrize("sender", ["member-02 (repair)", None])
+def test_shard_with_a_receipt_for_a_later_generation_is_kept_or_restored(tmp_path, monkeypatch, sender):
+    """A lying validator has confirmed the move, and a reinstatement then makes that generation the next.
+
+    A node that has lost its database knows no `sender`, and queues the shard as if its disk had lost it.
+    """
     consortium, node = Consortium(4), create_node(tmp_path, round_number=0)
     ledger = consortium.create_ledger()
     for member in ledger.head.config.trainers:
@@ -32,7 +38,7 @@ def test_shard_with_a_receipt_for_a_later_generation_is_kept(tmp_path, monkeypat
     key = ShardKey.from_blob(entry.blob, 0, 2)
     node.files.get_path(key).parent.mkdir()
     node.files.get_path(key).touch()
-    node.database.add_unassigned(key, 1, "member-02 (repair)", 0)
+    node.database.add_unassigned(key, 1, sender, 0)
     client = SimpleNamespace(read_barrier=mock.AsyncMock(return_value=ledger.head))
     node.connect_to_all_validators = lambda: nullcontext(client)
     node.fetch_entry = mock.AsyncMock(return_value=entry)
@@ -43,4 +49,6 @@ def test_shard_with_a_receipt_for_a_later_generation_is_kept(tmp_path, monkeypat
     move = create_move(consortium, ledger.head, entry, 0, node.node_id)
     consortium.commit(ledger, create_relocation_record(consortium, ledger.head, entry, move))
     node.replica.apply_blocks(list_committed_blocks(ledger, node.replica.header.height + 1))
-    assert node.replica.is_assigned((1, "member-01"), key) and node.files.get_path(key).exists()
+    assert node.replica.is_assigned((1, "member-01"), key)
+    assert node.files.get_path(key).exists() == bool(sender)
+    assert sender or key in [item.key for item in node.database.list_repair_queue(None) if item.is_damaged]

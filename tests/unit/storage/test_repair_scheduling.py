@@ -10,11 +10,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import RefusedError, UnavailableError
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape, Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import StoreRepairedShard
+from fedvault.formats.storage_requests import RebuildShard, StoreRepairedShard
 from fedvault.ledger import repair
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import start_tasks
@@ -52,7 +52,7 @@ class Store:
         storage = replace(config.storage, member_cap=2, region_cap=2)
         self.config = self.node.replica.config = replace(config, members=tuple(members), storage=storage)
 
-    def add_blobs(self, holders, data_shards=2):
+    def add_blobs(self, holders, data_shards=2, *, is_damaged=False):
         """Queue BLOB_COUNT blobs after the earlier ones, and return their rounds."""
         rounds = range(len(self.shards), len(self.shards) + BLOB_COUNT)
         for number in rounds:
@@ -60,7 +60,7 @@ class Store:
             header = BlobHeader(number, "member-00", PayloadShape(96, 100, 4), code)
             blob, *self.shards[number] = encode_blob(self.node.consortium_id, header, bytes(header.length))
             entry = BlobEntry(0, bytes(32), blob, holders, (0,) * len(holders))
-            self.node.database.put_assignment(Assignment(entry, 0, False, 1))
+            self.node.database.put_assignment(Assignment(entry, 0, is_damaged, 1))
         return set(rounds)
 
     async def call(self, endpoint, request, reply_type, *, timeout, body=None, into=None):
@@ -99,7 +99,7 @@ class Store:
             node.pool.call, node.start_task = self.call, asyncio.create_task
             node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time)
             repairer = Repairer(node, read_loop_time, lambda: 1e9 + read_loop_time())
-            repairer.election = SimpleNamespace(is_elected=lambda entry: True)
+            repairer.election = SimpleNamespace(is_elected=lambda entry: LOST in entry.holders)
             repairer.relocator.queue_relocation = self.commit_relocation
             async with start_tasks(repeat_step(repairer.run_pass)):
                 while read_loop_time() < max_seconds and not expected_rounds <= self.repaired_rounds:
@@ -163,3 +163,46 @@ def test_member_that_has_failed_gets_the_shards_that_no_other_can_take(tmp_path)
 
     store.call = call
     assert not store.run_repairer(rounds, 15)
+
+
+def test_invalid_blobs_of_a_member_do_not_starve_the_restorations(tmp_path):
+    """The member's own holder never confirms that they are invalid, so they stay in the queue."""
+    store, holders = Store(tmp_path), (*CORRECT, FAULTY, FAULTY + 1)
+    invalid_rounds = set().union(*(store.add_blobs(holders, is_damaged=True) for _ in range(4)))
+    rounds = store.add_blobs(holders, is_damaged=True)
+
+    async def rebuild_shard(endpoint, request, reply_type, *, timeout, into):
+        assert isinstance(request, RebuildShard)
+        number = request.blob.header.round_number
+        is_faulty = store.config.identities[endpoint.public_key].organization == FAULTY_MEMBER
+        await asyncio.sleep(timeout if is_faulty else TRANSFER_SECONDS)
+        if is_faulty:
+            raise UnavailableError("the call failed")
+        if number in invalid_rounds:
+            raise IntegrityError("the shards are not a valid encoding")
+        table, shards = store.shards[number]
+        into[:] = shards[0]
+        return table
+
+    async def write_shard(image, generation):
+        store.node.database.delete_assignment((image.blob.header.round_id, image.blob.header.member))
+        store.repaired_rounds.add(image.blob.header.round_number)
+
+    store.call, store.node.write_shard = rebuild_shard, write_shard
+    assert not store.run_repairer(rounds, 3600)
+
+
+def test_deferred_blobs_do_not_starve_each_other(tmp_path):
+    """A correct member is penalized too, because its one free node for the earlier blobs is full."""
+    store = Store(tmp_path, upload_behavior="stall")
+    store.add_blobs((*CORRECT[:2], CORRECT[3], LOST))
+    rounds = store.add_blobs((OWN, *CORRECT[2:], FAULTY, FAULTY + 1, LOST))
+    call_node, full_node = store.call, store.config.nodes[CORRECT[2]]
+
+    async def call(endpoint, request, *arguments, **options):
+        if isinstance(request, StoreRepairedShard) and endpoint == full_node.endpoint:
+            raise UnavailableError("the node is full", "no_capacity")
+        return await call_node(endpoint, request, *arguments, **options)
+
+    store.call = call
+    assert not store.run_repairer(rounds, 3600)

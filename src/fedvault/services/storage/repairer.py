@@ -68,6 +68,8 @@ class Repairer:
         self._config_changed = asyncio.Event()
         self._pass_outdated = asyncio.Event()
         self._failing_since: float | None = None
+        # By blob whose last repair has failed: when. Unlike `retry_at`, a new config does not reset it.
+        self._failure_times: dict[Position, float] = {}
         self._declaration_time = float("-inf")
         self._node_states = {node_id: item.state for node_id, item in node.replica.config.nodes.items()}
         self._first_change_times: dict[str, float] = {}
@@ -206,11 +208,13 @@ class Repairer:
                     assignment = self._database.find_assignment(position)
                     if assignment and assignment.redundancy is not None:
                         await self._repair_blob(assignment)
+                    self._failure_times.pop(position, None)
                 except InvalidBlobError as error:
                     logger.error("%s, so they cannot be repaired", error)
                     self._postpone(position, NEVER)
                 except FedvaultError as error:
                     logger.warning("cannot repair round %s, member=%r yet: %s", *position, error)
+                    self._failure_times[position] = self._read_clock()
                     self._postpone(position, self._get_retry_time())
         finally:
             del self._running[position]
@@ -250,16 +254,21 @@ class Repairer:
         self.relocator.has_more_work = True
         self._node.start_task(self._run_job(position))
 
-    def _needs_failing_member(self, assignment: Assignment) -> bool:
-        entry = assignment.entry
-        return self.rebuilder.needs_failing_member(entry) or (
-            not self._is_repairable_in_place(assignment) and self.relocator.needs_failing_member(entry)
-        )
+    def _is_likely_to_fail(self, assignment: Assignment) -> bool:
+        """Other nodes read a restoration's sources, so only its own failure predicts the next."""
+        if self.rebuilder.needs_failing_member(assignment.entry):
+            return True
+        if self._is_repairable_in_place(assignment):
+            return assignment.position in self._failure_times
+        return self.relocator.needs_failing_member(assignment.entry)
 
     async def _start_deferred_jobs(self, positions: list[Position]) -> bool:
-        """Return whether the pass has reached its end. The deadline is new, because the scan may be long."""
+        """Return whether the pass has reached its end. The deadline is new, because the scan may be long.
+
+        The blob that has failed most recently is last, so every deferred blob gets an attempt.
+        """
         deadline = self._read_clock() + MAX_PASS_SECONDS
-        for position in positions:
+        for position in sorted(positions, key=lambda item: self._failure_times.get(item, float("-inf"))):
             assignment = self._database.find_assignment(position)
             if assignment and assignment.redundancy is not None and self._is_due(assignment):
                 await self._start_job(assignment)
@@ -270,8 +279,8 @@ class Repairer:
     async def run_pass(self) -> None:
         """Start the repairs that are due, least redundancy first, and wait until more may be.
 
-        Those that need a member that has recently failed come last. It could otherwise fail them forever, and
-        every pass would end before the blobs after them.
+        Those that are likely to fail come last. A member could otherwise fail them forever, and every pass
+        would end before the blobs after them.
         """
         node, last, scan_seconds, deferred = self._node, None, 0.0, list[Position]()
         deadline = self._read_clock() + MAX_PASS_SECONDS
@@ -286,7 +295,7 @@ class Repairer:
             if not page:
                 break
             for assignment in due:
-                if self._needs_failing_member(assignment):
+                if self._is_likely_to_fail(assignment):
                     deferred.append(assignment.position)
                     await asyncio.sleep(0)
                     continue
@@ -300,5 +309,6 @@ class Repairer:
             return
         if last is None:
             self._failing_since = None
+            self._failure_times.clear()
         await wait_at_most(self._pass_outdated.wait(), scan_seconds / MAX_SCAN_CPU_FRACTION)
         await wait_at_most(node.repair_needed.wait(), MIN_PASS_INTERVAL_SECONDS if last else None)
