@@ -4,6 +4,7 @@ The queue, the rebuilder and the relocator are the real ones, in virtual time.
 """
 
 import asyncio
+import random
 from collections import Counter
 from types import SimpleNamespace
 
@@ -41,6 +42,8 @@ class Store:
         self.node, self.consortium = create_node(directory), Consortium(4)
         self.behaviors = {True: upload_behavior, False: read_behavior}
         self.shards, self.repaired_rounds, self.upload_counts = {}, set(), Counter()
+        # If `refusal_seconds` is set, CORRECT[2] is full, and refuses each upload after that time.
+        self.invalid_rounds, self.refusal_seconds = set(), None
         members = [create_member(index, NODES_PER_MEMBER) for index in range(4)]
         for index, member in enumerate(members[:3]):
             nodes = [
@@ -52,9 +55,17 @@ class Store:
         storage = replace(config.storage, member_cap=2, region_cap=2)
         self.config = self.node.replica.config = replace(config, members=tuple(members), storage=storage)
 
-    def add_blobs(self, holders, data_shards=2, *, is_damaged=False):
-        """Queue BLOB_COUNT blobs after the earlier ones, and return their rounds."""
-        rounds = range(len(self.shards), len(self.shards) + BLOB_COUNT)
+    def declare_faulty_nodes_lost(self, *node_ids):
+        owner = self.config.members[3]
+        nodes = [
+            replace(item, state="lost") if item.node_id in node_ids else item for item in owner.storage_nodes
+        ]
+        members = (*self.config.members[:3], replace(owner, storage_nodes=tuple(nodes)))
+        self.config = self.node.replica.config = replace(self.config, members=members)
+
+    def add_blobs(self, holders, data_shards=2, *, is_damaged=False, count=BLOB_COUNT):
+        """Queue `count` blobs after the earlier ones, and return their rounds."""
+        rounds = range(len(self.shards), len(self.shards) + count)
         for number in rounds:
             code = Code(data_shards, len(holders) - data_shards)
             header = BlobHeader(number, "member-00", PayloadShape(96, 100, 4), code)
@@ -63,11 +74,33 @@ class Store:
             self.node.database.put_assignment(Assignment(entry, 0, is_damaged, 1))
         return set(rounds)
 
+    async def rebuild_shard(self, endpoint, request, timeout, into):
+        """FAULTY_MEMBER stalls, so it never confirms that a blob of `invalid_rounds` is invalid."""
+        number = request.blob.header.round_number
+        is_faulty = self.config.identities[endpoint.public_key].organization == FAULTY_MEMBER
+        await asyncio.sleep(timeout if is_faulty else TRANSFER_SECONDS)
+        if is_faulty:
+            raise UnavailableError("the call failed")
+        if number in self.invalid_rounds:
+            raise IntegrityError("the shards are not a valid encoding")
+        table, shards = self.shards[number]
+        into[:] = shards[0]
+        return table
+
+    async def write_shard(self, image, generation):
+        self.node.database.delete_assignment((image.blob.header.round_id, image.blob.header.member))
+        self.repaired_rounds.add(image.blob.header.round_number)
+
     async def call(self, endpoint, request, reply_type, *, timeout, body=None, into=None):
+        if isinstance(request, RebuildShard):
+            return await self.rebuild_shard(endpoint, request, timeout, into)
         is_upload = isinstance(request, StoreRepairedShard)
         (peer,) = (item for item in self.config.nodes.values() if item.endpoint == endpoint)
         member = self.config.node_owners[peer.node_id].name
         behavior = self.behaviors[is_upload] if member == FAULTY_MEMBER else None
+        if is_upload and peer.node_id == CORRECT[2] and self.refusal_seconds is not None:
+            await asyncio.sleep(self.refusal_seconds)
+            raise UnavailableError("the node is full", "no_capacity")
         self.upload_counts[member] += is_upload
         await asyncio.sleep({"stall": timeout, "slow": 0.9 * timeout}.get(behavior, TRANSFER_SECONDS))
         if behavior == "refuse":
@@ -96,10 +129,16 @@ class Store:
 
         async def run_passes():
             node = self.node
-            node.pool.call, node.start_task = self.call, asyncio.create_task
+            node.pool.call, node.write_shard, node.start_task = (
+                self.call,
+                self.write_shard,
+                asyncio.create_task,
+            )
             node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time)
             repairer = Repairer(node, read_loop_time, lambda: 1e9 + read_loop_time())
-            repairer.election = SimpleNamespace(is_elected=lambda entry: LOST in entry.holders)
+            repairer.election = SimpleNamespace(
+                is_elected=lambda entry: bool(repair.find_movable_shards(self.config, entry))
+            )
             repairer.relocator.queue_relocation = self.commit_relocation
             async with start_tasks(repeat_step(repairer.run_pass)):
                 while read_loop_time() < max_seconds and not expected_rounds <= self.repaired_rounds:
@@ -126,10 +165,7 @@ def test_blobs_that_only_a_stalling_member_can_take_do_not_starve_the_queue(tmp_
 
 def test_shard_that_only_a_stalling_member_can_take_does_not_delay_the_blobs_other_shard(tmp_path):
     store = Store(tmp_path, upload_behavior="stall")
-    owner = store.config.members[3]
-    nodes = (replace(owner.storage_nodes[0], state="lost"), *owner.storage_nodes[1:])
-    members = (*store.config.members[:3], replace(owner, storage_nodes=nodes))
-    store.config = store.node.replica.config = replace(store.config, members=members)
+    store.declare_faulty_nodes_lost(FAULTY)
     assert not store.run_repairer(store.add_blobs((*CORRECT[:3], LOST, FAULTY)), 600)
 
 
@@ -168,27 +204,8 @@ def test_member_that_has_failed_gets_the_shards_that_no_other_can_take(tmp_path)
 def test_invalid_blobs_of_a_member_do_not_starve_the_restorations(tmp_path):
     """The member's own holder never confirms that they are invalid, so they stay in the queue."""
     store, holders = Store(tmp_path), (*CORRECT, FAULTY, FAULTY + 1)
-    invalid_rounds = set().union(*(store.add_blobs(holders, is_damaged=True) for _ in range(4)))
+    store.invalid_rounds = store.add_blobs(holders, is_damaged=True, count=4 * BLOB_COUNT)
     rounds = store.add_blobs(holders, is_damaged=True)
-
-    async def rebuild_shard(endpoint, request, reply_type, *, timeout, into):
-        assert isinstance(request, RebuildShard)
-        number = request.blob.header.round_number
-        is_faulty = store.config.identities[endpoint.public_key].organization == FAULTY_MEMBER
-        await asyncio.sleep(timeout if is_faulty else TRANSFER_SECONDS)
-        if is_faulty:
-            raise UnavailableError("the call failed")
-        if number in invalid_rounds:
-            raise IntegrityError("the shards are not a valid encoding")
-        table, shards = store.shards[number]
-        into[:] = shards[0]
-        return table
-
-    async def write_shard(image, generation):
-        store.node.database.delete_assignment((image.blob.header.round_id, image.blob.header.member))
-        store.repaired_rounds.add(image.blob.header.round_number)
-
-    store.call, store.node.write_shard = rebuild_shard, write_shard
     assert not store.run_repairer(rounds, 3600)
 
 
@@ -197,12 +214,64 @@ def test_deferred_blobs_do_not_starve_each_other(tmp_path):
     store = Store(tmp_path, upload_behavior="stall")
     store.add_blobs((*CORRECT[:2], CORRECT[3], LOST))
     rounds = store.add_blobs((OWN, *CORRECT[2:], FAULTY, FAULTY + 1, LOST))
-    call_node, full_node = store.call, store.config.nodes[CORRECT[2]]
+    store.refusal_seconds = 0
+    assert not store.run_repairer(rounds, 3600)
 
-    async def call(endpoint, request, *arguments, **options):
-        if isinstance(request, StoreRepairedShard) and endpoint == full_node.endpoint:
-            raise UnavailableError("the node is full", "no_capacity")
-        return await call_node(endpoint, request, *arguments, **options)
+
+# Each kind of blob is (holders, data_shards, is_damaged).
+# CORRECT[2] is full, and FAULTY + 2 and FAULTY + 3 are lost.
+UNREPAIRABLE_BLOBS = {
+    "faulty recipient": ((*CORRECT, LOST), 2, False),
+    "faulty sources": ((*CORRECT[:3], FAULTY, FAULTY + 1, LOST), 4, False),
+    "lost faulty sources": ((*CORRECT[:3], FAULTY + 2, FAULTY + 3, LOST), 4, False),
+    "full recipient": ((*CORRECT[:2], CORRECT[3], FAULTY, FAULTY + 1, LOST), 2, False),
+    "full or faulty recipient": ((*CORRECT[:2], CORRECT[3], LOST), 2, False),
+    "invalid encoding": ((*CORRECT, FAULTY, FAULTY + 1), 2, True),
+}
+REPAIRABLE_BLOBS = {
+    "one recipient": ((*CORRECT[:3], FAULTY, FAULTY + 1, LOST), 2, False),
+    "owner of the full node": ((OWN, *CORRECT[2:], FAULTY, FAULTY + 1, LOST), 2, False),
+    "owner of the full node, or faulty recipient": ((OWN, *CORRECT[2:], LOST), 2, False),
+    "restoration": ((*CORRECT, FAULTY, FAULTY + 1), 2, True),
+}
+# Two attempts at each blob in 6 slots. The longest attempt has 8 uploads that time out after 20 s.
+MAX_SECONDS_PER_BLOB = 2 * 8 * 20 / 6
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_every_repairable_blob_is_repaired_in_bounded_time(tmp_path, seed):
+    """The bound is linear in the queue's length, whatever fails the other blobs (journal/395)."""
+    generator, store, rounds = random.Random(seed), Store(tmp_path), set()
+    store.declare_faulty_nodes_lost(FAULTY + 2, FAULTY + 3)
+    for kind in generator.sample(list(UNREPAIRABLE_BLOBS.values()), generator.randint(1, 3)):
+        added = store.add_blobs(*kind[:2], is_damaged=kind[2], count=generator.randint(30, 90))
+        store.invalid_rounds |= added if kind[2] else set()
+    for kind in generator.sample(list(REPAIRABLE_BLOBS.values()), len(REPAIRABLE_BLOBS)):
+        rounds |= store.add_blobs(*kind[:2], is_damaged=kind[2], count=generator.randint(1, 4))
+    upload_behaviors = generator.sample(["stall", "refuse"], generator.randint(1, 2))
+    read_behaviors = generator.sample(["stall", "refuse", "corrupt"], generator.randint(1, 3))
+    call_node, store.refusal_seconds = store.call, generator.uniform(TRANSFER_SECONDS, 19)
+
+    async def call(*arguments, **options):
+        store.behaviors = {True: generator.choice(upload_behaviors), False: generator.choice(read_behaviors)}
+        return await call_node(*arguments, **options)
 
     store.call = call
+    assert not store.run_repairer(rounds, MAX_SECONDS_PER_BLOB * len(store.shards))
+
+
+def test_lost_nodes_that_stall_reads_do_not_starve_the_queue(tmp_path):
+    """A lost node is a source of last resort, and its owner gets no penalty."""
+    store = Store(tmp_path, read_behavior="stall")
+    store.declare_faulty_nodes_lost(FAULTY + 2, FAULTY + 3)
+    store.add_blobs(*UNREPAIRABLE_BLOBS["lost faulty sources"][:2])
+    assert not store.run_repairer(store.add_blobs((*CORRECT[:3], LOST)), 3600)
+
+
+def test_faulty_member_cannot_use_up_the_attempts_while_a_correct_one_is_penalized(tmp_path):
+    """The faulty member's penalty ends between two attempts at the last blob, and the correct one's never."""
+    store = Store(tmp_path, upload_behavior="refuse")
+    store.add_blobs(*UNREPAIRABLE_BLOBS["full recipient"][:2])
+    rounds = store.add_blobs((OWN, *CORRECT[2:], LOST), count=1)
+    store.refusal_seconds = 15
     assert not store.run_repairer(rounds, 3600)

@@ -80,9 +80,10 @@ class Relocator:
     ) -> dict[int, int]:
         """Return the best node within the caps for each shard that has to move after `done`.
 
-        Members that have recently failed are used only if no shard can move without them.
+        Members that have recently failed are used only if no shard can move without them, or if every upload
+        so far has failed. Another member's nodes could otherwise use up all attempts.
         """
-        failing = self._failing_members.get_end_times()
+        failing = {} if failed_nodes and not done else self._failing_members.get_end_times()
         targets = self._select_targets(entry, failed_nodes, done, failing)
         return (
             targets if targets or done or not failing else self._select_targets(entry, failed_nodes, (), ())

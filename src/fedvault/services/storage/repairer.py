@@ -195,6 +195,7 @@ class Repairer:
         placed_count = await self.relocator.relocate(entry, images) if images else 0
         if restored_count := placed_count + len(in_place):
             self._failing_since = None
+            self._failure_times.pop(assignment.position, None)
             size = restored_count * compute_file_size(entry.blob.header)
             self._completions.append((self._read_clock(), start_time, size))
             node.counters["repaired_shards"] += restored_count
@@ -208,7 +209,6 @@ class Repairer:
                     assignment = self._database.find_assignment(position)
                     if assignment and assignment.redundancy is not None:
                         await self._repair_blob(assignment)
-                    self._failure_times.pop(position, None)
                 except InvalidBlobError as error:
                     logger.error("%s, so they cannot be repaired", error)
                     self._postpone(position, NEVER)
@@ -255,12 +255,13 @@ class Repairer:
         self._node.start_task(self._run_job(position))
 
     def _is_likely_to_fail(self, assignment: Assignment) -> bool:
-        """Other nodes read a restoration's sources, so only its own failure predicts the next."""
-        if self.rebuilder.needs_failing_member(assignment.entry):
-            return True
-        if self._is_repairable_in_place(assignment):
-            return assignment.position in self._failure_times
-        return self.relocator.needs_failing_member(assignment.entry)
+        """Any failure defers its blob, so no cause can starve the queue. Penalties only predict the first."""
+        entry = assignment.entry
+        return (
+            assignment.position in self._failure_times
+            or self.rebuilder.needs_failing_member(entry)
+            or (not self._is_repairable_in_place(assignment) and self.relocator.needs_failing_member(entry))
+        )
 
     async def _start_deferred_jobs(self, positions: list[Position]) -> bool:
         """Return whether the pass has reached its end. The deadline is new, because the scan may be long.
