@@ -303,7 +303,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [362 Terms of repairers](362-terms-of-repairers.md) | A term runs from when the blob's repair became due, and all members together restart it once in 16 hours. | Holds |
 | [380 Third pass with lying members](380-third-pass-with-lying-members.md) | Three faults were fixed, of which one halted repairs. | Revised by [390](390-fourth-pass-with-lying-members.md) (restorations) |
 | [381 A starved repair queue](381-starved-repair-queue.md) | Blobs that need a member that has recently failed come last in a pass. | Revised by [390](390-fourth-pass-with-lying-members.md) (order of the deferred blobs) |
-| [390 Fourth pass with lying members](390-fourth-pass-with-lying-members.md) | One member could starve restorations and deferred repairs. Deferred blobs are now ordered by their last failure. | Holds |
+| [390 Fourth pass with lying members](390-fourth-pass-with-lying-members.md) | One member could starve restorations and deferred repairs. Deferred blobs are now ordered by their last failure. | Revised by [395](395-bound-on-the-repair-queue.md) (which blobs are deferred) |
+| [395 A bound on the repair queue](395-bound-on-the-repair-queue.md) | Any failure defers a blob, so the time to repair is linear in the queue's length, whoever is penalized. | Holds |
 | [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
 | [375 Turns for every peer](375-turns-for-every-peer.md) | Every server's handlers and a client's reads take turns. A cheap backlog no longer takes them all. | Holds |
 | [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
