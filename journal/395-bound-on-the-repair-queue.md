@@ -49,8 +49,13 @@ the node `LOST`, so a blob whose first shard had moved no longer competed with i
 
 ## General pass
 
-Reading found no loss, leak or false evidence in the storage node's access rules, uploads, reads, collector and scrubber, the validators' node checks, the
-aggregator's key rotation and forwarding, or the ledger's rules for rounds, decisions, evidence, keys, revocations, audits and relocations. Governance,
-the validator's databases and the aggregator's computation were not read.
+Reading found no loss, leak or false evidence in:
+
+- the storage node's access rules, uploads, reads, collector and scrubber;
+- the validator's node checks and vote log;
+- the aggregator's round driver, input reads, distribution, key rotation and forwarding;
+- the ledger's rules for rounds, decisions, evidence, keys, revocations, audits, relocations and governance.
+
+The rest was not read, including the shard files, the validator's driver and database, the aggregator's workers, and the ledger's proofs and config rules.
 
 Minor: a blob that another holder has repaired keeps its failure time until the queue is empty, so its next repair may start deferred.
