@@ -17,6 +17,7 @@ The machine was shared. Space is the peak on the disk plus the peak in memory.
 | abdfa35 | 36503 | 7, 1 | 60 | Members aggregate | 8 | 1,045 | 42 + 65 | Passed |
 | ec69a91 | 31514 | 40, 4 | 0.03 | Bursts, audit watch | 8 | 625 | 0 + 2 | No verdict: I measured the listing on it, and ended it in its first change to free the memory |
 | ec69a91 | 31514 | 40, 4 | 0.03 | Audit watch | 16 | 87 | 0 + 1 | No verdict: ended at my memory limit, before the faults |
+| abdfa35 | 31514 | 40, 4 | 0.03 | Audit watch | 16 | 1,048 | 0 + 4 | No verdict: ended for time in the third of nine changes. The first two took 318 and 273 s. I also rebased its checkout by mistake, so one member's load and a few servers restarted with another key format |
 
 The runs on ec69a91 also had `--storage-directory`. In 36501, a quarter of the storage nodes and all other directories were on the disk. In 36502 and 36503,
 half of the storage nodes were on the disk. Everything else, including the validators' data, was in a file system in memory, where `fsync` costs nothing.
@@ -47,8 +48,12 @@ ledger for each blob, and a query goes to all 40 validators, so it sent 1,600 re
 | Listing by queries, twice | 943 | 31 and 10, with 2.1 and 1.8 s of CPU time |
 | Listing by a replay of the blocks, twice | 943 | 3.8 and 3.1, with 0.2 s of CPU time |
 
-The failed run lasted over 30 minutes with two rounds every 30 s, which allows about 4,500 blobs. At 42 ms for each, one poll takes 190 of the 240 s. That is an
-estimate: the failed run's history is gone, and I did not repeat its failure with the old checker.
+I then ran both whole functions at the same time against the last run of 31514, when it had 4,118 blobs. The old one listed for 149 s, and then failed with the same
+`timeout after 240 s while reading the ledger`, after it had probed 2,579 blobs. The new one finished in 108 s. So the checker's own cost explains the failure.
+The failed run's history is gone, so I cannot exclude that its repair was also incomplete.
+
+The probes still grow with the blobs, and would exceed the timeout near 9,000 blobs on such a cluster. A complete continuous run on 16 cores would have more:
+it stores about 400 a minute, and needs an estimated 45 minutes. Bursts every 30 s store at most 160 a minute.
 
 The cores are busy even with bursts: the storage nodes took 4 of the 8. The scenario's `lost_after_seconds` of 39 makes each of 160 nodes probe every 2 s
 instead of every 60 s, and about 40% of a short profile was in their parity checks.
