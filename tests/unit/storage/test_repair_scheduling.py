@@ -17,6 +17,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import RebuildShard, StoreRepairedShard
 from fedvault.ledger import repair
+from fedvault.ledger.placement import rank_nodes
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.assignments import Assignment
@@ -274,4 +275,52 @@ def test_faulty_member_cannot_use_up_the_attempts_while_a_correct_one_is_penaliz
     store.add_blobs(*UNREPAIRABLE_BLOBS["full recipient"][:2])
     rounds = store.add_blobs((OWN, *CORRECT[2:], LOST), count=1)
     store.refusal_seconds = 15
+    assert not store.run_repairer(rounds, 3600)
+
+
+@pytest.mark.parametrize("failing_blob_count", [0, 12])
+def test_continuous_new_work_does_not_starve_a_blob_that_has_failed(
+    tmp_path, monkeypatch, failing_blob_count
+):
+    """The faulty member declares each node lost that has taken its shards, which queues them again."""
+    # In a real store, the member's shards are so many that a pass ends before the last.
+    monkeypatch.setattr("fedvault.services.storage.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
+    store = Store(tmp_path)
+    store.declare_faulty_nodes_lost(FAULTY + 2)
+    store.invalid_rounds = store.add_blobs(
+        (*CORRECT, FAULTY, FAULTY + 1), is_damaged=True, count=failing_blob_count
+    )
+    rounds = store.add_blobs((*CORRECT[:3], FAULTY, FAULTY + 1, LOST), count=1)
+    requeued_rounds = store.add_blobs((*CORRECT, FAULTY, FAULTY + 2))
+    call_node, commit_relocation, failed_uploads = store.call, store.commit_relocation, []
+
+    async def call(endpoint, request, *arguments, **options):
+        is_first_upload = isinstance(request, StoreRepairedShard) and not failed_uploads
+        if is_first_upload and endpoint == store.config.nodes[CORRECT[3]].endpoint:
+            failed_uploads.append(request)
+            raise UnavailableError("the connection was reset")
+        return await call_node(endpoint, request, *arguments, **options)
+
+    def commit_unless_requeued(relocation):
+        if relocation.entry.blob.header.round_number not in requeued_rounds:
+            commit_relocation(relocation)
+
+    store.call, store.commit_relocation = call, commit_unless_requeued
+    # Each failing blob precedes it once, with 2 calls that time out after 20 s.
+    assert not store.run_repairer(rounds, 300 + failing_blob_count * 2 * 20)
+    assert failed_uploads
+
+
+def test_attempts_reach_a_working_recipient_beyond_the_uploads_of_one_attempt(tmp_path):
+    """Only the last node in the blob's ranking works, and the others' failures expire between attempts."""
+    store = Store(tmp_path)
+    rounds, call_node = store.add_blobs((*CORRECT, LOST), count=1), store.call
+    ranking = rank_nodes(store.config, store.node.consortium_id, 0, "member-00")
+    working_node = store.config.nodes[[node_id for node_id in ranking if node_id >= FAULTY][-1]]
+
+    async def call(endpoint, *arguments, **options):
+        store.behaviors[True] = None if endpoint == working_node.endpoint else "stall"
+        return await call_node(endpoint, *arguments, **options)
+
+    store.call = call
     assert not store.run_repairer(rounds, 3600)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 from fedvault.errors import FedvaultError
@@ -45,6 +45,8 @@ class Relocator:
         self._node, self._read_clock = node, read_clock
         # The members whose uploads were slow, and those that left a shard without a new holder.
         self._slow_members, self._failing_members = MemberPenalties(read_clock), MemberPenalties(read_clock)
+        # By blob with a shard that no node has taken: each node's failed uploads, over all attempts.
+        self._failure_counts: dict[Position, Counter[int]] = {}
         self.pending: dict[Position, Relocation] = {}
         self.has_more_work = False
         self._has_pending = asyncio.Event()
@@ -65,6 +67,9 @@ class Relocator:
         ranking.sort(
             key=lambda node_id: self._node.repair_downloads.is_suspect(config.nodes[node_id].endpoint)
         )
+        # Penalties expire, so every attempt could otherwise use the same nodes.
+        if failure_counts := self._failure_counts.get(get_position(header)):
+            ranking.sort(key=lambda node_id: failure_counts[node_id])
         # One member can have more nodes that time out than `relocate` has attempts.
         failed_members = [config.node_owners[node_id].name for node_id in failed_nodes]
         ranking.sort(key=lambda node_id: failed_members.count(config.node_owners[node_id].name))
@@ -151,7 +156,10 @@ class Relocator:
                     moves.append(Move(index, receipt))
             if len(moves) == len(images):
                 break
+        position = get_position(entry.blob.header)
+        failure_counts = self._failure_counts.pop(position, Counter())
         if len(moves) < len(images):
+            self._failure_counts[position] = failure_counts + Counter(failed_nodes)
             for member, seconds in wasted_seconds.items():
                 self._failing_members.add_penalty(member, seconds)
         if moves:

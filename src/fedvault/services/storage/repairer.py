@@ -70,6 +70,8 @@ class Repairer:
         self._failing_since: float | None = None
         # By blob whose last repair has failed: when. Unlike `retry_at`, a new config does not reset it.
         self._failure_times: dict[Position, float] = {}
+        # The blob that `_start_retry` has started last.
+        self._retry_position: Position | None = None
         self._declaration_time = float("-inf")
         self._node_states = {node_id: item.state for node_id, item in node.replica.config.nodes.items()}
         self._first_change_times: dict[str, float] = {}
@@ -263,16 +265,35 @@ class Repairer:
             or (not self._is_repairable_in_place(assignment) and self.relocator.needs_failing_member(entry))
         )
 
-    async def _start_deferred_jobs(self, positions: list[Position]) -> bool:
+    def _get_failure_time(self, position: Position) -> float:
+        return self._failure_times.get(position, float("-inf"))
+
+    async def _start_job_if_due(self, position: Position) -> bool:
+        assignment = self._database.find_assignment(position)
+        if assignment is None or assignment.redundancy is None or not self._is_due(assignment):
+            return False
+        await self._start_job(assignment)
+        return True
+
+    async def _start_retry(self, failed: list[Position]) -> None:
+        """Keep one slot for the least recently failed blob, and remove it from `failed`.
+
+        A member can requeue its shards many times, which would otherwise precede every retry (journal/400).
+        """
+        if failed and self._retry_position not in self._running:
+            self._retry_position = position = min(failed, key=self._get_failure_time)
+            failed.remove(position)
+            await self._start_job_if_due(position)
+
+    async def _start_deferred_jobs(self, positions: list[Position], failed: list[Position]) -> bool:
         """Return whether the pass has reached its end. The deadline is new, because the scan may be long.
 
         The blob that has failed most recently is last, so every deferred blob gets an attempt.
         """
         deadline = self._read_clock() + MAX_PASS_SECONDS
-        for position in sorted(positions, key=lambda item: self._failure_times.get(item, float("-inf"))):
-            assignment = self._database.find_assignment(position)
-            if assignment and assignment.redundancy is not None and self._is_due(assignment):
-                await self._start_job(assignment)
+        for position in sorted(positions, key=self._get_failure_time):
+            if await self._start_job_if_due(position):
+                await self._start_retry(failed)
                 if self._pass_outdated.is_set() or self._read_clock() > deadline:
                     return False
         return True
@@ -285,6 +306,7 @@ class Repairer:
         """
         node, last, scan_seconds, deferred = self._node, None, 0.0, list[Position]()
         deadline = self._read_clock() + MAX_PASS_SECONDS
+        failed: list[Position] = []
         node.repair_needed.clear()
         self._pass_outdated.clear()
         while True:
@@ -298,15 +320,18 @@ class Repairer:
             for assignment in due:
                 if self._is_likely_to_fail(assignment):
                     deferred.append(assignment.position)
+                    if assignment.position in self._failure_times:
+                        failed.append(assignment.position)
                     await asyncio.sleep(0)
                     continue
                 await self._start_job(assignment)
+                await self._start_retry(failed)
                 if self._pass_outdated.is_set() or self._read_clock() > deadline:
                     return
             last = page[-1]
             await asyncio.sleep(0)
             await node.pacer.wait_for_budget("repair", 0)
-        if not await self._start_deferred_jobs(deferred):
+        if not await self._start_deferred_jobs(deferred, failed):
             return
         if last is None:
             self._failing_since = None
