@@ -207,7 +207,15 @@ def test_invalid_blobs_of_a_member_do_not_starve_the_restorations(tmp_path):
     store, holders = Store(tmp_path), (*CORRECT, FAULTY, FAULTY + 1)
     store.invalid_rounds = store.add_blobs(holders, is_damaged=True, count=4 * BLOB_COUNT)
     rounds = store.add_blobs(holders, is_damaged=True)
+    call_node, request_types = store.call, set()
+
+    async def call(endpoint, request, *arguments, **options):
+        request_types.add(type(request))
+        return await call_node(endpoint, request, *arguments, **options)
+
+    store.call = call
     assert not store.run_repairer(rounds, 3600)
+    assert request_types == {RebuildShard}
 
 
 def test_deferred_blobs_do_not_starve_each_other(tmp_path):
