@@ -30,6 +30,7 @@ from tests.support.storage_node import create_node
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 NODES_PER_MEMBER, TRANSFER_SECONDS, BLOB_COUNT = 32, 0.1, 60
+PAGE_SECONDS = 0.5
 FAULTY_MEMBER = "member-03"
 # A member holds at most 2 shards. Member 0 has 1 node, and members 1 and 2 have 2, of which LOST is the last.
 OWN, LOST, FAULTY = 0, 2 * NODES_PER_MEMBER + 1, 3 * NODES_PER_MEMBER
@@ -74,6 +75,16 @@ class Store:
             entry = BlobEntry(0, bytes(32), blob, holders, (0,) * len(holders))
             self.node.database.put_assignment(Assignment(entry, 0, is_damaged, 1))
         return set(rounds)
+
+    def simulate_long_queue(self):
+        """Each blob represents a page of the queue, whose scan takes PAGE_SECONDS."""
+        list_repair_queue = self.node.database.list_repair_queue
+
+        async def wait_for_budget(work_class, byte_count):
+            await asyncio.sleep(0 if byte_count else PAGE_SECONDS)
+
+        self.node.database.list_repair_queue = lambda after: list_repair_queue(after, 1)
+        self.node.pacer.wait_for_budget = wait_for_budget
 
     async def rebuild_shard(self, endpoint, request, timeout, into):
         """FAULTY_MEMBER stalls, so it never confirms that a blob of `invalid_rounds` is invalid."""
@@ -332,3 +343,29 @@ def test_attempts_reach_a_working_recipient_beyond_the_uploads_of_one_attempt(tm
 
     store.call = call
     assert not store.run_repairer(rounds, 3600)
+
+
+def test_long_scan_of_deferred_blobs_does_not_limit_a_pass_to_one_job(tmp_path):
+    store = Store(tmp_path, upload_behavior="stall")
+    store.simulate_long_queue()
+    store.add_blobs(*UNREPAIRABLE_BLOBS["faulty recipient"][:2], count=100)
+    # The first attempts take 160 s, and a scan 80 s.
+    assert not store.run_repairer(store.add_blobs(*REPAIRABLE_BLOBS["one recipient"][:2]), 600)
+
+
+def test_deferred_blobs_do_not_need_a_long_scan_for_every_few_jobs(tmp_path, monkeypatch):
+    """The only recipient recovers after the first attempts, and its penalty outlasts the test."""
+    # In a real store, the deferred blobs are so many that MAX_PASS_SECONDS suffices for few of them.
+    monkeypatch.setattr("fedvault.services.storage.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
+    store = Store(tmp_path, upload_behavior="stall")
+    store.simulate_long_queue()
+    rounds, call_node = store.add_blobs((*CORRECT, LOST), count=200), store.call
+
+    async def call(*arguments, **options):
+        if read_loop_time() > 150:
+            store.behaviors[True] = None
+        return await call_node(*arguments, **options)
+
+    store.call = call
+    # The first attempts take 160 s, and a scan 100 s.
+    assert not store.run_repairer(rounds, 600)

@@ -1,6 +1,7 @@
 """The repair queue: blobs with a shard on a lost or draining node, or with a damaged shard here."""
 
 import asyncio
+import heapq
 import logging
 import sqlite3
 import time
@@ -9,6 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from fractions import Fraction
+from typing import TypeAlias
 
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.state import BlobEntry
@@ -29,6 +31,8 @@ CONCURRENT_REPAIRS = 6
 RESTORATION_BYTES_PER_REPAIR = 40 * 10**6
 # A pass starts again after this long, because this node may have been elected for a more urgent blob.
 MAX_PASS_SECONDS = 30.0
+# A skipped page counts for at most this long, so that a pause of the process does not extend a pass.
+MAX_SKIPPED_PAGE_SECONDS = 1.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
 MAX_SCAN_CPU_FRACTION = 0.05
 MIN_RETRY_SECONDS = 2.0
@@ -42,6 +46,9 @@ DECLARATION_GAP_SECONDS = 10.0
 CHANGE_BURST_SECONDS = 30.0
 REPEATED_CHANGE_SECONDS = 2 * MAX_TERM_SECONDS
 HOLDER_POLL_SECONDS = 0.05
+
+# A heap of (failure time, index in the scan, position). Positions of different tasks are not comparable.
+_RetryHeap: TypeAlias = list[tuple[float, int, Position]]
 
 logger = logging.getLogger(__name__)
 
@@ -275,27 +282,40 @@ class Repairer:
         await self._start_job(assignment)
         return True
 
-    async def _start_retry(self, failed: list[Position]) -> None:
+    async def _start_retry(self, failed: _RetryHeap) -> None:
         """Keep one slot for the least recently failed blob, and remove it from `failed`.
 
         A member can requeue its shards many times, which would otherwise precede every retry (journal/400).
         """
         if failed and self._retry_position not in self._running:
-            self._retry_position = position = min(failed, key=self._get_failure_time)
-            failed.remove(position)
-            await self._start_job_if_due(position)
+            failure_time, _, position = heapq.heappop(failed)
+            self._retry_position = position
+            # The time differs if this pass has already made an attempt.
+            if self._get_failure_time(position) == failure_time:
+                await self._start_job_if_due(position)
 
-    async def _start_deferred_jobs(self, positions: list[Position], failed: list[Position]) -> bool:
+    def _is_pass_over(self, start_time: float, skipped_seconds: float) -> bool:
+        """The next pass scans the skipped pages again, so jobs start for at least as long (journal/405)."""
+        now = self._read_clock()
+        return now >= start_time + skipped_seconds and (
+            self._pass_outdated.is_set() or now > start_time + MAX_PASS_SECONDS
+        )
+
+    async def _start_deferred_jobs(
+        self, positions: list[Position], failed: _RetryHeap, skipped_seconds: float
+    ) -> bool:
         """Return whether the pass has reached its end. The deadline is new, because the scan may be long.
 
         The blob that has failed most recently is last, so every deferred blob gets an attempt.
         """
-        deadline = self._read_clock() + MAX_PASS_SECONDS
+        start_time = self._read_clock()
         for position in sorted(positions, key=self._get_failure_time):
-            if await self._start_job_if_due(position):
-                await self._start_retry(failed)
-                if self._pass_outdated.is_set() or self._read_clock() > deadline:
-                    return False
+            if not await self._start_job_if_due(position):
+                await asyncio.sleep(0)
+                continue
+            await self._start_retry(failed)
+            if self._is_pass_over(start_time, skipped_seconds):
+                return False
         return True
 
     async def run_pass(self) -> None:
@@ -305,11 +325,13 @@ class Repairer:
         would end before the blobs after them.
         """
         node, last, scan_seconds, deferred = self._node, None, 0.0, list[Position]()
-        deadline = self._read_clock() + MAX_PASS_SECONDS
-        failed: list[Position] = []
+        # `skipped_seconds` is the duration of the pages that have started no job.
+        pass_start_time, skipped_seconds = self._read_clock(), 0.0
+        failed: _RetryHeap = []
         node.repair_needed.clear()
         self._pass_outdated.clear()
         while True:
+            page_start_time, is_page_skipped = self._read_clock(), True
             # CPU time: a pause of the process during the scan must not multiply into the sleep below.
             start_time = time.thread_time()
             page = self._database.list_repair_queue(last)
@@ -320,18 +342,21 @@ class Repairer:
             for assignment in due:
                 if self._is_likely_to_fail(assignment):
                     deferred.append(assignment.position)
-                    if assignment.position in self._failure_times:
-                        failed.append(assignment.position)
+                    if (failure_time := self._failure_times.get(assignment.position)) is not None:
+                        heapq.heappush(failed, (failure_time, len(deferred), assignment.position))
                     await asyncio.sleep(0)
                     continue
+                is_page_skipped = False
                 await self._start_job(assignment)
                 await self._start_retry(failed)
-                if self._pass_outdated.is_set() or self._read_clock() > deadline:
+                if self._is_pass_over(pass_start_time + skipped_seconds, skipped_seconds):
                     return
             last = page[-1]
             await asyncio.sleep(0)
             await node.pacer.wait_for_budget("repair", 0)
-        if not await self._start_deferred_jobs(deferred, failed):
+            if is_page_skipped:
+                skipped_seconds += min(self._read_clock() - page_start_time, MAX_SKIPPED_PAGE_SECONDS)
+        if not await self._start_deferred_jobs(deferred, failed, skipped_seconds):
             return
         if last is None:
             self._failing_since = None
