@@ -39,6 +39,29 @@ The search (8feca8e) was reverted, because its evidence was too weak:
 - I changed how the link simulation shares a link while comparing the options.
 - It had never been timed on real processes. The CUBIC burst above took 13.9 s, and 10.9 and 10.4 s with 19fc77e, all on a loaded machine.
 
+## Timed, and left out
+
+I then applied the search to 77d3bea and timed both on the test network: three alternating runs each, with realistic traffic, at scale 4. The machine was idle,
+except for unit tests on one core during the first uneven runs. Each uneven run has another seed and two rounds. Times are in seconds.
+
+| Network | Figure | 77d3bea | With the search |
+| --- | --- | --- | --- |
+| CUBIC, 1,500-byte packets, 0.16% loss, 16 members | Burst round; floor 6.15 | 13.82, 13.50, 12.80 | 10.91, 11.38, 11.18 |
+| | Its last `saved` | 3.96, 3.34, 3.12 | 5.76, 5.14, 4.68 |
+| | Close-to-model, arrivals over 12 s | 5.28, 6.25, 4.97 | 3.60, 3.63, 3.55 |
+| `equal`, 40 members | Burst round | 14.46, 14.18, 14.08 | 14.33, 14.23, 14.23 |
+| | Close-to-model | 1.59, 1.38, 1.52 | 1.50, 1.40, 1.58 |
+| `uneven`, 16 members, arrivals over 12 s | Close-to-model | 6.46, 6.20; 3.88, 4.57; 3.50, 4.03 | 6.05, 6.18; 4.26, 3.61; 3.91, 3.72 |
+| | Median time to saved | 1.93, 1.88; 2.01, 1.84; 1.96, 1.78 | 1.95, 2.04; 2.30, 2.23; 2.53, 2.56 |
+| | Longest time to saved | 10.05, 12.83; 6.59, 6.44; 5.75, 5.27 | 12.90, 14.30; 7.90, 6.83; 7.23, 5.35 |
+
+So the search takes a third off close-to-model time without BBR, and is neutral on equal links. But on uneven links with BBR, saving was slower in all six
+rounds, by about a fifth in the median. I had expected no cost there, from the simulation's count of 6.7. That simulation has one link and one process.
+A likely cause is that the aggregators' additional reads fill the slow holders' links, but I did not trace it.
+
+The search stays out. One setting of the host removes the slow connections, and `doctor` names it, whereas no setting removes a slow link. The next thing to try is a
+search that limits the transfers to each holder.
+
 ## Limits of the search
 
 - A trainer's download is too short to get beyond 24 transfers, and an upload of 14 shards never searches.

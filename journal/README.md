@@ -119,7 +119,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Revised by [221](221-queues-and-tails.md) (the window) |
 | [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Holds |
 | [221 Queues and tails](221-queues-and-tails.md) | Overflowing queues caused the slow transfers. A smaller window and an order that mixes the regions remove most; pacing does not. | Holds |
-| [325 Slow connections](325-slow-connections.md) | Where each connection is the limit, the window shrinks to six transfers. A search for a better count was reverted. | Holds |
+| [325 Slow connections](325-slow-connections.md) | Where each connection is the limit, the window shrinks to six transfers. A search for a better count gained a third there, but slowed saving on uneven links, so it is left out. | Holds |
 | [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
 
 ## Storage and disks
@@ -310,6 +310,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
 | [375 Turns for every peer](375-turns-for-every-peer.md) | Every server's handlers and a client's reads take turns. A cheap backlog no longer takes them all. | Holds |
 | [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
+| [410 Cost of the turns and the round keys](410-cost-of-the-turns.md) | With the fixes of the reviews, a burst takes about 2% longer. Close-to-model time is within its noise. | Holds |
 | [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
 | [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
 | [212 Independent check with large updates](212-independent-check-with-large-updates.md) | Stalled reads have a bound. Two history runs fail: restoration is slow under continuous rounds, and one check ignores the last kills. | Revised by [213](213-restoration-and-memory.md) |
@@ -322,7 +323,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [346 Second reading of seven changed tests](346-second-reading-of-seven-tests.md) | Four checks were weaker than their rules, and were tightened. | Holds |
 | [347 Design review before release 0.2](347-design-review-before-release-0-2.md) | No version 1 code runs a round. Three scans are indexed, and four files with two jobs are split. | Revised by [370](370-reading-of-the-goals-and-the-manual.md) (what it left) |
 | [370 A reading of the goals and the manual](370-reading-of-the-goals-and-the-manual.md) | The thresholds have their own module. The tests, and 11 scripts that reproduced faults of 0.1, pass. | Holds |
-| [340 Caveats for operators](340-caveats-for-operators.md) | Six caveats covered for a fault and were fixed. One leak remains. | Holds |
+| [340 Caveats for operators](340-caveats-for-operators.md) | Six caveats covered for a fault and were fixed. One leak remained. | Revised by [350](350-round-keys.md) (that leak) |
 | [341 A second empty vote log](341-second-empty-vote-log.md) | The founding's log is discarded if the ledger has a restart record of its key. | Holds |
 | [342 Swap and core dumps](342-swap-and-core-dumps.md) | Every process disables core dumps, and the units disable swap. | Holds |
 | [343 The key of a stalled round](343-key-of-a-stalled-round.md) | A new aggregator could get a key of earlier rounds, and a fix needs a key for each round. | Superseded by [350](350-round-keys.md) |
