@@ -1,6 +1,7 @@
 """Organizations share the time of a server's event loop."""
 
 import asyncio
+from itertools import count
 
 import pytest
 
@@ -200,8 +201,11 @@ async def test_handler_with_a_body_starts_although_it_is_cancelled_before_its_tu
 
 @run_async
 @pytest.mark.parametrize("kind", [frames.REPLY, frames.DATA])
-async def test_frames_of_a_faulty_server_do_not_occupy_each_iteration_of_the_client(kind):
+async def test_frames_of_a_faulty_server_do_not_occupy_each_iteration_of_the_client(kind, monkeypatch):
     """The frames belong to no call, and are followed by the reply."""
+    # Each read takes half a share on the client's clock, whatever the interpreter's speed.
+    client_turns = TurnQueue(count(step=SHARE_SECONDS / 2).__next__)
+    monkeypatch.setattr("fedvault.network.pool.TurnQueue", lambda: client_turns)
     frame_count, iteration_count = 400_000, 0
 
     def send_frames(call):
