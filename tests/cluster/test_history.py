@@ -116,6 +116,9 @@ def test_log_and_reports_show_keys_reasons_and_references_as_text(cluster, tmp_p
     records = cluster.get_client().list_records()
     executions = [item.index for item in records if "executes it" in item.details]
     assert executions[0] == cluster.rollback_index
+    # A faulty validator could omit or move that remark.
+    own_records = cluster.get_client().list_records(SENDER)
+    assert own_records[cluster.rollback_index].details == records[cluster.rollback_index].details[:-1]
     (edit,) = cluster.run_cli("ledger", "log", "--kind", "Edit")
     cluster.run_cli("audit", "export-record", "--index", edit["index"], "--output", tmp_path / "edit")
     assert expected[0] in run_cli("audit", "verify", tmp_path / "edit", *genesis).stdout

@@ -315,6 +315,11 @@ def check_changes(reference):
             yield f"the change did not finish: {event}"
 
 
+def _remove_execution_remark(entry):
+    """The log of one validator must have only what its blocks prove."""
+    return entry | {"details": [item for item in entry["details"] if item != "executes it"]}
+
+
 def check_agreement(reference):
     """Every log that any validator served at any time is a prefix of the final one."""
     if [entry["index"] for entry in reference.log] != list(range(len(reference.log))):
@@ -322,6 +327,8 @@ def check_agreement(reference):
     for event in reference.select_succeeded("list_records"):
         first_index = event.arguments["first_index"]
         expected = reference.log[first_index : first_index + event.result["count"]]
+        if event.arguments["validator"] is not None:
+            expected = list(map(_remove_execution_remark, expected))
         if event.result["digest"] != payloads.compute_json_digest(expected):
             yield f"the log is not a prefix of the final one: {event}"
 

@@ -399,6 +399,7 @@ class Client:
     ) -> list[results.LogEntry]:
         """Return the ledger's records; with `validator`, the prefix that this member's validator has.
 
+        With `validator`, `details` omits which record executed a proposal, because that has no proof.
         A year has millions of records: read them in pages, with `first_index` and `limit`.
         """
         return self.run(

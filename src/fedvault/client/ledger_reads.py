@@ -230,13 +230,10 @@ async def list_records(
                     proposal_digests.add(record.proposal.compute_digest())
         if limit is not None and len(entries) >= limit:
             break
-    # A record does not show whether it was a proposal's last approval.
-    for query in map(requests.ProposalQuery, proposal_digests):
-        if validator is None:
+    # A record does not show whether it was a proposal's last approval, and one validator cannot prove it.
+    if validator is None:
+        for query in map(requests.ProposalQuery, proposal_digests):
             index = await ledger.run_query(query, int | None, head)
-        else:
-            request = requests.RunQuery(query, first_index + len(entries))
-            index = await ledger.validators.call(endpoint, request, int | None)
-        if index is not None and 0 <= (offset := index - first_index) < len(entries):
-            entries[offset].details.append(EXECUTION_REMARK)
+            if index is not None and 0 <= (offset := index - first_index) < len(entries):
+                entries[offset].details.append(EXECUTION_REMARK)
     return entries[:limit]

@@ -161,7 +161,12 @@ def _iterate_log_pages(
         "ledger log --validator north --json",
     ),
 )
-@click.option("--validator", metavar="MEMBER", help="List the prefix that this member's validator has.")
+@click.option(
+    "--validator",
+    metavar="MEMBER",
+    help="List the prefix that this member's validator has, without marking which record executed a "
+    "proposal.",
+)
 @click.option("--from-index", type=click.IntRange(0, 2**53), default=0, help="Skip the earlier records.")
 @click.option("--kind", "kinds", metavar="KIND", multiple=True, help="Only this kind, such as edit or audit.")
 @task_filter_option
