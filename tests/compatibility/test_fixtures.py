@@ -22,7 +22,8 @@ from tests.compatibility.write_fixture import (
     run_with_passphrase,
     verify_exports,
 )
-from tests.support.faulty_servers import count_faults, spawn_faulty
+from tests.support.faulty_servers import count_faults, run_faulty, spawn_faulty
+from tests.support.faulty_validators import hide_fingerprints
 from tests.support.interrupted_upgrades import exit_at_commit
 from tests.support.storage import get_shard_root, list_shard_files, locate_shards
 
@@ -232,6 +233,16 @@ def test_update_revoked_under_version_1_is_refused_even_on_its_own_parent(upgrad
     with pytest.raises(RefusedError, match="that of round 2, which became an input of a model"):
         resubmit_update(upgraded_cluster, 2, "member-01", tmp_path / "parent")
     assert upgraded_cluster.run_round().round_number == 6
+
+
+def test_one_validator_cannot_hide_a_revoked_update_of_version_1(upgraded_cluster):
+    """The ledger cannot refuse it, and without a rollback the client does not look for near copies."""
+    parent = upgraded_cluster.get_client().get_model()
+    with (
+        run_faulty(upgraded_cluster, hide_fingerprints, ["member-00-validator"]),
+        pytest.raises(RefusedError, match="round 2, where it was revoked"),
+    ):
+        resubmit_update(upgraded_cluster, 2, "member-00", parent)
 
 
 def test_round_repeated_after_a_rollback_to_version_1_gives_the_same_bytes(upgraded_cluster, tmp_path):

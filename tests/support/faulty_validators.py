@@ -77,6 +77,16 @@ def report_not_found():
         return await answer(request) if isinstance(request, requests.ReadBarrier) else None
 
 
+def hide_fingerprints():
+    """Answer everything else correctly, so that a client still asks this validator first."""
+
+    @_replace_answers
+    async def find_no_fingerprint(ledger, request, answer):
+        if isinstance(request, requests.RunQuery) and isinstance(request.query, requests.FingerprintQuery):
+            return None
+        return await answer(request)
+
+
 def serve_stale_head():
     """Answer at once with the head from the start, which has a valid proof."""
     heads = []

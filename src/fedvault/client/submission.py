@@ -205,7 +205,13 @@ class _Submission:
             request = requests.RunQuery(query, head.state.record_count)
             return [await validators.call(endpoint, request, FingerprintEntry | None)]
 
-        if await validators.ask_any(ask, HEDGE_SECONDS) == [None]:
+        if fingerprint == self.fingerprint:
+            # If this validator hides a replay, the ledger still refuses it.
+            (candidate,) = await validators.ask_any(ask, HEDGE_SECONDS)
+        else:
+            # The ledger cannot connect a version 1 fingerprint with the update (journal/412).
+            candidate = await self.ledger.run_query(query, FingerprintEntry | None, head)
+        if candidate is None:
             return False
         latest = await self.ledger.read_barrier()
         earlier = await self.ledger.run_query(query, FingerprintEntry | None, latest)
