@@ -318,6 +318,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [316 Independent check before the release](316-independent-check.md) | Runs with 8 MB updates, and with 60 MB in bursts, pass. One with 40 members failed `repair`. Slow restorations and a skipped read limit were fixed. | Revised by [365](365-history-runs-under-continuous-load.md) |
 | [365 History runs under continuous load](365-history-runs-under-continuous-load.md) | Runs with 60 MB updates pass without bursts. The checker lists blobs by a replay, because its queries timed out with 40 members, which still lack a passing run. | Holds |
 | [411 An unproved remark](411-unproved-remark-in-a-validators-log.md) | One validator's log has only what its blocks prove, so it does not mark the execution of a proposal. | Holds |
+| [412 The replies of one validator](412-replies-of-one-validator.md) | One validator could hide a revoked update of version 1, so f + 1 must now agree on that fingerprint. | Holds |
 | [305 Trial of tasks and monitoring](305-trial-of-tasks-and-monitoring.md) | Errors name a wrong task. The demo peaks at 20.2 GB with aggregator workers, and the monitoring test regained its gauges. | Holds |
 | [320 Design review of tasks, audits and operations](320-design-review-of-tasks-and-operations.md) | Two bugs lay between features: `model verify` with a pinned base, and `audit signatures` in a second task. Four repeated pieces are written once. | Revised by [347](347-design-review-before-release-0-2.md) (what it left) |
 | [345 The fixture of release 0.2](345-fixture-of-release-0-2.md) | A cluster with three tasks and a chain with every kind of record pin version 2. The upgrade is interrupted around its commits. | Holds |
