@@ -62,14 +62,27 @@ def main():
     multiple=True,
     help="A new directory for the storage nodes' data. Repeat it to use several file systems.",
 )
+@click.option("--power-loss", "has_power_loss", is_flag=True, help="Also drop unsynced writes. Needs root.")
+@click.option(
+    "--disable-fsync",
+    "unsynced_roles",
+    type=click.Choice(["validator", "storage", "aggregator"]),
+    multiple=True,
+    help="With --power-loss: plant this bug in the servers of a role.",
+)
 @burst_option
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
     from tests.history.run import Scenario, run_scenario
+    from tests.support.loop_volumes import find_missing_requirement
 
     scenario = Scenario(
         seed, members, **{name: value for name, value in options.items() if value is not None}
     )
+    if scenario.unsynced_roles and not scenario.has_power_loss:
+        raise click.UsageError("--disable-fsync needs --power-loss")
+    if scenario.has_power_loss and (reason := find_missing_requirement()):
+        raise click.UsageError(reason)
     run_scenario(directory.absolute(), scenario, click.echo)
     check_directory(*sorted(directory.glob("history*")))
 

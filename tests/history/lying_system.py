@@ -39,8 +39,8 @@ def choose_lying_members(config, count, generator):
 class LyingSystem(System):
     """The servers lie for the whole run, also during recovery and the final reads; the keys in each phase."""
 
-    def __init__(self, cluster, set_partition, history_directory, seed, lying_member_count):
-        super().__init__(cluster, set_partition, history_directory, seed)
+    def __init__(self, cluster, set_partition, history_directory, seed, lying_member_count, **options):
+        super().__init__(cluster, set_partition, history_directory, seed, **options)
         self.generator = random.Random(f"{seed}:lies")
         self.lying_members = choose_lying_members(cluster.genesis.config, lying_member_count, self.generator)
         honest_members = [name for name in cluster.members if name not in self.lying_members]

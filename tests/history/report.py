@@ -15,6 +15,7 @@ REQUIRED_OPERATIONS = {
     "changes": "change",
     "audits": "audit_watch",
     "erasure": "await_erasure",
+    "power_loss": "verify_acknowledgements",
 }
 
 
@@ -51,6 +52,9 @@ def format_report(events, violations):
             f"generations of lying members: {_format_counts(generations)}",
             f"changes: {_format_counts(event.arguments['kind'] for event in reference.select('change'))}",
         ]
+    if verified := reference.select_succeeded("verify_acknowledgements"):
+        counts = sum((Counter(event.result["counts"]) for event in verified), Counter())
+        lines.append(f"verified after a power loss: {_format_counts(counts)}")
     for operation in ("await_progress", "await_repair"):
         durations = [f"{event.end - event.start:.1f}" for event in reference.select(operation)]
         lines.append(f"{operation} seconds: {' '.join(durations)}")

@@ -23,6 +23,7 @@ from fedvault.local_cluster.temporary import create_guarded_directory
 from tests.cluster.harness import run_cluster
 from tests.history.faults import FaultInjector
 from tests.history.lying_system import LyingSystem
+from tests.history.power_loss import LyingPowerLossSystem, PowerLossInjector, PowerLossSystem, mount_volumes
 from tests.history.proxy import run_proxies
 from tests.history.readback import audit_rounds, read_back, scan_disks
 from tests.history.system import System
@@ -40,6 +41,8 @@ class Scenario:
 
     Every `loss_phase_interval`-th phase begins with a loss of storage nodes; 0 disables that. The loss needs
     a phase's whole damage budget, so a random draw rarely permits it.
+
+    `has_power_loss` leaves the calling thread in a new mount namespace. `unsynced_roles` plants a bug for it.
     """
 
     seed: int
@@ -60,6 +63,8 @@ class Scenario:
     update_megabytes: float = DEFAULT_UPDATE_MEGABYTES
     burst_interval: float | None = None
     storage_directories: tuple[Path, ...] = ()
+    has_power_loss: bool = False
+    unsynced_roles: tuple[str, ...] = ()
 
     def create_settings(self):
         rounds = {"deadline_seconds": self.deadline_seconds, "grace_seconds": 1.0}
@@ -77,10 +82,14 @@ class Scenario:
             "storage": {"data_shards": data_shards, "lost_after_seconds": 2 * self.max_fault_seconds + 15},
         }
 
-    def create_system(self, *arguments):
+    def create_system(self, *arguments, power_supply=None):
+        honest_class, lying_class, options = System, LyingSystem, {}
+        if power_supply:
+            honest_class, lying_class = PowerLossSystem, LyingPowerLossSystem
+            options = {"power_supply": power_supply, "unsynced_roles": self.unsynced_roles}
         if self.lying_member_count:
-            return LyingSystem(*arguments, self.seed, self.lying_member_count)
-        return System(*arguments, self.seed)
+            return lying_class(*arguments, self.seed, self.lying_member_count, **options)
+        return honest_class(*arguments, self.seed, **options)
 
 
 def write_layout(path, update_megabytes=DEFAULT_UPDATE_MEGABYTES):
@@ -95,18 +104,25 @@ def write_layout(path, update_megabytes=DEFAULT_UPDATE_MEGABYTES):
 
 
 @contextmanager
-def _distribute_storage(cluster, directories):
-    """Move the stopped storage nodes' data to the new `directories`, round-robin, and delete it on exit."""
+def _distribute_storage(cluster, directories, has_power_loss):
+    """Move the stopped storage nodes' data to the new `directories`, round-robin, and delete it on exit.
+
+    With `has_power_loss`, move every server's data to a volume, and yield their PowerSupply.
+    """
     with ExitStack() as stack:
         parents = [stack.enter_context(create_guarded_directory(path.absolute())) for path in directories]
+        if has_power_loss:
+            yield stack.enter_context(mount_volumes(cluster, parents))
+            return
         for name, parent in zip(cluster.list_names("storage"), cycle(parents)):
             path = cluster.get_data_directory(name)
             path.symlink_to(shutil.move(path, parent))
-        yield
+        yield None
 
 
 def _run_phases(system, scenario, report_progress):
-    injector = FaultInjector(system, scenario.seed, scenario.max_fault_seconds)
+    injector_class = PowerLossInjector if scenario.has_power_loss else FaultInjector
+    injector = injector_class(system, scenario.seed, scenario.max_fault_seconds)
     remaining_seconds, required_kinds = scenario.seconds, scenario.required_kinds
     phase_number = 0
     while system.await_progress() and system.await_repair() and remaining_seconds > 0:
@@ -151,9 +167,11 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             start=False,
             **scenario.create_settings(),
         ) as cluster,
-        _distribute_storage(cluster, scenario.storage_directories),
+        _distribute_storage(cluster, scenario.storage_directories, scenario.has_power_loss) as power_supply,
         run_proxies(cluster) as set_partition,
-        scenario.create_system(cluster, set_partition, history_directory) as system,
+        scenario.create_system(
+            cluster, set_partition, history_directory, power_supply=power_supply
+        ) as system,
     ):
         try:
             system.start_servers()
