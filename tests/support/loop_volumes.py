@@ -8,6 +8,7 @@ import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import wraps
 from pathlib import Path
 
 from tests.cluster.harness import wait_until
@@ -50,10 +51,18 @@ def unshare_mounts():
     _run_command("mount", "--make-rprivate", "/")
 
 
-def call_with_private_mounts(function, *arguments):
-    """Return `function(*arguments)`, from a thread that has its own mount namespace."""
-    with ThreadPoolExecutor(1, initializer=unshare_mounts) as executor:
-        return executor.submit(function, *arguments).result()
+def use_private_mounts(test):
+    """Decorator: run the test in a thread with its own mount namespace, or skip it without loop volumes."""
+    import pytest
+
+    @wraps(test)
+    def run_test(**arguments):
+        if reason := find_missing_requirement():
+            pytest.skip(reason)
+        with ThreadPoolExecutor(1, initializer=unshare_mounts) as executor:
+            executor.submit(test, **arguments).result()
+
+    return run_test
 
 
 class LoopVolume:
