@@ -6,7 +6,6 @@ The queue, the rebuilder and the relocator are the real ones, in virtual time.
 import asyncio
 import random
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -148,10 +147,8 @@ class Store:
             )
             node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time)
             repairer = Repairer(node, read_loop_time, lambda: 1e9 + read_loop_time())
-            repairer.election = SimpleNamespace(
-                is_elected=lambda entry: bool(repair.find_movable_shards(self.config, entry))
-            )
-            repairer.relocator.queue_relocation = self.commit_relocation
+            repairer.election.is_elected = lambda entry: bool(repair.find_movable_shards(self.config, entry))
+            repairer.jobs.relocator.queue_relocation = self.commit_relocation
             async with start_tasks(repeat_step(repairer.run_pass)):
                 while read_loop_time() < max_seconds and not expected_rounds <= self.repaired_rounds:
                     await asyncio.sleep(1)

@@ -16,6 +16,7 @@ from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage import repairer as repairer_module
 from fedvault.services.storage.assignments import PAGE_SIZE, Assignment, AssignmentDatabase
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.node_states import DECLARATION_GAP_SECONDS
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis
@@ -40,8 +41,8 @@ def setup(tmp_path):
     async def obtain_shards(assignment, indexes):
         raise UnavailableError("too few sources")
 
-    repairer.rebuilder.obtain_shards = obtain_shards
-    repairer.relocator.plan_moves = lambda entry: {1: 3}
+    repairer.jobs.rebuilder.obtain_shards = obtain_shards
+    repairer.jobs.relocator.plan_moves = lambda entry: {1: 3}
     repairer.election.is_elected = lambda entry: state.is_elected
     database.put_assignment(ASSIGNMENT)
     with asyncio.Runner() as state.runner:
@@ -73,7 +74,7 @@ def test_term_that_ends_before_the_job_starts_causes_no_backoff(setup):
 
 
 def test_blob_that_no_node_can_take_is_postponed(setup):
-    setup.repairer.relocator.plan_moves = lambda entry: {}
+    setup.repairer.jobs.relocator.plan_moves = lambda entry: {}
     assert run_job(setup) == 600
 
 
@@ -176,10 +177,10 @@ def test_blob_waits_for_the_declaration_of_an_unreachable_holder(setup, is_decla
             set_node_state(setup, 4, "lost")
         else:
             assert not job.done()
-            setup.offset = repairer_module.DECLARATION_GAP_SECONDS
+            setup.offset = DECLARATION_GAP_SECONDS
         await job
 
-    setup.repairer.relocator.plan_moves = plan_moves
+    setup.repairer.jobs.relocator.plan_moves = plan_moves
     setup.runner.run(declare_nodes(create_job(setup)))
     assert planned_states == ["lost" if is_declared else "active"]
 
@@ -232,7 +233,7 @@ def test_restoration_does_not_become_a_move_without_the_cost_of_one(setup):
         calls.append("move" if indexes else "restoration")
         raise UnavailableError("too few sources")
 
-    setup.repairer.rebuilder.obtain_shards = setup.repairer.restorer.obtain_own_shard = fail_repair
+    setup.repairer.jobs.rebuilder.obtain_shards = setup.repairer.jobs.restorer.obtain_own_shard = fail_repair
     job = create_job(setup)
     setup.is_elected = True
     setup.offset += run_job(setup, job)

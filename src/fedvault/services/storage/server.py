@@ -73,7 +73,7 @@ class StorageServer:
             self._scrubber.run_requested_scrub,
             self._repairer.update_queue,
             self._repairer.run_pass,
-            self._repairer.relocator.commit_batch,
+            self._repairer.jobs.relocator.commit_batch,
             self._collector.collect_garbage,
             self._collector.purge_trash,
             self._challenger.challenge_nodes,
@@ -128,7 +128,7 @@ class StorageServer:
             case storage.ReadForRebuild():
                 return await self._reads.read_shard(peer, request.request, request.report)
             case storage.RebuildShard():
-                return await self._repairer.restorer.answer_request(peer, request)
+                return await self._repairer.jobs.restorer.answer_request(peer, request)
             case ReadModelSlice():
                 return await self._relay.read_slice(peer, request)
             case PullModelShard():
@@ -152,7 +152,7 @@ class StorageServer:
             "used_bytes": used_bytes,
             "free_bytes": free_bytes,
             "cache_bytes": node.cache.byte_count,
-            "repair_bytes_per_second": self._repairer.get_rate(),
+            "repair_bytes_per_second": self._repairer.jobs.get_rate(),
             **{f"{name}_total": count for name, count in node.counters.items()},
         }
         return Status(
@@ -183,6 +183,6 @@ class StorageServer:
                 storage.BlobName(*item) for item in database.list_damaged(storage.MAX_LISTED_SHARDS)
             ),
             invalid=tuple(storage.BlobName(*item) for item in database.list_invalid(MAX_LISTED_INVALID)),
-            repair_rate=self._repairer.get_rate(),
+            repair_rate=self._repairer.jobs.get_rate(),
             suspected_nodes=tuple(self._challenger.suspects),
         )
