@@ -39,25 +39,25 @@ class TurnQueue:
 
     def __init__(self, read_clock: Callable[[], float] = time.monotonic) -> None:
         self._read_clock = read_clock
-        # By party: the time at which its usage decays to 1 s. Time does not change the order of these ranks.
-        self._ranks: dict[str, float] = {}
+        # By party: the time at which its usage decays to 1 s. A later time means a higher usage.
+        self._decay_times: dict[str, float] = {}
         self._waiters: dict[str, dict[asyncio.Future[None], None]] = {}
         self._is_grant_scheduled = False
 
     def charge_time(self, party: str, seconds: float) -> None:
         """A negative `seconds` refunds earlier usage."""
         now = self._read_clock()
-        usage = math.exp((self._get_rank(party) - now) / DECAY_SECONDS) + seconds
-        self._ranks[party] = now + DECAY_SECONDS * math.log(max(usage, _MIN_USAGE_SECONDS))
+        usage = math.exp((self._get_decay_time(party) - now) / DECAY_SECONDS) + seconds
+        self._decay_times[party] = now + DECAY_SECONDS * math.log(max(usage, _MIN_USAGE_SECONDS))
 
     def remove_party(self, party: str) -> None:
-        self._ranks.pop(party, None)
+        self._decay_times.pop(party, None)
 
-    def _get_rank(self, party: str) -> float:
-        return self._ranks.get(party, -math.inf)
+    def _get_decay_time(self, party: str) -> float:
+        return self._decay_times.get(party, -math.inf)
 
-    def _compute_share_rank(self) -> float:
-        share_seconds = DECAY_SECONDS / max(MIN_SHARE_COUNT, len(self._ranks))
+    def _compute_share_decay_time(self) -> float:
+        share_seconds = DECAY_SECONDS / max(MIN_SHARE_COUNT, len(self._decay_times))
         return self._read_clock() + DECAY_SECONDS * math.log(share_seconds)
 
     @contextmanager
@@ -69,7 +69,7 @@ class TurnQueue:
             self.charge_time(party, self._read_clock() - start_time)
 
     def is_over_share(self, party: str) -> bool:
-        return self._get_rank(party) > self._compute_share_rank()
+        return self._get_decay_time(party) > self._compute_share_decay_time()
 
     def request_turn(self, party: str) -> asyncio.Future[None]:
         """Return a future whose completion permits one step of work. Cancel it to leave the queue."""
@@ -94,8 +94,12 @@ class TurnQueue:
         self._is_grant_scheduled = False
         if not self._waiters:
             return
-        share_rank = self._compute_share_rank()
-        over_share = {party: rank for party in self._waiters if (rank := self._get_rank(party)) > share_rank}
+        share_decay_time = self._compute_share_decay_time()
+        over_share = {
+            party: decay_time
+            for party in self._waiters
+            if (decay_time := self._get_decay_time(party)) > share_decay_time
+        }
         # A party that has regained its share does not compete, or a cheap backlog would take every turn.
         parties = [party for party in self._waiters if party not in over_share]
         if over_share:

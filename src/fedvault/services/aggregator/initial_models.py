@@ -232,7 +232,7 @@ class InitialModels:
         endpoints = deque(item.endpoint for item in config.active_aggregators.values())
         remaining = set(endpoints)
 
-        async def ask_peers() -> bytes | None:
+        async def download_from_peers() -> bytes | None:
             payload = None
             # A task that has just finished may have fewer aggregators than the threshold.
             while remaining and endpoints and payload is None:
@@ -244,7 +244,7 @@ class InitialModels:
                 endpoints.append(endpoint)
             return payload
 
-        async with start_tasks(*(ask_peers() for _ in range(config.aggregator_threshold))) as tasks:
+        async with start_tasks(*(download_from_peers() for _ in range(config.aggregator_threshold))) as tasks:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             return next(filter(None, (task.result() for task in ended)), None)
 
