@@ -11,11 +11,10 @@ from fedvault.formats.round_ids import build_round_id
 from fedvault.ledger.authorization import check_aggregator_signatures, check_unfinished
 from fedvault.ledger.budgets import SHARE_BYTES, measure_record
 from fedvault.ledger.readers import (
-    list_entitled_readers,
     list_proposer_keys,
     list_reader_keys,
     list_readers,
-    list_round_recipients,
+    list_recipients_by_round,
 )
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
@@ -98,11 +97,9 @@ def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> N
         key = transition.tables.get(build_group_key_row(key_id), GroupKey)
         if key is None:
             raise RefusedError(f"task {key_id.task!r} has no {subject}", "not_found")
-        readers = list_entitled_readers(config, round_config, key_id, key_id == parent_key_id)
-        recipients = {
-            None: {item.key for item in readers},
-            transition.state.round.number: list_round_recipients(config, round_config, key_id),
-        }
+        recipients = list_recipients_by_round(
+            config, round_config, transition.state.round.number, key_id, key_id == parent_key_id
+        )
         if not set(key.wrapped_secrets).isdisjoint(wrapped_secrets):
             raise RefusedError(f"a recipient already has {subject}", "replay")
         for item in wrapped_secrets:

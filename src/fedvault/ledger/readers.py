@@ -61,6 +61,19 @@ def list_round_recipients(config: Config, round_config: Config, key_id: KeyId) -
     )
 
 
+def list_recipients_by_round(
+    config: Config, round_config: Config, round_number: int, key_id: KeyId, is_parent_key: bool
+) -> dict[int | None, set[bytes]]:
+    """Return the decryption keys with which each secret of `key_id` may be shared during `round_number`.
+
+    As in `WrappedSecret.round_number`, None denotes the generation's own secret.
+    """
+    return {
+        None: {reader.key for reader in list_entitled_readers(config, round_config, key_id, is_parent_key)},
+        round_number: list_round_recipients(config, round_config, key_id),
+    }
+
+
 def request_due_rotations(previous: Config, config: Config) -> Config:
     """Return `config`, which replaces `previous`, with the rotations that each task's readers require."""
     return config.map_tasks(

@@ -12,7 +12,7 @@ from fedvault.formats.key_records import MAX_SHARE_COUNT, SecretShare, SecretSha
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import ModelReference
-from fedvault.ledger.readers import list_entitled_readers, list_round_recipients
+from fedvault.ledger.readers import list_recipients_by_round
 from fedvault.remote.keyring import Keyring, fetch_group_key, iterate_group_keys, read_upgraded_head
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import gather_all
@@ -62,14 +62,12 @@ class KeySharer:
     async def _list_recipients(self, head: Head, secret_id: SecretId) -> set[bytes]:
         if head.state.is_finished:
             return set()
-        key_id = secret_id.key_id
-        if secret_id.round_number is None:
-            is_parent_key = key_id == await self._find_parent_key_id(head)
-            readers = list_entitled_readers(head.config, head.round_config, key_id, is_parent_key)
-            recipients = {reader.key for reader in readers}
-        else:
-            recipients = list_round_recipients(head.config, head.round_config, key_id)
-        return recipients - self._holders.get(secret_id, set())
+        key_id, round_number = secret_id
+        is_parent_key = round_number is None and key_id == await self._find_parent_key_id(head)
+        recipients = list_recipients_by_round(
+            head.config, head.round_config, head.state.round.number, key_id, is_parent_key
+        )
+        return recipients[round_number] - self._holders.get(secret_id, set())
 
     def _unwrap_secret(self, key: GroupKey, round_number: int | None) -> bytes | None:
         if round_number is None:

@@ -15,7 +15,7 @@ from fedvault.formats.requests import GroupKeyQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.home.directory import Home
-from fedvault.ledger.readers import list_entitled_readers, list_round_recipients
+from fedvault.ledger.readers import list_recipients_by_round
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
 from fedvault.shards import keys
@@ -152,11 +152,10 @@ class Keyring:
         ):
             parent = head.state.round.parent
             is_parent = parent is not None and parent.round_number == round_number
-            readers = list_entitled_readers(head.config, head.round_config, key_id, is_parent)
-            recipients = {reader.key for reader in readers}
-            if round_number == head.state.round.number:
-                recipients |= list_round_recipients(head.config, head.round_config, key_id)
-            if recipients.isdisjoint(self._load_secrets()):
+            recipients = list_recipients_by_round(
+                head.config, head.round_config, head.state.round.number, key_id, is_parent
+            )
+            if recipients[None].union(recipients.get(round_number, ())).isdisjoint(self._load_secrets()):
                 name, config = self._home.name, head.config
                 is_outside_task = name in config.all_trainers and name not in config.trainers
                 cause = (
