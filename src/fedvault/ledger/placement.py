@@ -1,5 +1,6 @@
 """Which storage nodes hold a blob's shards: rendezvous hashing within the member and region caps."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from blake3 import blake3
@@ -16,6 +17,19 @@ def rank_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: 
     scores = blake3(seed).digest(8 * (max(config.nodes, default=0) + 1))
     node_ids = [node.node_id for node in config.nodes.values() if node.state == "active"]
     return sorted(node_ids, key=lambda node_id: scores[8 * node_id : 8 * node_id + 8])
+
+
+def count_by_owner(config: Config, node_ids: Iterable[int]) -> Counter[str]:
+    return Counter(config.node_owners[node_id].name for node_id in node_ids)
+
+
+def sort_by_owner_failures(config: Config, ranking: list[int], failed_nodes: Iterable[int]) -> None:
+    """Sort `ranking` stably, so that the members with the fewest of `failed_nodes` come first.
+
+    A faulty member can register dozens of nodes, and let each fail in turn.
+    """
+    failure_counts = count_by_owner(config, failed_nodes)
+    ranking.sort(key=lambda node_id: failure_counts[config.node_owners[node_id].name])
 
 
 def select_nodes(

@@ -1,6 +1,5 @@
 """Rules for node states and relocations. Validators and repairing storage nodes share them."""
 
-from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
@@ -24,7 +23,7 @@ from fedvault.formats.v1 import Version1RelocationRecord
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.budgets import CONFIG_CHANGES
 from fedvault.ledger.config_rules import check_config
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.placement import count_by_owner, select_nodes
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.repairers import select_repairers
 from fedvault.ledger.tables import Table, build_key
@@ -140,7 +139,7 @@ def find_recipient(config: Config, entry: BlobEntry, excluded_members: set[str])
 
 def find_exhausted_members(config: Config, entry: BlobEntry) -> set[str]:
     """Return the members that have given up too many of the blob's shards to take another."""
-    counts = Counter(config.node_owners[node_id].name for node_id in entry.former_holders)
+    counts = count_by_owner(config, entry.former_holders)
 
     def select_members(limit: int) -> set[str]:
         return {name for name, count in counts.items() if count >= limit * config.storage.member_cap}

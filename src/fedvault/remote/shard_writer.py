@@ -10,7 +10,7 @@ from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Config, StorageNode, StorageParameters
 from fedvault.formats.round_ids import RoundId
 from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.placement import rank_nodes, select_nodes
+from fedvault.ledger.placement import count_by_owner, rank_nodes, select_nodes, sort_by_owner_failures
 from fedvault.network.sockets import parse_address
 from fedvault.remote.transfers import Transfers
 from fedvault.shards.errors import describe_blob
@@ -49,10 +49,6 @@ def rank_upload_nodes(config: Config, consortium_id: bytes, round_id: RoundId, m
 def _get_node_id(source: Source) -> int:
     assert isinstance(source.route, int)
     return source.route
-
-
-def _count_by_owner(config: Config, node_ids: Iterable[int]) -> Counter[str]:
-    return Counter(config.node_owners[node_id].name for node_id in node_ids)
 
 
 @dataclass(slots=True)
@@ -129,15 +125,13 @@ class Upload:
             for source, item in job.running.items()
             if item.is_late
         }
-        # A faulty member can register dozens of nodes, and let each fail in turn.
         failed = tried.difference(
             (receipt.node_id for receipt in self.receipts.values()),
             (_get_node_id(source) for source, item in job.running.items() if not item.is_late),
         )
-        failure_counts = _count_by_owner(config, failed)
         untried = [node_id for node_id in ranking if node_id not in tried]
         untried.sort(key=lambda node_id: config.node_owners[node_id].region in late_regions)
-        untried.sort(key=lambda node_id: failure_counts[config.node_owners[node_id].name])
+        sort_by_owner_failures(config, untried, failed)
         for shard_index in [*sorted(missing - started)[:1], *sorted(missing & started)]:
             # Any attempt for another shard may win, so each one counts against the caps.
             holders = [receipt.node_id for receipt in self.receipts.values()]
@@ -174,7 +168,7 @@ class Upload:
             refusing = (
                 key for key, item in errors.items() if isinstance(item, RefusedError | InvalidInputError)
             )
-            counts = _count_by_owner(config, map(_get_node_id, refusing)).values()
+            counts = count_by_owner(config, map(_get_node_id, refusing)).values()
             if sum(min(count, self.storage.member_cap) for count in counts) > header.code.parity_shards:
                 raise error
 

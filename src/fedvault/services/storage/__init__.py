@@ -7,7 +7,8 @@ certified, and `access` decides who gets which shards.
 Repair has no coordinator. `ledger.repairers` orders a blob's holders, and `repairer_election` decides when
 the next one takes over. The repairer rebuilds all missing shards in one pass, blobs with the least redundancy
 first, and checks them against the certified shard root. It sends each to the next node of the blob's ranking,
-and commits the moves under the rules of `ledger.repair`.
+and commits the moves under the rules of `ledger.repair`. `repairer` orders the queue, `repair_jobs` runs each
+attempt, and `node_states` tracks the declarations that an attempt waits for.
 
 Five checks find damage: the inventory and the scrub (`scrubber`), each read from disk, and the challenges and
 parity checks of other members' nodes (`challenges`). A failed challenge counts only for a model or a round's

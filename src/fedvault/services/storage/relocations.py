@@ -14,7 +14,7 @@ from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import repair
 from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.placement import rank_nodes
+from fedvault.ledger.placement import rank_nodes, sort_by_owner_failures
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.storage.assignments import Position, get_position
@@ -71,8 +71,7 @@ class Relocator:
         if failure_counts := self._failure_counts.get(get_position(header)):
             ranking.sort(key=lambda node_id: failure_counts[node_id])
         # One member can have more nodes that time out than `relocate` has attempts.
-        failed_members = [config.node_owners[node_id].name for node_id in failed_nodes]
-        ranking.sort(key=lambda node_id: failed_members.count(config.node_owners[node_id].name))
+        sort_by_owner_failures(config, ranking, failed_nodes)
         entry = repair.apply_moves(config, entry, done)
         holders, targets = list(entry.holders), {}
         for index in repair.find_movable_shards(config, entry):

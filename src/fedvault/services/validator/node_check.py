@@ -1,6 +1,6 @@
 """Whether a reported storage node is at fault: not ready, or without a shard that it could rebuild."""
 
-from collections import Counter, deque
+from collections import deque
 from contextlib import suppress
 
 from fedvault.errors import FedvaultError
@@ -9,6 +9,7 @@ from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.storage_requests import BlobName
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.placement import count_by_owner
 from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
 from fedvault.network.pool import ConnectionPool
@@ -77,7 +78,7 @@ class NodeCheck:
         """Return the number of confirmed other shards, and the most of them that one other member holds."""
         config = self._ledger.head.config
         sources = await find_confirming_holders(self._pool, self._consortium_id, config, entry, self._node_id)
-        counts = Counter(config.node_owners[node_id].name for node_id in sources)
+        counts = count_by_owner(config, sources)
         del counts[config.node_owners[self._node_id].name]
         return len(sources), max(counts.values(), default=0)
 
