@@ -25,7 +25,7 @@ from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 from fedvault.network.turns import TurnQueue
 from fedvault.runtime.tasks import gather_all
 
-__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "EndpointLike", "UnexpectedServerKeyError"]
+__all__ = ["ANY_SERVER_KEY", "ConnectionPool", "UnexpectedServerKeyError"]
 
 T = TypeVar("T")
 
