@@ -307,6 +307,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [395 A bound on the repair queue](395-bound-on-the-repair-queue.md) | Any failure defers a blob, so the time to repair is linear in the queue's length, whoever is penalized. | Revised by [400](400-sixth-pass-with-lying-members.md) (retries and their recipients) |
 | [400 Sixth pass with lying members](400-sixth-pass-with-lying-members.md) | Two assumptions of 395 failed. Retries keep one slot, and a blob's attempts rotate its recipients. | Holds |
 | [405 Seventh pass with lying members](405-seventh-pass-with-lying-members.md) | A long scan left one job for each pass. A pass now starts jobs for at least as long as it has skipped pages. | Holds |
+| [421 One job per file](421-one-job-per-file.md) | The repairer is three modules, and three repeated rules are written once. `Relocator`'s records of failures stay separate. | Holds |
 | [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
 | [375 Turns for every peer](375-turns-for-every-peer.md) | Every server's handlers and a client's reads take turns. A cheap backlog no longer takes them all. | Holds |
 | [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
