@@ -134,7 +134,10 @@ def scrub_nodes(names: tuple[str, ...], home: Path, timeout: float) -> None:
         results = client.run(storage_admin.scrub_nodes(client.session, names, report), timeout)
     if failures := [result for result in results if result.repaired_count < result.damaged_count]:
         counts = ", ".join(f"{item.damaged_count - item.repaired_count} on {item.node}" for item in failures)
-        raise IntegrityError(f"damaged shards remain, and their repair will be retried: {counts}")
+        raise IntegrityError(
+            f"damaged shards remain: {counts}. An active node retries their repair, and those of a lost or "
+            "draining node are rebuilt on other nodes; run `fedvault storage status`"
+        )
     nodes = to_builtins(results)
     keys = ["node", "checked_count", "damaged_count", "repaired_count"]
     print_result({"nodes": nodes}, format_records(nodes, keys))
