@@ -19,6 +19,8 @@ The machine was shared. Space is the peak on the disk plus the peak in memory.
 | ec69a91 | 31514 | 40, 4 | 0.03 | Audit watch | 16 | 87 | 0 + 1 | No verdict: ended at my memory limit, before the faults |
 | abdfa35 | 31514 | 40, 4 | 0.03 | Audit watch | 16 | 1,048 | 0 + 4 | No verdict: ended for time in the third of nine changes. The first two took 318 and 273 s. I also rebased its checkout by mistake, so one member's load and a few servers restarted with another key format |
 | d192827 | 9101 | 13, 2 | 8 | Members aggregate | 12 | 691 | 12 + 24 | Passed |
+| 2280c90 | 41001 | 40, 4 | 0.03 | Bursts every 30 s, audit watch | 26 | 789 | Not measured | Passed. It erased nothing |
+| 33abd56 | 41002 | 7, 1 | 60 | | 8 | 671 | Not measured | **Failed** `losses` and `repair` ([419](419-a-wiped-node-with-large-shards.md)) |
 
 The runs on ec69a91 also had `--storage-directory`. In 36501, a quarter of the storage nodes and all other directories were on the disk. In 36502, 36503 and 9101,
 half of the storage nodes were on the disk. Everything else, including the validators' data and all of 31514, was in a file system in memory, where `fsync` costs nothing.
@@ -54,7 +56,7 @@ I then ran both whole functions at the same time against the last run of 31514, 
 The failed run's history is gone, so I cannot exclude that its repair was also incomplete.
 
 The probes still grow with the blobs, and would exceed the timeout near 9,000 blobs on such a cluster. A complete continuous run on 16 cores would have more:
-it stores about 350 a minute, and needs an estimated 50 minutes. Bursts every 30 s store at most 160 a minute. So 40 members still lack a passing run.
+it stores about 350 a minute, and needs an estimated 50 minutes. Bursts every 30 s store at most 160 a minute. So 40 members have a passing run only with bursts.
 
 The cores are busy even with bursts: the storage nodes took 4 of the 8. The scenario's `lost_after_seconds` of 39 makes each of 160 nodes probe every 2 s
 instead of every 60 s, and about 40% of a short profile was in their parity checks.

@@ -13,6 +13,8 @@ from tests.history.reference import Reference
 MAX_TIMEOUT_OVERRUN_SECONDS = 30.0
 # The time that a storage node may take to become ready after a fault.
 RESTART_SECONDS = 5.0
+# docs/storage.md: during a round, repair gets up to this part of the member's link.
+REPAIR_LINK_FRACTION = 0.1
 CONTENT_REASONS = {"non_finite", "out_of_range"}
 EXPECTED_REFUSALS = {
     "submit": {"conflict", "round_closed", "round_not_open"},
@@ -274,13 +276,21 @@ def check_confidentiality(reference):
 
 
 def _measure_longest_outage(reference, name):
-    """Return the longest time for which consecutive faults may have kept the node from being ready."""
+    """Return the longest time for which consecutive faults may have kept the node from serving its shards.
+
+    Damaged shards count for the least time in which they can arrive under continuous rounds (journal/419).
+    """
     faults = [
         event for event in reference.select("fault") if {name, "network"} & set(event.arguments["names"])
     ]
+    outages = [(item.start, item.end + RESTART_SECONDS) for item in (*faults, *reference.select("no_quorum"))]
+    for event in reference.select("shard_damage"):
+        if (damage := event.arguments)["name"] == name:
+            bytes_per_second = REPAIR_LINK_FRACTION * damage["link_mbit"] * 10**6 / 8
+            outages.append((event.start, event.start + damage["byte_count"] / bytes_per_second))
     longest, start, end = 0.0, 0.0, -math.inf
-    for event in sorted([*faults, *reference.select("no_quorum")], key=lambda event: event.start):
-        start, end = event.start if event.start > end else start, max(end, event.end + RESTART_SECONDS)
+    for outage_start, outage_end in sorted(outages):
+        start, end = outage_start if outage_start > end else start, max(end, outage_end)
         longest = max(longest, end - start)
     return longest
 

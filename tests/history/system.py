@@ -10,6 +10,7 @@ from contextlib import nullcontext
 from itertools import chain
 from pathlib import Path
 
+from fedvault.client.storage_admin import find_node
 from fedvault.local_cluster.control import fetch_statuses
 from fedvault.local_cluster.directory import AUDITOR_NAME
 from tests.cluster.governance_support import execute_proposal
@@ -41,7 +42,7 @@ class System:
         self.history_directories, self.audit_watch = {"default": history_directory}, None
         self.processes = {process.name: process for process in cluster.select_processes()}
         self.clients, self.running, self.restart_times = {}, set(), {}
-        self.damaged_nodes, self.lying_members = set(), []
+        self.damaged_nodes, self.lying_members, self._shards_at_kill = set(), [], {}
         self.executor, self.pending = ThreadPoolExecutor(8), []
         self._observed_at, self._burst_interval = 0.0, None
 
@@ -120,11 +121,26 @@ class System:
     def spawn_processes(self, names):
         self.cluster.start(*names, wait=False, environment=create_environment())
 
+    def _list_shard_files(self, name):
+        paths = self.cluster.get_data_directory(name).glob("shards/*/*.shard")
+        return {(path, path.stat().st_mtime_ns, path.stat().st_size) for path in paths}
+
+    def _record_shard_damage(self, name):
+        """Record the size of the shard files that were deleted or modified since the node was killed."""
+        self.damaged_nodes.add(name)
+        byte_count = sum(size for *_, size in self._shards_at_kill[name] - self._list_shard_files(name))
+        link_mbit = self.cluster.genesis.config.link_rates[self.processes[name].member]
+        self.writer.record_event(
+            "shard_damage", {"name": name, "byte_count": byte_count, "link_mbit": link_mbit}
+        )
+
     def start_processes(self, names, is_damaged=False):
         if is_damaged:
             roles = {name: self.processes[name].role for name in names if not self.is_lying(name)}
             self.restart_times |= {name: time.time() for name in roles if roles[name] == "validator"}
-            self.damaged_nodes |= {name for name in roles if roles[name] == "storage"}
+            for name in roles:
+                if roles[name] == "storage":
+                    self._record_shard_damage(name)
         self.spawn_processes(names)
         self.running.update(names)
 
@@ -133,6 +149,7 @@ class System:
         self.running.difference_update(names)
         if names:
             (self.cluster.stop if is_graceful else self.cluster.kill)(*names)
+        self._shards_at_kill |= {name: self._list_shard_files(name) for name in names}
 
     def restart_after_exit(self, name):
         def restart_process():
@@ -156,6 +173,11 @@ class System:
         shutil.copytree(self.cluster.get_data_directory(name), target)
         self.cluster.resume(name)
 
+    def _is_declared_lost(self, name):
+        client = self.recorder.client
+        head = client.run(client.session.ledger.read_barrier(), RECOVERY_TIMEOUT_SECONDS)
+        return find_node(head.config, name).state == "lost"
+
     def _run_as_owner(self, node, *arguments):
         home = self.cluster.get_home(self.processes[node].member)
 
@@ -164,6 +186,9 @@ class System:
             while (result := run_command(home, *arguments)).exit_status == 4:
                 if time.monotonic() > deadline:
                     break
+            # A lost node restores nothing. `losses` checks its declaration, and its shards must still move.
+            if "damaged shards remain" in result.stdout and self._is_declared_lost(node):
+                return
             assert result.exit_status == 0, f"{arguments}: {result}"
 
         self.pending.append(self.executor.submit(retry_command))
