@@ -75,6 +75,7 @@ def main():
 @burst_option
 def run_all(directory, seed, members, **options):
     """Run a cluster under load and faults in the new DIRECTORY, and check its history."""
+    from tests.history.power_loss import LostWriteError
     from tests.history.run import Scenario, run_scenario
     from tests.support.loop_volumes import find_missing_requirement
 
@@ -85,7 +86,11 @@ def run_all(directory, seed, members, **options):
         raise click.UsageError("--disable-fsync needs --power-loss")
     if scenario.has_power_loss and (reason := find_missing_requirement()):
         raise click.UsageError(reason)
-    run_scenario(directory.absolute(), scenario, click.echo)
+    try:
+        run_scenario(directory.absolute(), scenario, click.echo)
+    except LostWriteError as error:
+        click.echo(f"power_loss: FAILED, so the run has ended\n  {error}")
+        sys.exit(1)
     check_directory(*sorted(directory.glob("history*")))
 
 

@@ -32,6 +32,10 @@ POWER_LOSS_WEIGHTS = {"power_loss": 24, "power_loss_all": 3}
 MIN_TOTAL_LOSSES_PER_PHASE = 2
 
 
+class LostWriteError(AssertionError):
+    """An acknowledged write is lost. This ends the run, whose later waits could all time out."""
+
+
 def _call_concurrently(function, items):
     with ThreadPoolExecutor(max(1, len(items))) as executor:
         return list(executor.map(function, items))
@@ -124,10 +128,14 @@ class PowerLossSystem(System):
     def restore_power(self, members, names):
         def verify_server(name):
             verify = partial(verify_acknowledgements, self.cluster, name)
-            self.writer.record_call("verify_acknowledgements", {"name": name}, verify, dict)
+            result, error = self.writer.record_call("verify_acknowledgements", {"name": name}, verify, dict)
+            return [error] if error else result["losses"]
 
         self.power_supply.restore_power([*names, *members])
-        _call_concurrently(verify_server, [name for name in names if not self.is_lying(name)])
+        honest_names = [name for name in names if not self.is_lying(name)]
+        for name, losses in zip(honest_names, _call_concurrently(verify_server, honest_names), strict=True):
+            if losses:
+                raise LostWriteError(f"{name}: {losses[0]}")
         self.start_processes(names)
         for member in members:
             self.start_client(member)
