@@ -223,7 +223,7 @@ def test_member_that_joined_without_an_aggregator_registers_one(cluster):
 
 def test_blobs_keep_their_code_and_stay_repairable_after_it_changes(cluster):
     old_code = cluster.genesis.config.storage.code
-    execute_proposal(cluster, "--set", "data_shards", 3, "--set", "parity_shards", 2)
+    execute_proposal(cluster, "--set", "data_shards", 3, "--set", "parity_shards", 2, "--accept-risks")
     models = [cluster.run_round() for _ in range(2)]
     client = cluster.get_client()
     for round_number, expected in ((1, old_code), (2, Code(3, 2))):

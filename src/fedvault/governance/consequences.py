@@ -61,6 +61,15 @@ def _suggest_storage_settings(config: Config) -> str:
     return f"{text}, or new blobs fit with `{options}`" if is_sufficient else text
 
 
+def _list_new_code_risks(previous: Config, config: Config) -> list[Redundancy]:
+    """Return the redundancy of new blobs if the code of `config` survives fewer losses than the previous one.
+
+    The ledger does not require this risk, because no stored blob has it.
+    """
+    old, new = (compute_redundancy(config, item.storage.code) for item in (previous, config))
+    return [new] if new.member_losses < old.member_losses or new.region_losses < old.region_losses else []
+
+
 def add_accepted_risks(
     previous: Config, round_config: Config, changes: Sequence[Change], accepts_risks: bool
 ) -> list[Change]:
@@ -77,6 +86,7 @@ def add_accepted_risks(
         check_config(config, previous)
     except InvalidInputError as error:
         raise InvalidInputError("; ".join([str(error), *hints])) from error
+    risks = list(dict.fromkeys((*_list_new_code_risks(previous, config), *risks)))
     if risks and not accepts_risks:
         if isinstance(exposure := risks[-1], Exposure):
             hints.insert(0, suggest_private_settings(config.for_task(exposure.task)))

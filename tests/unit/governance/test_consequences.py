@@ -31,3 +31,20 @@ def test_refused_removal_names_settings_that_fit(code, caps, expected_text, expe
     changes.append(parse_parameters(config, re.findall(r"--set (\w+) (\d+)", str(refusal.value))))
     expected = [*changes, Redundancy(code, *expected_redundancy)]
     assert add_accepted_risks(config, config, changes, accepts_risks=True) == expected
+
+
+@pytest.mark.parametrize(("parity_shards", "expected_losses"), [(1, (0, 0)), (2, (1, 0))])
+def test_code_that_survives_fewer_losses_needs_accepted_risks(parity_shards, expected_losses):
+    config = replace(create_genesis(7).config, storage=StorageParameters(Code(3, 3), 2, 3, 1800.0))
+    changes = [parse_parameters(config, [("parity_shards", str(parity_shards))])]
+    with pytest.raises(InvalidInputError, match=rf"code 3\+{parity_shards} .* --accept-risks"):
+        add_accepted_risks(config, config, changes, accepts_risks=False)
+    expected = [*changes, Redundancy(Code(3, parity_shards), 0, *expected_losses)]
+    assert add_accepted_risks(config, config, changes, accepts_risks=True) == expected
+
+
+@pytest.mark.parametrize("assignment", [("data_shards", "2"), ("data_shards", "4"), ("parity_shards", "4")])
+def test_code_that_survives_as_many_losses_is_no_risk(assignment):
+    config = replace(create_genesis(7).config, storage=StorageParameters(Code(3, 3), 2, 3, 1800.0))
+    changes = [parse_parameters(config, [assignment])]
+    assert add_accepted_risks(config, config, changes, accepts_risks=False) == changes
