@@ -332,3 +332,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [342 Swap and core dumps](342-swap-and-core-dumps.md) | Every process disables core dumps, and the units disable swap. | Holds |
 | [343 The key of a stalled round](343-key-of-a-stalled-round.md) | A new aggregator could get a key of earlier rounds, and a fix needs a key for each round. | Superseded by [350](350-round-keys.md) |
 | [344 Commands of the operators' pages](344-commands-of-the-operator-pages.md) | The commands ran as written, except those for systemd and containers. | Holds |
+| [422 Commands of the docs](422-commands-of-the-docs.md) | The pages ran before release 0.2. A weaker erasure code now needs `--accept-risks`, and four commands were incomplete. | Holds |
