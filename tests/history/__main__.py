@@ -20,7 +20,6 @@ burst_option = click.option(
 
 
 def check_directory(*histories, clock_skew=0.0):
-    from tests.history.acknowledgements import check_acknowledgements
     from tests.history.payloads import PayloadStore
     from tests.history.promises import check_history
     from tests.history.records import read_history
@@ -30,7 +29,6 @@ def check_directory(*histories, clock_skew=0.0):
     for history in histories:
         events = read_history(history)
         violations = check_history(events, PayloadStore(history), clock_skew)
-        violations["power_loss"] = list(check_acknowledgements(events))
         click.echo(format_report(events, violations))
         has_violation |= any(violations.values())
     sys.exit(has_violation)

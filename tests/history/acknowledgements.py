@@ -163,11 +163,3 @@ def verify_acknowledgements(cluster, name):
         losses += _find_lost_blocks(directory / file_name, int(height))
     delete_acknowledgements(cluster, name)
     return {"counts": {kind: len(items) for kind, items in entries.items()}, "losses": losses}
-
-
-def check_acknowledgements(events):
-    """After a power loss, every honest server has each shard, vote and block that it had acknowledged."""
-    for event in events:
-        if event.operation == "verify_acknowledgements":
-            losses = event.result["losses"] if event.succeeded else [f"the verification failed: {event}"]
-            yield from (f"{event.arguments['name']} at {event.start:.3f}: {text}" for text in losses)

@@ -267,6 +267,13 @@ def check_repair(reference):
             yield f"the repair did not finish: {event}"
 
 
+def check_power_loss(reference):
+    """After a power loss, every honest server has each shard, vote and block that it had acknowledged."""
+    for event in reference.select("verify_acknowledgements"):
+        if not event.succeeded or event.result["losses"]:
+            yield f"an acknowledged write is missing: {event}"
+
+
 def check_confidentiality(reference):
     """No server has plaintext on its disk."""
     scans = reference.select_succeeded("scan_disk")
@@ -424,5 +431,6 @@ def check_history(events, payload_store, clock_skew=0.0):
         "deadlines": check_deadlines(reference, clock_skew),
         "audits": check_audits(reference),
         "erasure": check_erasure(reference),
+        "power_loss": check_power_loss(reference),
     }
     return {name: list(violations) for name, violations in checks.items()}

@@ -290,6 +290,11 @@ def keep_erased_shard(history):
     history.events.append(Event("injector", "await_erasure", {}, 0, 240, error="exception"))
 
 
+def lose_acknowledged_shard(history):
+    result = {"counts": {"shard": 1}, "losses": ["a shard with a receipt is lost"]}
+    history.events.append(Event("injector", "verify_acknowledgements", {}, 0, 1, result))
+
+
 def return_erased_update(history):
     history.get_final_round(1)["updates"][0]["erased_index"] = history.get_final_round(2)["close_index"]
 
@@ -342,6 +347,7 @@ CORRUPTIONS = {
     "deadlines": [lose_saved_update, close_below_min_updates, close_before_previous_round],
     "audits": [dispute_correct_round],
     "erasure": [keep_erased_shard],
+    "power_loss": [lose_acknowledged_shard],
 }
 # These fail on a real observation instead of a corrupted history.
 CHECK_NAMES = {*CORRUPTIONS, "confidentiality", "former_readers"}
