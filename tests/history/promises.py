@@ -15,6 +15,8 @@ MAX_TIMEOUT_OVERRUN_SECONDS = 30.0
 RESTART_SECONDS = 5.0
 # docs/storage.md: during a round, repair gets up to this part of the member's link.
 REPAIR_LINK_FRACTION = 0.1
+# The parts of that rate that one rebuilt blob and a whole restoration must reach (journal/423).
+MIN_REBUILD_EFFICIENCY, MIN_RESTORATION_EFFICIENCY = 0.64, 0.25
 CONTENT_REASONS = {"non_finite", "out_of_range"}
 EXPECTED_REFUSALS = {
     "submit": {"conflict", "round_closed", "round_not_open"},
@@ -282,31 +284,56 @@ def check_confidentiality(reference):
     yield from (f"found plaintext: {event}" for event in scans if event.result["plaintext_files"])
 
 
-def _measure_longest_outage(reference, name):
-    """Return the longest time for which consecutive faults may have kept the node from serving its shards.
-
-    Damaged shards count for the least time in which they can arrive under continuous rounds (journal/419).
-    """
+def _list_outages(reference, name):
+    """Return the (start, end) of each fault that may have kept the node from being ready."""
     faults = [
         event for event in reference.select("fault") if {name, "network"} & set(event.arguments["names"])
     ]
-    outages = [(item.start, item.end + RESTART_SECONDS) for item in (*faults, *reference.select("no_quorum"))]
-    for event in reference.select("shard_damage"):
-        if (damage := event.arguments)["name"] == name:
-            bytes_per_second = REPAIR_LINK_FRACTION * damage["link_mbit"] * 10**6 / 8
-            outages.append((event.start, event.start + damage["byte_count"] / bytes_per_second))
-    longest, start, end = 0.0, 0.0, -math.inf
-    for outage_start, outage_end in sorted(outages):
-        start, end = outage_start if outage_start > end else start, max(end, outage_end)
-        longest = max(longest, end - start)
-    return longest
+    return [(item.start, item.end + RESTART_SECONDS) for item in (*faults, *reference.select("no_quorum"))]
+
+
+def _measure_outages(outages, min_time=-math.inf, max_time=math.inf):
+    """Merge the overlapping `outages`, and return their durations between `min_time` and `max_time`."""
+    merged = []
+    for start, end in sorted(outages):
+        if not merged or start > merged[-1][1]:
+            merged.append([start, end])
+        merged[-1][1] = max(merged[-1][1], end)
+    return [max(0.0, min(end, max_time) - max(start, min_time)) for start, end in merged]
+
+
+def _measure_restoration_outage(event, outages, ledger_index):
+    """Return the longest outage before the declaration at `ledger_index`, with the `shard_damage` of `event`.
+
+    The damage counts for its time at the repair's share of the link (journal/419). Return 0 unless the node
+    was still restoring it at the declaration, and had made progress outside `outages`.
+    """
+    damage, progress = event.arguments, event.result
+    if not progress or ledger_index not in range(*progress["index_range"]):
+        return 0.0
+    bytes_per_second = REPAIR_LINK_FRACTION * damage["link_mbit"] * 10**6 / 8
+    # No shard arrives before its repairer has read a whole blob, at one node's part of the rate.
+    latency = damage["blob_bytes"] * damage["node_count"] / (MIN_REBUILD_EFFICIENCY * bytes_per_second)
+    seconds = progress["active_seconds"] - sum(
+        _measure_outages([(start, end + latency) for start, end in outages], event.start, event.end)
+    )
+    if progress["restored_bytes"] < MIN_RESTORATION_EFFICIENCY * bytes_per_second * seconds:
+        return 0.0
+    restoration = event.start, event.start + damage["byte_count"] / bytes_per_second
+    return max(_measure_outages([*outages, restoration], max_time=event.end))
 
 
 def check_losses(reference):
     """The validators declare an honest member's node lost only after an outage of `lost_after_seconds`."""
     for event in reference.select("node_loss"):
         loss = event.arguments
-        seconds = _measure_longest_outage(reference, loss["name"])
+        outages = _list_outages(reference, loss["name"])
+        seconds = max(_measure_outages(outages), default=0.0)
+        damages = [
+            item for item in reference.select("shard_damage") if item.arguments["name"] == loss["name"]
+        ]
+        for damage in damages:
+            seconds = max(seconds, _measure_restoration_outage(damage, outages, loss["ledger_index"]))
         for kill in reference.select("final_kill"):
             if (
                 loss["name"] in kill.arguments["names"]
@@ -315,7 +342,8 @@ def check_losses(reference):
                 # This outage has no end, and the declaration precedes the event that records it.
                 seconds = max(seconds, event.start - kill.start)
         if loss["member"] not in reference.lying_members and seconds < loss["lost_after_seconds"]:
-            yield f"the node's longest outage took {seconds:.1f} s: {event}"
+            events = "; ".join(map(str, [event, *damages]))
+            yield f"the node's longest outage took {seconds:.1f} s: {events}"
 
 
 def check_former_readers(reference):

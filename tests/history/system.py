@@ -4,9 +4,11 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 from itertools import chain
 from pathlib import Path
 
@@ -25,8 +27,10 @@ from tests.history.recovery import (
     wait_for_new_round,
     wait_for_redundancy,
 )
+from tests.history.restoration import Restoration, list_shard_files
 
 OBSERVATION_INTERVAL_SECONDS = 0.5
+NODE_STATE_TIMEOUT_SECONDS = 2.0
 
 
 class System:
@@ -44,6 +48,7 @@ class System:
         self.clients, self.running, self.restart_times = {}, set(), {}
         self.damaged_nodes, self.lying_members, self._shards_at_kill = set(), [], {}
         self.executor, self.pending = ThreadPoolExecutor(8), []
+        self._observers, self._observers_stopped = [], threading.Event()
         self._observed_at, self._burst_interval = 0.0, None
 
     def __enter__(self):
@@ -53,6 +58,7 @@ class System:
         for name in list(self.clients):
             self.kill_client(name)
         self._stop_audit_watch()
+        self._stop_observers()
         self.executor.shutdown(cancel_futures=True)
 
     def _spawn_module(self, log_name, *arguments):
@@ -121,18 +127,39 @@ class System:
     def spawn_processes(self, names):
         self.cluster.start(*names, wait=False, environment=create_environment())
 
-    def _list_shard_files(self, name):
-        paths = self.cluster.get_data_directory(name).glob("shards/*/*.shard")
-        return {(path, path.stat().st_mtime_ns, path.stat().st_size) for path in paths}
+    def _read_node_state(self, name, timeout=NODE_STATE_TIMEOUT_SECONDS):
+        """Return the storage node's state and the ledger's record count."""
+        client = self.recorder.client
+        head = client.run(client.session.ledger.read_barrier(), timeout)
+        return find_node(head.config, name).state, head.state.record_count
 
     def _record_shard_damage(self, name):
-        """Record the size of the shard files that were deleted or modified since the node was killed."""
+        """Record the damage since the node was killed, and observe its restoration in a thread."""
         self.damaged_nodes.add(name)
-        byte_count = sum(size for *_, size in self._shards_at_kill[name] - self._list_shard_files(name))
-        link_mbit = self.cluster.genesis.config.link_rates[self.processes[name].member]
-        self.writer.record_event(
-            "shard_damage", {"name": name, "byte_count": byte_count, "link_mbit": link_mbit}
+        config, member = self.cluster.genesis.config, self.processes[name].member
+        restoration = Restoration(self.cluster.get_data_directory(name), self._shards_at_kill[name])
+        damage = {
+            "name": name,
+            "byte_count": sum(restoration.sizes.values()),
+            "blob_bytes": max(restoration.sizes.values(), default=0) * config.storage.code.data_shards,
+            "link_mbit": config.link_rates[member],
+            "node_count": sum(owner.name == member for owner in config.node_owners.values()),
+        }
+        wait = partial(
+            restoration.wait_for_declaration,
+            partial(self._read_node_state, name),
+            lambda: name in self.running,
+            self._observers_stopped,
         )
+        arguments = ("shard_damage", damage, wait, lambda value: value)
+        self._observers.append(threading.Thread(target=self.writer.record_call, args=arguments))
+        self._observers[-1].start()
+
+    def _stop_observers(self):
+        self._observers_stopped.set()
+        while self._observers:
+            self._observers.pop().join()
+        self._observers_stopped.clear()
 
     def start_processes(self, names, is_damaged=False):
         if is_damaged:
@@ -149,7 +176,8 @@ class System:
         self.running.difference_update(names)
         if names:
             (self.cluster.stop if is_graceful else self.cluster.kill)(*names)
-        self._shards_at_kill |= {name: self._list_shard_files(name) for name in names}
+        for name in names:
+            self._shards_at_kill[name] = list_shard_files(self.cluster.get_data_directory(name))
 
     def restart_after_exit(self, name):
         def restart_process():
@@ -174,9 +202,7 @@ class System:
         self.cluster.resume(name)
 
     def _is_declared_lost(self, name):
-        client = self.recorder.client
-        head = client.run(client.session.ledger.read_barrier(), RECOVERY_TIMEOUT_SECONDS)
-        return find_node(head.config, name).state == "lost"
+        return self._read_node_state(name, RECOVERY_TIMEOUT_SECONDS)[0] == "lost"
 
     def _run_as_owner(self, node, *arguments):
         home = self.cluster.get_home(self.processes[node].member)
@@ -254,4 +280,5 @@ class System:
             return wait_for_redundancy(self.count_degraded_blobs, self.observe_processes)
 
         status, _ = self.writer.record_call("await_repair", {}, scrub_and_wait, lambda value: value)
+        self._stop_observers()
         return status is not None and not status["degraded_count"]

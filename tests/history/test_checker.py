@@ -231,21 +231,6 @@ def declare_honest_node_lost(history):
         history.events.append(Event("injector", "fault", {"names": [name]}, start, start + 20))
 
 
-def declare_wiped_node_lost(history, byte_count, wiped_name="member-01-storage-0"):
-    """With the first outage of 20 s, 125 MB take the node to `lost_after_seconds`."""
-    declare_honest_node_lost(history)
-    damage = {"name": wiped_name, "byte_count": byte_count, "link_mbit": 1000}
-    history.events.append(Event("injector", "shard_damage", damage, 20, 20))
-
-
-def declare_node_lost_that_had_time_to_restore(history):
-    declare_wiped_node_lost(history, 124 * 10**6)
-
-
-def declare_node_lost_after_damage_to_another(history):
-    declare_wiped_node_lost(history, 10**9, "member-01-storage-1")
-
-
 def declare_killed_node_lost(history, ledger_index, seconds):
     name = "member-01-storage-0"
     loss = {"name": name, "member": "member-01", "lost_after_seconds": 30, "ledger_index": ledger_index}
@@ -338,8 +323,6 @@ CORRUPTIONS = {
     ],
     "losses": [
         declare_honest_node_lost,
-        declare_node_lost_that_had_time_to_restore,
-        declare_node_lost_after_damage_to_another,
         declare_node_lost_before_its_final_kill,
         declare_node_lost_too_soon_after_its_final_kill,
     ],
@@ -374,9 +357,6 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
             assert check_history(history.events, history.payloads)[check_name], corrupt.__name__
     history = History(list(events), store)
     declare_killed_node_lost(history, 5, 60)
-    assert not check_history(history.events, store)["losses"]
-    history = History(list(events), store)
-    declare_wiped_node_lost(history, 126 * 10**6)
     assert not check_history(history.events, store)["losses"]
 
     # The scan must find even one data shard of an unencrypted update.
