@@ -272,6 +272,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [93 Compatibility fixture](93-compatibility-fixture.md) | Each release's files are archived, and a test starts servers on them at a fixed address. | Holds |
 | [71 Checker findings](71-checker-findings.md) | The first runs found two bugs in the product and three in the checker. | Holds for release 0.1 |
 | [72 Power loss on separate machines](72-separate-machines.md) | Power losses and partitions on 40 machines lost nothing. | Revised by [94](94-review-of-the-checker.md) (two checks did not run), [37](37-silent-region.md) (silent regions) |
+| [420 Power loss on one machine](420-power-loss-on-one-machine.md) | Each server gets an ext4 image that drops its unsynced writes. No acknowledged shard, vote or block was lost. | Holds |
 | [95 Check of every promise](95-final-check.md) | No check failed before the speed work. | Superseded by [99](99-final-check-after-the-speed-work.md) |
 | [99 Check after the speed work](99-final-check-after-the-speed-work.md) | No check failed on fdfe492. The long runs had no lying party. | Holds for release 0.1 |
 | [193 Tests of the replaced aggregator](193-tests-of-the-replaced-aggregator.md) | Each test of a removed mechanism has a replacement for the same fault. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
