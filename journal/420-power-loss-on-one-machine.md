@@ -24,7 +24,7 @@ I built only the chosen options, so the reasons are arguments unless a run is na
 
 All have `--power-loss`, except 42001. Those with 7 or 13 members have `--deadline-seconds 4`, and two tasks except 42010. Those with 4 members have
 `--max-fault-seconds 3 --mean-gap-seconds 1.5 --deadline-seconds 1.5`, except 42009. Updates have 0.6 MB unless stated. Up to four runs shared 14 cores.
-A rebase turned 9d78808 into 9d78808, and 9e6529c into 8bef2af.
+A rebase turned 9e6529c into 8bef2af.
 
 | Commit | Seed | Members, lying | Seconds of faults | Options | Power losses: some, all members | Shards, votes verified | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -43,7 +43,7 @@ A rebase turned 9d78808 into 9d78808, and 9e6529c into 8bef2af.
 
 At the end of 42010, the images in memory took 4,763 MiB for 4,703 MiB of files.
 
-**The upgrade.** On the code of 07db730 before its rebase, a script cut the power of every server of the 0.1.0 fixture six times for each of the seeds 42101 to
+**The upgrade.** On 07db730, a script cut the power of every server of the 0.1.0 fixture six times for each of the seeds 42101 to
 42108, a mean of 60 ms after the start or the first vote. Every cluster then upgraded, served its history, ran a round and passed a replay. Some of the 48 cuts
 preceded any commit, and some followed the upgrade. `test_upgrade_power_loss.py` cuts before and after each of the upgrade's commits instead, and passes.
 
