@@ -93,7 +93,7 @@ def compute_clipped_mean(parent, updates, weights):
 
 
 class PayloadStore:
-    """The payloads that the final read returned, by the hash of their bytes."""
+    """The payloads that the final read returned or `submit` refused, by the hash of their bytes."""
 
     def __init__(self, history_directory):
         self.directory = Path(history_directory) / "payloads"

@@ -7,6 +7,7 @@ import numpy as np
 
 from tests.history import payloads
 from tests.history.freshness import check_freshness
+from tests.history.lineage import is_suspect_update
 from tests.history.recorder import RETRYABLE_CODES
 from tests.history.reference import Reference
 
@@ -396,22 +397,10 @@ def _is_caused_by_lie(reference, event):
 
 
 def _is_due_replay_refusal(reference, event):
-    """`submit` refuses an earlier input, and any update if the home's last read is an abandoned model."""
-    if (event.operation, event.error) != ("submit", "replay"):
-        return False
-    if _is_earlier_input(reference, event.arguments["fingerprint"], event.arguments["round"]):
-        return True
-    reads = [
-        read
-        for read in reference.select_succeeded("get_model", "wait_for_model")
-        if read.client == event.client and read.start < event.end
-    ]
-    last_start = max((read.start for read in reads if read.end < event.start), default=0)
-    return any(
-        restored < read.result["round"] < ended < event.arguments["round"]
-        for read in reads
-        if read.end > last_start
-        for ended, restored in reference.restored_rounds.items()
+    """`submit` refuses an earlier input, and an update that may start from an abandoned model."""
+    return (event.operation, event.error) == ("submit", "replay") and (
+        _is_earlier_input(reference, event.arguments["fingerprint"], event.arguments["round"])
+        or is_suspect_update(reference, event)
     )
 
 

@@ -1,6 +1,6 @@
 """The public client's calls, each appended to the history. Every method returns (value, error code)."""
 
-from tests.history.payloads import compute_fingerprint, compute_json_digest, encode_payload
+from tests.history.payloads import PayloadStore, compute_fingerprint, compute_json_digest, encode_payload
 
 RETRYABLE_CODES = {"timeout", "no_quorum", "no_capacity", "unavailable"}
 
@@ -47,13 +47,17 @@ class Recorder:
             "skip_checks": skip_checks,
             "timeout": timeout or self.timeout,
         }
-        return self._call(
+        certificate, error = self._call(
             "submit",
             arguments,
             lambda timeout: self.client.submit_update(
                 tensors, round_number=round_number, timeout=timeout, skip_checks=skip_checks
             ),
         )
+        if error == "replay" and not skip_checks:
+            # The checker recomputes the distances on which the client may have based the refusal.
+            PayloadStore(self.writer.directory).save(encode_payload(tensors))
+        return certificate, error
 
     def revoke_update(self, round_number):
         return self._call(
