@@ -26,3 +26,29 @@ The recorder now keeps a refused update. The manual names the cause.
 
 I regenerated both updates from the seed, and their fingerprints matched. They were 4.05558 and 4.12029 from the parent, and 4.05548 and 4.12025 from the named
 models, which were 0.026 and 0.034 from the parent. With them, the failed history passes `errors`.
+
+## Second reading
+
+A model that wrote neither change read this one and f70fdae.
+
+**The test was wrong, not the client.** Both homes had read an abandoned model since their previous update, and the client did what 336 chose. One had read model 5
+and was refused for model 4, because the client also compares the four newest abandoned models. The run's second task has a third such refusal, also with the large
+noise: 3.01587 from the parent, and 3.01496 from model 13, the home's last read. The earlier rule had accepted it without any distance.
+
+**The replacement was not as strict as it could be.** With these corrections and the three regenerated updates, both tasks' histories pass every check.
+
+| The checker accepted | Correction |
+| --- | --- |
+| In `durability`, a refused update's payload as proof that the final read had returned it | The recorder stores it under another name |
+| Any `replay` if the last read was an abandoned model | The load reads the parent first, so the distances must always hold |
+| Any abandoned model as the nearer one | Only one that the home has just read, or one of the four newest |
+| A model that a later rollback had restored | It follows the rollbacks from the last one |
+| A comparison after an intervening update that was refused | Only a timeout or another retryable error leaves the read pending |
+| Such a refusal with `skip_checks` | A violation |
+
+**f70fdae gives no wrong result and blocks nothing.** It changes only the draft, `--accept-risks` overrides it, and the settings that a refusal suggests never lower
+`parity_shards`. The runbook for leaving passes, and the changed test keeps its assertions. A proposer with a modified client can omit the `RISK` line or sign one with
+false numbers, because nobody recomputes it for a new code. It cannot hide the change: `governance list` prints both shard counts from the signed proposal.
+
+It misses one sequence. With caps of 2, a change from 2+3 to 2+2 is no risk. If another proposal raises the caps to 3 in the same round, only 2+3 counts as stored,
+so neither has a `RISK` line, although new blobs no longer survive the loss of a member. `doctor` reports that afterwards.

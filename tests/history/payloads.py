@@ -92,15 +92,19 @@ def compute_clipped_mean(parent, updates, weights):
     return parent + total / sum(weights), factors
 
 
+# `check_durability` takes a payload under its plain fingerprint as returned by the final read.
+REFUSED_PREFIX = "refused-"
+
+
 class PayloadStore:
     """The payloads that the final read returned or `submit` refused, by the hash of their bytes."""
 
     def __init__(self, history_directory):
         self.directory = Path(history_directory) / "payloads"
 
-    def save(self, payload):
+    def save(self, payload, prefix=""):
         self.directory.mkdir(parents=True, exist_ok=True)
-        (self.directory / compute_fingerprint(payload)).write_bytes(payload)
+        (self.directory / (prefix + compute_fingerprint(payload))).write_bytes(payload)
 
     def get(self, fingerprint):
         path = self.directory / fingerprint

@@ -1,6 +1,12 @@
 """The public client's calls, each appended to the history. Every method returns (value, error code)."""
 
-from tests.history.payloads import PayloadStore, compute_fingerprint, compute_json_digest, encode_payload
+from tests.history.payloads import (
+    REFUSED_PREFIX,
+    PayloadStore,
+    compute_fingerprint,
+    compute_json_digest,
+    encode_payload,
+)
 
 RETRYABLE_CODES = {"timeout", "no_quorum", "no_capacity", "unavailable"}
 
@@ -56,7 +62,7 @@ class Recorder:
         )
         if error == "replay" and not skip_checks:
             # The checker recomputes the distances on which the client may have based the refusal.
-            PayloadStore(self.writer.directory).save(encode_payload(tensors))
+            PayloadStore(self.writer.directory).save(encode_payload(tensors), REFUSED_PREFIX)
         return certificate, error
 
     def revoke_update(self, round_number):
