@@ -50,5 +50,5 @@ noise: 3.01587 from the parent, and 3.01496 from model 13, the home's last read.
 `parity_shards`. The runbook for leaving passes, and the changed test keeps its assertions. A proposer with a modified client can omit the `RISK` line or sign one with
 false numbers, because nobody recomputes it for a new code. It cannot hide the change: `governance list` prints both shard counts from the signed proposal.
 
-It misses one sequence. With caps of 2, a change from 2+3 to 2+2 is no risk. If another proposal raises the caps to 3 in the same round, only 2+3 counts as stored,
-so neither has a `RISK` line, although new blobs no longer survive the loss of a member. `doctor` reports that afterwards.
+It missed one sequence. With caps of 2, a change from 2+3 to 2+2 is no risk. If another proposal raises the caps to 3 in the same round, only 2+3 counts as stored,
+so neither had a `RISK` line, although new blobs no longer survive the loss of a member. The previous code is now rated with the previous caps.

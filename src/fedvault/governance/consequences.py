@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
-from fedvault.formats.governance import Change, Exposure, Redundancy
+from fedvault.formats.governance import Change, Exposure, Redundancy, Risk
 from fedvault.ledger.config_rules import check_config, count_missing_slots, count_slots
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.ledger.risks import (
@@ -61,13 +61,17 @@ def _suggest_storage_settings(config: Config) -> str:
     return f"{text}, or new blobs fit with `{options}`" if is_sufficient else text
 
 
-def _list_new_code_risks(previous: Config, config: Config) -> list[Redundancy]:
-    """Return the redundancy of new blobs if the code of `config` survives fewer losses than the previous one.
+def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequence[Risk]) -> list[Redundancy]:
+    """Return the redundancy of new blobs if it is lower than under `previous`, and than `stored_risks` state.
 
     The ledger does not require this risk, because no stored blob has it.
     """
-    old, new = (compute_redundancy(config, item.storage.code) for item in (previous, config))
-    return [new] if new.member_losses < old.member_losses or new.region_losses < old.region_losses else []
+    old, new = (compute_redundancy(item, item.storage.code) for item in (previous, config))
+    bounds = (old, *(risk for risk in stored_risks if isinstance(risk, Redundancy)))
+    is_lower = all(
+        new.member_losses < bound.member_losses or new.region_losses < bound.region_losses for bound in bounds
+    )
+    return [new] if is_lower else []
 
 
 def add_accepted_risks(
@@ -86,7 +90,7 @@ def add_accepted_risks(
         check_config(config, previous)
     except InvalidInputError as error:
         raise InvalidInputError("; ".join([str(error), *hints])) from error
-    risks = list(dict.fromkeys((*_list_new_code_risks(previous, config), *risks)))
+    risks = [*_list_new_code_risks(previous, config, risks), *risks]
     if risks and not accepts_risks:
         if isinstance(exposure := risks[-1], Exposure):
             hints.insert(0, suggest_private_settings(config.for_task(exposure.task)))

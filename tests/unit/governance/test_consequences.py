@@ -12,6 +12,7 @@ from fedvault.formats.governance import Redundancy, SetState
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
+from fedvault.ledger.governance_changes import apply_changes
 from tests.support.consortium import create_genesis
 
 
@@ -48,3 +49,12 @@ def test_code_that_survives_as_many_losses_is_no_risk(assignment):
     config = replace(create_genesis(7).config, storage=StorageParameters(Code(3, 3), 2, 3, 1800.0))
     changes = [parse_parameters(config, [assignment])]
     assert add_accepted_risks(config, config, changes, accepts_risks=False) == changes
+
+
+def test_caps_that_weaken_the_next_rounds_code_need_accepted_risks():
+    round_config = replace(create_genesis(7).config, storage=StorageParameters(Code(2, 3), 2, 2, 1800.0))
+    changes = [parse_parameters(round_config, [("parity_shards", "2")])]
+    config = apply_changes(round_config, round_config, changes)
+    changes = [parse_parameters(config, [("member_cap", "3"), ("region_cap", "3")])]
+    with pytest.raises(InvalidInputError, match=r"code 2\+2 .* --accept-risks"):
+        add_accepted_risks(config, round_config, changes, accepts_risks=False)
