@@ -1,9 +1,7 @@
 """The current code opens the homes, data directories and exports that each release wrote."""
 
-import json
 import re
 import subprocess
-import tarfile
 from hashlib import sha256
 from itertools import product
 
@@ -13,6 +11,13 @@ from fedvault import RefusedError
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
+from tests.compatibility.fixture_support import (
+    REJECTED_FILE_PATTERN,
+    extract_fixture,
+    list_rejected_files,
+    read_expected,
+    remove_added_keys,
+)
 from tests.compatibility.write_fixture import (
     ENCRYPTED_MEMBER,
     FIXTURE_DIRECTORY,
@@ -28,30 +33,10 @@ from tests.support.interrupted_upgrades import exit_at_commit
 from tests.support.storage import get_shard_root, list_shard_files, locate_shards
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
-REJECTED_FILE_PATTERN = "discarding|is damaged"
 FIXTURE_SHA256 = {
     "0.1.0": "da0582357049b7bba7a01d73e27efb9c355c3a02e0d2eddd3b111fc9afbbb468",
     "0.2.0": "882843bc6e241bffc174fd053db1eb5948f02d6d91e5a7d0c53a80172b41c1b2",
 }
-# For each release, the paths of the keys that `describe_history` has gained since. A list adds no component.
-ADDED_KEY_PATHS = {
-    "0.1.0": {
-        "/records/details",
-        "/rounds/audits",
-        "/rounds/closed_at",
-        "/rounds/parent_round",
-        "/rounds/rolled_back_index",
-        "/rounds/updates/erased_index",
-        "/tasks",
-    },
-    "0.2.0": set(),
-}
-
-
-def extract_fixture(version, directory):
-    with tarfile.open(FIXTURE_DIRECTORY / f"{version}.tar.xz") as archive:
-        archive.extractall(directory, filter="tar")
-    return directory
 
 
 @pytest.fixture(params=FIXTURE_SHA256)
@@ -62,29 +47,6 @@ def release(request):
 @pytest.fixture
 def directory(release, tmp_path):
     return extract_fixture(release, tmp_path)
-
-
-def read_expected(directory):
-    return json.loads((directory / "expected.json").read_text())
-
-
-def list_rejected_files(cluster):
-    """Return the log lines about unreadable files. Servers replace those, so a read does not show them."""
-    for name in cluster.list_names("storage"):
-        cluster.run_cli("storage", "scrub", "--node", name)
-    lines = (line for name in cluster.list_names() for line in cluster.read_log(name).splitlines())
-    return [line for line in lines if re.search(REJECTED_FILE_PATTERN, line)]
-
-
-def remove_added_keys(value, release, path=""):
-    """Return the JSON `value` without the keys that ADDED_KEY_PATHS names for `release`."""
-    if isinstance(value, dict):
-        return {
-            key: remove_added_keys(item, release, f"{path}/{key}")
-            for key, item in value.items()
-            if f"{path}/{key}" not in ADDED_KEY_PATHS[release]
-        }
-    return [remove_added_keys(item, release, path) for item in value] if isinstance(value, list) else value
 
 
 def test_fixture_of_each_published_release_is_unchanged():

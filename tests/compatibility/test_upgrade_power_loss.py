@@ -3,7 +3,7 @@
 from itertools import product
 
 from tests.cluster.harness import wait_until
-from tests.compatibility.test_fixtures import (
+from tests.compatibility.fixture_support import (
     extract_fixture,
     list_rejected_files,
     read_expected,
