@@ -34,7 +34,9 @@ def _split_refusal_facts(reference, event):
         case "submit", "round_closed":
             return [min(reference.get_index(kind, number) for kind in ("close", "model"))], []
         case "submit", "conflict" if event.arguments["skip_checks"]:
-            return [reference.get_index("evidence", number, member)], []
+            # `conflicts` reports missing evidence. The refusal then still shows the certified update.
+            kind = "evidence" if reference.get_index("evidence", number, member) < math.inf else "update"
+            return [reference.get_index(kind, number, member)], []
         case ("submit", "round_not_open") | ("get_round", "not_found") if number:
             return [], [reference.get_index("model", number - 1)]
         case "revoke" | "get_update", "not_found":
