@@ -62,12 +62,13 @@ def _suggest_storage_settings(config: Config) -> str:
 
 
 def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequence[Risk]) -> list[Redundancy]:
-    """Return the redundancy of new blobs if it is lower than under `previous`, and than `stored_risks` state.
+    """Return the redundancy of new blobs if it is lower than under `previous`.
 
+    It is omitted if `stored_risks` state as large a decrease for the previous code.
     The ledger does not require this risk, because no stored blob has it.
     """
     old, new = (compute_redundancy(item, item.storage.code) for item in (previous, config))
-    bounds = (old, *(risk for risk in stored_risks if isinstance(risk, Redundancy)))
+    bounds = (old, *(risk for risk in stored_risks if isinstance(risk, Redundancy) and risk.code == old.code))
     is_lower = all(
         new.member_losses < bound.member_losses or new.region_losses < bound.region_losses for bound in bounds
     )

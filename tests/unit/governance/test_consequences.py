@@ -58,3 +58,14 @@ def test_caps_that_weaken_the_next_rounds_code_need_accepted_risks():
     changes = [parse_parameters(config, [("member_cap", "3"), ("region_cap", "3")])]
     with pytest.raises(InvalidInputError, match=r"code 2\+2 .* --accept-risks"):
         add_accepted_risks(config, round_config, changes, accepts_risks=False)
+
+
+def test_risk_of_an_earlier_code_does_not_replace_that_of_the_new_code():
+    storage = StorageParameters(Code(3, 3), 2, 2, 1800.0)
+    config = replace(create_genesis(7).config, storage=storage, earlier_codes=(Code(3, 2),))
+    changes = [
+        parse_parameters(
+            config, [("data_shards", "4"), ("parity_shards", "2"), ("member_cap", "3"), ("region_cap", "3")]
+        )
+    ]
+    assert Redundancy(Code(4, 2), 0, 0, 0) in add_accepted_risks(config, config, changes, accepts_risks=True)
