@@ -40,4 +40,6 @@ The run also showed a wrong message. The scrub said that the repair "will be ret
 
 ## What remains
 
+[423](423-second-reading-of-the-damaged-nodes-outage.md) tightened this rule, and found that the 10 MB/s come from the limit on concurrent requests, not from the damaged node's link.
+
 The rule gives no time for a lying repairer, and one paced 60 MB blob takes 24 s. So a correct node with little damage can still fail `losses` at that size.

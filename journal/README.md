@@ -319,6 +319,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [213 Restorations and the demo's memory](213-restoration-and-memory.md) | Restorations get a period at full speed, and a local cluster's aggregators divide one memory limit. | Revised by [230](230-pacing-by-bytes.md) (restorations) |
 | [316 Independent check before the release](316-independent-check.md) | Runs with 8 MB updates, and with 60 MB in bursts, pass. One with 40 members failed `repair`. Slow restorations and a skipped read limit were fixed. | Revised by [365](365-history-runs-under-continuous-load.md) |
 | [365 History runs under continuous load](365-history-runs-under-continuous-load.md) | Runs with 60 MB updates pass without bursts. The checker lists blobs by a replay, because its queries timed out with 40 members. | Revised by [419](419-a-wiped-node-with-large-shards.md) (a failed run) |
+| [425 The checks before release 0.2](425-checks-before-release-0-2.md) | Runs with power loss pass on one machine, after three corrections of the checker. None ran on separate machines. | Holds |
 | [424 A correct update that was refused](424-a-correct-update-that-was-refused.md) | The checker lacked the rule of [336](336-inferring-the-parent-and-the-task.md), and now recomputes the distances behind such a refusal. | Holds |
 | [419 A wiped node with large shards](419-a-wiped-node-with-large-shards.md) | `losses` demanded a restoration faster than the pacing allows, so an outage now includes the least time for the damaged bytes. | Revised by [423](423-second-reading-of-the-damaged-nodes-outage.md) |
 | [423 A second reading of a damaged node's outage](423-second-reading-of-the-damaged-nodes-outage.md) | Damage excuses a declaration only while the node restores its shards. The refactorings of 421 change no behavior. | Holds |
