@@ -312,6 +312,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
 | [375 Turns for every peer](375-turns-for-every-peer.md) | Every server's handlers and a client's reads take turns. A cheap backlog no longer takes them all. | Holds |
 | [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
+| [426 Figures of the final code](426-figures-of-the-final-code.md) | On one machine, the figures are near those from before the reviews' fixes, and the same goals are missed. | Holds |
 | [410 Cost of the turns and the round keys](410-cost-of-the-turns.md) | With the fixes of the reviews, a burst takes about 2% longer. Close-to-model time is within its noise. | Holds |
 | [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
 | [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
