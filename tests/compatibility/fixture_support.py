@@ -4,7 +4,7 @@ import json
 import re
 import tarfile
 
-from tests.compatibility.write_fixture import FIXTURE_DIRECTORY
+from tests.compatibility.write_fixture import FIXTURE_DIRECTORY, describe_history
 
 REJECTED_FILE_PATTERN = "discarding|is damaged"
 # For each release, the paths of the keys that `describe_history` has gained since. A list adds no component.
@@ -49,3 +49,12 @@ def remove_added_keys(value, release, path=""):
             if f"{path}/{key}" not in ADDED_KEY_PATHS[release]
         }
     return [remove_added_keys(item, release, path) for item in value] if isinstance(value, list) else value
+
+
+def check_upgraded_cluster(cluster, expected):
+    """Assert that the running cluster of release 0.1 has its `expected` history, and continues."""
+    history = describe_history(cluster, 3, len(expected["records"]))
+    assert remove_added_keys(history, "0.1.0") == expected
+    assert cluster.run_round().round_number == 5
+    assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
+    assert list_rejected_files(cluster) == []

@@ -13,6 +13,7 @@ from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.compatibility.fixture_support import (
     REJECTED_FILE_PATTERN,
+    check_upgraded_cluster,
     extract_fixture,
     list_rejected_files,
     read_expected,
@@ -138,11 +139,7 @@ def test_upgrade_that_is_interrupted_around_each_commit_loses_nothing(tmp_path):
                 assert not re.search(REJECTED_FILE_PATTERN, cluster.read_log(name))
                 cluster.get_log_path(name).unlink()
         cluster.start()
-        history = describe_history(cluster, 3, len(expected["records"]))
-        assert remove_added_keys(history, "0.1.0") == expected
-        assert cluster.run_round().round_number == 5
-        assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
-        assert list_rejected_files(cluster) == []
+        check_upgraded_cluster(cluster, expected)
 
 
 def test_rounds_of_version_1_have_empty_values_in_the_added_fields(upgraded_cluster):

@@ -4,12 +4,11 @@ from itertools import product
 
 from tests.cluster.harness import wait_until
 from tests.compatibility.fixture_support import (
+    check_upgraded_cluster,
     extract_fixture,
-    list_rejected_files,
     read_expected,
-    remove_added_keys,
 )
-from tests.compatibility.write_fixture import describe_history, open_cluster
+from tests.compatibility.write_fixture import open_cluster
 from tests.history.acknowledgements import record_acknowledgements, verify_acknowledgements
 from tests.history.power_loss import mount_volumes
 from tests.support.faulty_servers import count_faults, spawn_faulty
@@ -38,8 +37,4 @@ def test_upgrade_with_a_power_loss_around_each_commit_loses_nothing(tmp_path):
             for name in validators:
                 assert verify_acknowledgements(cluster, name)["losses"] == []
         cluster.start()
-        history = describe_history(cluster, 3, len(expected["records"]))
-        assert remove_added_keys(history, "0.1.0") == expected
-        assert cluster.run_round().round_number == 5
-        assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
-        assert list_rejected_files(cluster) == []
+        check_upgraded_cluster(cluster, expected)

@@ -9,12 +9,9 @@ from tests.history.acknowledgements import (
     record_acknowledgements,
     verify_acknowledgements,
 )
+from tests.history.assertions import assert_promises_hold
 from tests.history.faults import ROLES
-from tests.history.payloads import PayloadStore
 from tests.history.power_loss import mount_volumes
-from tests.history.promises import check_history
-from tests.history.records import read_history
-from tests.history.report import format_report
 from tests.history.run import Scenario, run_scenario
 from tests.support.faulty_servers import spawn_faulty
 from tests.support.loop_volumes import LoopVolume, use_private_mounts
@@ -73,9 +70,7 @@ def test_promises_hold_under_power_loss(tmp_path):
         has_power_loss=True,
     )
     run_scenario(tmp_path, scenario)
-    events, payloads = read_history(tmp_path / "history"), PayloadStore(tmp_path / "history")
-    violations = check_history(events, payloads)
-    assert not any(violations.values()), format_report(events, violations)
+    events = assert_promises_hold(tmp_path / "history")
     kinds = [event.arguments["kind"] for event in events if event.operation == "fault"]
     assert "power_loss" in kinds and kinds.count("power_loss_all") >= 2
 

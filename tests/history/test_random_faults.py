@@ -1,11 +1,8 @@
 """Short seeded runs with every kind of fault. `python -m tests.history run` is the long one."""
 
+from tests.history.assertions import assert_promises_hold
 from tests.history.changes import CHANGE_KINDS
 from tests.history.faults import FAULT_WEIGHTS
-from tests.history.payloads import PayloadStore
-from tests.history.promises import check_history
-from tests.history.records import read_history
-from tests.history.report import format_report
 from tests.history.run import Scenario, run_scenario
 
 
@@ -22,9 +19,7 @@ def test_promises_hold_under_random_faults(tmp_path):
         required_kinds=tuple(FAULT_WEIGHTS),
     )
     run_scenario(tmp_path, scenario)
-    events = read_history(tmp_path / "history")
-    violations = check_history(events, PayloadStore(tmp_path / "history"))
-    assert not any(violations.values()), format_report(events, violations)
+    events = assert_promises_hold(tmp_path / "history")
     assert {"kill", "kill_all"} <= {event.arguments["kind"] for event in events if event.operation == "fault"}
 
 
@@ -42,9 +37,7 @@ def test_promises_hold_in_each_of_two_tasks(tmp_path):
     )
     run_scenario(tmp_path, scenario)
     for directory in (tmp_path / "history", tmp_path / "history-second"):
-        events = read_history(directory)
-        violations = check_history(events, PayloadStore(directory))
-        assert not any(violations.values()), format_report(events, violations)
+        assert_promises_hold(directory)
 
 
 def test_promises_hold_with_a_lying_member(tmp_path):
@@ -60,7 +53,5 @@ def test_promises_hold_with_a_lying_member(tmp_path):
         lying_member_count=1,
     )
     run_scenario(tmp_path, scenario)
-    events = read_history(tmp_path / "history")
-    violations = check_history(events, PayloadStore(tmp_path / "history"))
-    assert not any(violations.values()), format_report(events, violations)
+    events = assert_promises_hold(tmp_path / "history")
     assert {event.arguments["kind"] for event in events if event.operation == "change"} == set(CHANGE_KINDS)
