@@ -73,7 +73,8 @@ class Benchmark(ValidatorClient):
         saved = time.perf_counter()
         await self.wait_for_close(indexes[0])
         closed = time.perf_counter()
-        model = self.consortium.create_model(self.ledger.head)
+        decision, model = self.consortium.create_ending_records(self.ledger.head)
+        await self.time_record(indexes[0], decision)
         model_seconds = await self.time_record(indexes[0], model)
         return saved - start, closed - saved, model_seconds
 
@@ -161,7 +162,7 @@ class Benchmark(ValidatorClient):
             self.start_validators(range(len(self.options)))
             await self.wait_until_ready(*self.processes)
             print(f"all ready after {time.perf_counter() - start:.1f} s")
-            await self.time_record(0, self.consortium.create_model(self.ledger.head))
+            await self.end_round(0)
             await self.time_round()
             await self.measure_rounds("round", round_count)
             await self.measure_single_blocks()

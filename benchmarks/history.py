@@ -170,7 +170,7 @@ def start_validators(cluster, history):
     names = cluster.list_names("validator")
     for name in names[1:]:
         shutil.copy(history.database_path, cluster.get_data_directory(name))
-    os.sync()
+    cluster.sync_file_system()
     cluster.start(*names)
 
 
@@ -237,7 +237,7 @@ def run_year(cluster, control, arguments):
         for label, item in [("restart with history", cluster), ("restart when empty", control)] * 3:
             item.kill(name)
             time_start(item, label, name)
-    os.sync()
+    cluster.sync_file_system()
     time_command(cluster, "storage", "status")
     time_command(cluster, "evidence", "list")
     time_command(cluster, "ledger", "log", "--from-index", head.state.record_count - 1000)
@@ -261,7 +261,7 @@ def run_catch_up(cluster, arguments):
     cluster.get_client().get_model()
     height = create_history(cluster, history).header.height
     source, empty = cluster.list_names("validator")[:2]
-    os.sync()
+    cluster.sync_file_system()
     cluster.start(source, empty, wait=False)
     seconds = time_call(
         wait_until, lambda: (status := cluster.get_status(empty)) and status.height >= height, TIMEOUT, 1

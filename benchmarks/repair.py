@@ -132,7 +132,7 @@ class Operator:
         for directory in map(self.cluster.get_data_directory, names):
             shutil.rmtree(directory)
             directory.mkdir()
-        os.sync()
+        self.cluster.sync_file_system()
         return hashes
 
     def check_rebuilt_files(self, hashes):

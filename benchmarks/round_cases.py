@@ -279,7 +279,7 @@ def main():
     parser.add_argument("--members", type=int, default=40)
     parser.add_argument("--aggregators", metavar="members|NAME,...")
     parser.add_argument("--aggregator-machines", type=int, choices=range(1, 17), metavar="COUNT")
-    parser.add_argument("--network", default="equal", metavar="equal|uneven|FILE")
+    parser.add_argument("--network", default="equal", metavar="NAME[+NAME]")
     parser.add_argument("--seed", type=int, help="of the network's slow links and losses")
     parser.add_argument("--declare-links", action="store_true")
     parser.add_argument("--scale", type=int, default=4, help="divides sizes and rates")

@@ -21,7 +21,7 @@ from fedvault.formats.config import DEFAULT_TASK, MAX_UPDATES_ROTATION_ROUNDS, K
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.repair import Move, Relocation, RelocationRecord
-from fedvault.formats.round_records import ModelRecord, TimedCloseRecord, UpdateRecord
+from fedvault.formats.round_records import DecisionRecord, ModelRecord, TimedCloseRecord, UpdateRecord
 from fedvault.formats.state import BlobEntry, State
 from fedvault.formats.statements import (
     AttestedManifest,
@@ -121,7 +121,12 @@ class SyntheticHistory:
         excluded = tuple(Exclusion(member, "non_finite") for member in members)
         manifest = Manifest(number, parent, config.rule, (), excluded, None)
         close = TimedCloseRecord.from_votes(number, 0, False, signatures)
-        return [*records, close, ModelRecord(AttestedManifest(manifest, ()), ())]
+        return [
+            *records,
+            close,
+            DecisionRecord(manifest, ()),
+            ModelRecord(AttestedManifest(manifest, ()), ()),
+        ]
 
     def _execute_rounds(self, first_state, offset, round_count):
         """Return the encoded blocks, table rows and last state of the rounds from `offset` on.
@@ -129,7 +134,7 @@ class SyntheticHistory:
         The state before them follows from `offset`. The headers lack only their links to earlier ones.
         """
         genesis = self.genesis
-        ledger, record_count = UncheckedLedger(genesis, MemoryStore()), len(genesis.config.members) + 2
+        ledger, record_count = UncheckedLedger(genesis, MemoryStore()), len(genesis.config.members) + 3
         files = ShardFiles(self.cluster.get_data_directory(self.measured.name), b"", None)
         number = first_state.round.number + offset
         # Each rotation adds a block with one record.

@@ -26,3 +26,21 @@ The other mode is for a whole consortium on a few cores.
 
 `nullify` votes always go to all, because their leader is the suspect. A relayed vote goes to all if the certificate is
 a quarter of the timeout late.
+
+## Finalize votes for a few updates
+
+With arrivals over 30 s, nearly every update has its own block, and a round of 40 had 170,000 messages on separate machines. Only
+one validator needs that block's commit at once: the one at which the member waits. Every validator knows which, because it got the update
+from there. So `finalize` votes go to it and to the leader, which sends the certificate to the others. `saved` takes as many message delays as before, and the
+others commit one delay later.
+
+This applies only to a block that has nothing but updates, completes no round, and has fewer recipients than a quarter of the validators. So the
+last update, the close, the decision and the model are unchanged. A validator that does not know the submitter sends to all, and so does everyone if the
+certificate is late.
+
+One round of 40 small updates over 30 s on one machine then had 107,000 messages, of which about 23,000 are heartbeats (calculated). Such a block has
+about 1,700 votes and certificates instead of 3,120. The signature checks are the same. Its CPU time was not compared. 540 simulated seeds with 10 and 13 validators
+and 16 with 40 passed; with fewer than 10, the rule never applies.
+
+The price: a restarting validator's peers have its `notarize` vote of such a view, but not always its `finalize` vote. So a vote log that has lost
+exactly that one is detected less often. An undetected old log already counts as one of the f faults.

@@ -85,3 +85,36 @@ gain: a burst outlasts the 250 ms limit, and the extra messages remain. The kill
   signatures are valid.
 - **Letting 2f + 1 validators check each record** would save a third of those checks, about 27 ms on one machine and
   15 ms on separate ones, by calculation. Not built: every validator checks every record.
+
+## Bursts of uploads
+
+The rule above needs three updates within 50 ms. Large updates finish seconds apart, so a burst of 40 x 15 MB on 8 cores had 25 blocks of
+updates. A block still in progress also counted as the burst's oldest update, which ended the wait for the next one.
+
+Every validator already knows who is uploading, from the reservations. Once more than half of the trainers are, an update waits for the
+others for a quarter of the burst's duration so far, and at most 25 ms for each validator. The wait ends when no upload is left, so the last
+update never waits, and spread arrivals never start it. It also ends when the block has 8 updates and as many as are still uploading. So the
+last blocks fit the 14 kB that a stock host sends in the first round trip after a pause; an update has 1.3 kB.
+
+`fedvault bench --rounds 3 --arrivals burst --scale 4 --traffic plain` with a profiler, on 8 cores of a machine at a load of 50 to 90. The
+first two rows ran one after the other, and the third at a higher load, after other commits. Counts are for one round; seconds are indicative.
+
+| | Blocks of updates | Messages | Passes over the rules | Validators' CPU s | Nodes' CPU s | `saved`: median; maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 25 | 94,500 | 20,700 | 35 | 32 | 5.7; 8.5 |
+| Waiting for uploads | 7.3 | 43,900 | 16,000 | 23 | 23 | 3.8; 5.8 |
+| And batches of votes and heartbeats | 9.3 | 50,900 | 5,600 | 25 | 27 | 4.7; 7.1 |
+
+On these cores `saved` came sooner, because the blocks had competed with the uploads. Where CPU time is plentiful, the median must rise by up to
+a quarter and the maximum stay; that was not measured here.
+
+- **Batches.** The driver no longer runs the replica for a vote that cannot complete a certificate, or for a heartbeat without news. To the
+  replica that is only a slower network. The rules' share of the samples hardly fell, from 12 to 11%, but the driver's own fell from 8 to 5%.
+- **Empty blocks.** A leader proposed one if its parent's finalization took a quarter of the timeout: 29 of 95 blocks in an overloaded
+  history run. It now adds twice the duration of the notarization, and 4 of 108 were empty. A forced block takes the waiting updates.
+- **The view timer.** A validator that has seen fewer reservations than the leader would time out during the leader's wait. Its timer
+  therefore assumes a burst from a quarter of the trainers, and twice the wait. A silent leader costs up to 1 s more in a burst.
+- **Not built.** A leader that awaits the close votes for a single last update would commit the close one message delay sooner, and that update
+  one later. Proposals that name their records by digest would permit larger blocks on stock hosts, but need a way to fetch a missing record.
+
+What remains is flat: signatures are 18% of the samples, and sockets, TLS and dispatch 46%.

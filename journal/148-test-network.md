@@ -45,3 +45,28 @@ over 100%. Its first version ran all flows as threads of one process, and reache
 - A namespace's default congestion control must be in the machine's `tcp_allowed_congestion_control`. That had only Reno and
   BBR here, and the test network changes no setting of the machine, so CUBIC was not measured until routes were locked ([150](150-figures-to-beat.md#cubic)).
 - The scale does not apply to limits in bytes: an aggregator of 0.1 reads 8 updates of 15 MB at a time, but 2 of 60 MB.
+
+## Stock hosts
+
+Release 0.2 needs 42 to 54 s from close to model on separate stock machines, and the `equal` profile showed none of it: it has
+BBR, large packets, and links that are scaled while TCP's windows are not. The profiles `stock`, `tuned` and `jumbo` are unscaled.
+
+A namespace cannot have its own list of allowed algorithms, and `rmem_max` and `wmem_max` are read-only in it. So `stock` locks CUBIC
+on each host's routes, which overrides a socket's request at both ends, and sets `tcp_rmem` and `tcp_wmem`. A program that set
+`SO_RCVBUF` or `SO_SNDBUF` could still get more here than on a stock host.
+
+At 1,500 bytes the relays used as much CPU time as everything else together. Their TUN devices now have segmentation offload, so
+one read returns up to 64 kB of consecutive segments. The gap to the next loss is drawn in segments, and only a frame that contains
+a loss is split: 1% loss gave 116 lost packets of 12,098, and 114 retransmissions. As with a real card's receive offload, one
+acknowledgement covers a frame, and a full queue drops a whole frame.
+
+8 members x 60 MB, arrivals over 5 s, on 3 cores of a shared machine; one round each, on commits in which the reads also changed:
+
+| Relays' CPU time in a round | `stock` | `tuned` |
+| --- | --- | --- |
+| One packet for each read | 43.4 s | 43.4 s |
+| Segmentation offload | 20.9 s | 6.7 s |
+
+With the first relay, those cores bounded both profiles at 14 s, and hid the difference. With the second, bc2ea0d took 7.0, 8.2 and
+12.2 s from close to model on `stock`, and 3.2, 3.5 and 5.3 s on `tuned` (arrivals over 20 s, no audit reads, the same cores; 10 to
+13% of the packets were late). That is the collapse, but less than the 20 s that an earlier measurement of 8 members gave for CUBIC.

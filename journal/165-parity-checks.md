@@ -47,3 +47,8 @@ probe intervals, so by arithmetic each answers 1.4 a minute. Nothing was measure
 
 As in 0.1, a node can have its shard rebuilt for each check, and one pass restarts a validator's timer. Colluding holders can keep a single
 combination of their shards, and pass the one group for which they chose it.
+
+## Two groups first
+
+A holder is proven by any group that passes, so two groups that cover all 14 holders give the result of all 364. The others are now checked only
+after one of those has failed. In a history run with 40 members, answering fell from 21% to 7% of the nodes' samples ([640](640-asking-only-a-quorum.md)).

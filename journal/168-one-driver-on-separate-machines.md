@@ -34,3 +34,13 @@ is `realistic`. Each system ran once, one after another. All 16 models matched t
 PyTorch's `all_reduce` over gloo averaged 60 MB in 9.06, 8.76 and 8.74 s, and a direct exchange over gloo in 1.67, 1.54 and 2.07 s.
 Neither encrypts or stores anything. For a4e2dce, the test network gave 9.8 to 17.2 s and 31.9 to 34.2 s
 ([journal 150](150-figures-to-beat.md)).
+
+## One command for a whole run
+
+A run needed five commands, a copy of the seed directory to every host, and a second pass over the logs, during all of which the
+machines were paid for. `rounds.py` now does everything. Host 0 founds the consortium from the roles and regions that the hosts
+report, and sends each its files through the barrier, without model 0, which a host generates. A closed barrier connection stops
+every host at once, so a failure costs no timeout. Founding 1,000 trainers with 40 aggregators took 45 s on a shared machine.
+
+The comparison is now with 0.2, whose package has the benchmark's classes, so `export_release.sh` for 0.1 was deleted. `link.py`
+runs a round's transfer patterns through the same barrier.

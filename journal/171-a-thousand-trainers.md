@@ -61,3 +61,14 @@ two attempts on the shared machine, which were stopped after 330 s and about 150
 About 70 s into that round of the second attempt, 26 updates were certified, calls to validators were timing out, and the machine
 had 172,000 TCP sockets and under 5% idle CPU. Whether an idle machine finishes is unknown. With 6 servers and 102 trainers of 512
 bytes, two in each process, the rounds finished and the models matched.
+
+## Later attempts
+
+| Suspect | Finding |
+| --- | --- |
+| A head has every update | With 1,000 it has 52 kB, and takes 0.03 ms to encode and 0.16 ms to decode and hash. Nine for each trainer are 1.7 CPU seconds a round (calculated). A barrier used to return 40 of them, and [now at most one](640-asking-only-a-quorum.md). A count and a Merkle root would change the state, the bundles and every reader of a round for that, so it was not built. |
+| An update's `FindRecord` reply | 3.5 kB with 40 trainers, and 3.7 kB with 1,000. Unchanged. |
+| Each commit filtered every statement that the pool had seen | 19% of a profile with 5 updates a block. They are now grouped by round. With one block each, an update took 5.73 and 4.18 ms instead of 6.32 and 5.66. A burst took 1.54 and 1.58 instead of 1.58 and 1.70. |
+| `reserve_round` rebuilt its dictionary | It is pruned only when a round changes. Not measured. |
+| 16 signature checks for each update | 15,837 for a burst of 1,000 updates without reservations, so at most 6% are repeated. The 16th is the reservation's, without which a client key could block its member's round. |
+| Polls of waiting clients | They [slow down](640-asking-only-a-quorum.md) to under a third in a long wait. |

@@ -3,7 +3,8 @@
 Each entry records a problem, the options with their measurements, and the decision, as they were when it was written. Entries are
 not updated, so module names in them may be outdated. [The docs](../README.md) describe the current product.
 
-- The numbers are not chronological. Entries below 100 belong to release 0.1, and the others to release 0.2.
+- The numbers are not chronological. Entries below 100 belong to release 0.1, those from 100 to 499 to release 0.2, and
+  those from 500 to release 0.3.
 - **Holds:** the decision is in force. **Revised:** a later entry changes a part of it. **Superseded:** a later entry replaces it.
 - Figures apply to the commit that was measured, also in an entry that holds.
 - `baseline`, or "the baseline", in entries 04 to 06 is commit a835ea9, the first complete version. Clones do not have that tag.
@@ -13,11 +14,15 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | Entry | Decision or result | Status |
 | --- | --- | --- |
 | [01 State in headers](01-state-in-headers.md) | Each header commits to a small state. History is in tables, and an answer from it needs f + 1 validators. | Revised by [134](134-retractions-in-exports.md) (retractions are in the state) |
-| [101 Ledger version 2](101-ledger-version-2.md) | One set of types and a second rule table execute 0.1's blocks. Rate limits are token buckets. | Holds |
+| [101 Ledger version 2](101-ledger-version-2.md) | One set of types and a second rule table execute 0.1's blocks. Rate limits are token buckets. | Revised by [500](500-ledger-version-3.md) (a third version) |
+| [500 Ledger version 3](500-ledger-version-3.md) | Each version has its own upgrade record. This one changes no key or fingerprint, so the rounds continue. | Holds |
 | [56 Ledger bugs](56-ledger-bugs.md) | A known header's proof is verified too, and a revocation also applies to the current round. | Holds |
 | [145 Epoch pages](145-epoch-pages.md) | A reply has at most 256 KiB of epoch proofs, and the cached ones have a MAC. | Holds |
-| [132 Signed holders](132-signed-holders.md) | The sender signs an update's holders, and one aggregator signs a model's. | Holds |
-| [133 Evidence against honest parties](133-evidence-and-restored-homes.md) | A client reserves the round during its upload. Only certification requests under current keys are evidence. | Holds |
+| [530 Bounded lag](530-bounded-lag.md) | A follower asks the next validator in turn for a later head. A node runs a read barrier before it serves a current update. | Revised by [640](640-asking-only-a-quorum.md) (a barrier's cost) |
+| [640 Asking only a quorum](640-asking-only-a-quorum.md) | A barrier returns headers and fetches one proof. Barriers and queries ask the validators that answered last time. | Holds |
+| [132 Signed holders](132-signed-holders.md) | The sender signs an update's holders, and one aggregator signs a model's. | Revised by [543](543-holders-of-a-model.md) (a model's holders) |
+| [133 Evidence against honest parties](133-evidence-and-restored-homes.md) | A client reserves the round during its upload. Only certification requests under current keys are evidence. | Revised by [534](534-evidence-after-a-rotation.md) (earlier keys, reservations) |
+| [534 Evidence after a rotation](534-evidence-after-a-rotation.md) | Every key that a party held during a round counts for that round, and reservations are on disk. | Holds |
 | [120 Damaged database keys](120-damaged-database-keys.md) | A lookup that finds no row verifies the rows on both sides. | Holds |
 | [171 A thousand trainers](171-a-thousand-trainers.md) | The check of a blob's receipts is cached, so a large burst costs no more for each update. | Holds |
 
@@ -26,10 +31,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | Entry | Decision or result | Status |
 | --- | --- | --- |
 | [10 Replica](10-replica-design.md) | The replica is a pure state machine that takes a batch of events, with one `fdatasync` per call. | Revised by [14](14-bursts-on-the-ledger.md) (bursts), [143](143-fair-record-pool.md) (the order of records) |
-| [11 Vote dissemination](11-vote-dissemination.md) | Votes go to all validators. Sending them through the leader is a switch. | Holds |
+| [11 Vote dissemination](11-vote-dissemination.md) | Votes go to all validators, except the `finalize` votes for a few updates. Sending all through the leader is a switch. | Holds |
 | [12 Failure detection](12-failure-detection.md) | The view timeout grows only on evidence, and with the lateness of the validator's own timers. | Holds |
 | [13 Vote log](13-vote-log.md) | A checksum in each 512-byte sector distinguishes a torn write from corruption. | Revised by [123](123-nothing-is-discarded-on-a-doubt.md) (read errors), [120](120-damaged-database-keys.md) (database keys) |
-| [14 Bursts](14-bursts-on-the-ledger.md) | Updates go to all validators, and the leader collects a burst and its close in one block. | Holds |
+| [14 Bursts](14-bursts-on-the-ledger.md) | Updates go to all validators, and the leader collects a burst and its close in one block. Reservations tell it how long to wait. | Holds |
 | [15 Relocations and rounds](15-relocations-and-rounds.md) | Validators postpone relocations while a round advances. | Holds |
 | [57 Halts at epoch changes](57-halts-at-epoch-changes.md) | Catch-up accepts anchors from the ledger's own epoch, and a validator adopts its new key at once. | Holds |
 | [143 Fair record pool](143-fair-record-pool.md) | Background records take turns by authenticated sender, and failed checks drain a token bucket. | Holds |
@@ -46,6 +51,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [158 Second reading of the group keys](158-second-reading-of-the-group-keys.md) | A replaced aggregator key rotates both groups, and senders share a restored model's key. | Holds |
 | [350 Round keys](350-round-keys.md) | A generation has a public key for each round, so a new aggregator gets only the current round's secret. | Holds |
 | [385 A second reading of the round keys](385-second-reading-of-round-keys.md) | No leak or halt was found. The round keys explain the ledger's growth exactly, and two benchmark faults are fixed. | Holds |
+| [510 Keys of finished tasks](510-keys-of-finished-tasks.md) | A finished task's participants approve a later auditor. An auditor is removed only after another has confirmed its keys. | Holds |
 | [67 Rotation without a lockout](67-rotation-without-lockout.md) | The connection pool tries each of the home's keys, per server. | Holds |
 | [47 Lagging servers](47-lagging-servers-after-a-rotation.md) | The pool repeats a refused call with the next key, and a revocation selects its key again. | Holds |
 | [142 Admin key](142-admin-key-authenticates.md) | The admin key authenticates to validators, with a role that has no access to blobs. | Holds |
@@ -74,19 +80,30 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [05 Standby aggregators](05-standby-aggregators.md) | A standby does all the work, but yields while every active aggregator is busy. | Superseded by [176](176-round-state-machine.md) |
 | [08 Paused aggregator](08-paused-aggregator.md) | A standby replaces an aggregator whose busy reports stop without an idle report. | Superseded by [176](176-round-state-machine.md) |
 | [40 Segmented arithmetic](40-segmented-arithmetic.md) | Norms per segment and int64 sums give equal bits for any division into ranges. | Holds |
-| [42 Scaled update](42-scaled-update.md) | `clipped_mean` stays the default. Governance handles a member that negates its update. | Holds |
+| [42 Scaled update](42-scaled-update.md) | `clipped_mean` stays the default. Governance handles a member that negates its update. | Revised by [570](570-a-bound-that-knows-the-sizes.md) (the default rule) |
 | [88 Scaled update at 10 members](88-scaled-update-at-ten-members.md) | A negated update still misses the 5% target; the docs state that limit. | Holds |
+| [570 A bound that knows the sizes](570-a-bound-that-knows-the-sizes.md) | `scaled_clipped_mean` is the default. It learns like FedAvg with unequal members, which equal steps do not. | Holds |
 | [44 Splitting an aggregator](44-splitting-an-aggregator.md) | An aggregator stays on one machine. Splitting gains only in bursts and very large rounds. | Superseded by [174](174-slices.md) |
 | [45 Threads and chunk size](45-threads-and-chunk-size.md) | Workers are processes, and chunks have at most 256 KiB. | Revised by [179](179-aggregator-threads.md) |
 | [75 Stale attestation](75-stale-attestation.md) | The step that handles a new head cancels the outdated publication. | Superseded by [176](176-round-state-machine.md) |
 | [174 Slices](174-slices.md) | A payload is hashed, encrypted and coded in about 80 slices, and the fingerprint covers their hashes. | Holds |
-| [175 Committees](175-committees.md) | Committees are consecutive aggregators of a ring, and the first one signs for the round. | Revised by [231](231-limits-on-reads-and-absences.md) (idle aggregators) |
-| [231 Repeated reads, and idle aggregators](231-limits-on-reads-and-absences.md) | An organization repeats a round's read at most 4 times a minute. An aggregator that does no work is replaced after a timeout. | Holds |
-| [176 Round state machine](176-round-state-machine.md) | A pure coordinator lists the jobs that must run. Standbys read at a lower priority, without heartbeats. | Holds |
+| [175 Committees](175-committees.md) | Committees are consecutive aggregators of a ring, and the first one signs for the round. | Revised by [231](231-limits-on-reads-and-absences.md) (idle aggregators), [542](542-committees-grow-by-time.md) (growth), [543](543-holders-of-a-model.md) (the decision is required) |
+| [231 Repeated reads, and idle aggregators](231-limits-on-reads-and-absences.md) | An organization repeats a round's read at most 4 times a minute. An aggregator that does no work is replaced after a timeout. | Revised by [542](542-committees-grow-by-time.md) (idle aggregators) |
+| [176 Round state machine](176-round-state-machine.md) | A pure coordinator lists the jobs that must run. Standbys read at a lower priority, without heartbeats. | Revised by [620](620-what-standbys-read.md) (standbys), [621](621-cost-of-a-coordinators-events.md) (polls and reports) |
 | [179 Aggregator threads](179-aggregator-threads.md) | An aggregator machine is one process with two threads, and keeps its freed memory. | Revised by [220](220-worker-processes.md) |
 | [204 Loopback and the interpreter lock](204-loopback-and-the-interpreter-lock.md) | One aggregator process doubles a burst on loopback, and both goals against MinIO are missed. Its threads cost more than they gain. | Revised by [220](220-worker-processes.md) |
-| [220 Worker processes](220-worker-processes.md) | Up to four workers each own some slices. A loopback burst takes a third less time, and the event loop is now the limit. | Holds |
+| [220 Worker processes](220-worker-processes.md) | Up to four workers each own some slices. A loopback burst takes a third less time, and the event loop is now the limit. | Revised by [610](610-workers-own-their-connections.md) |
+| [610 Workers own their connections](610-workers-own-their-connections.md) | Each worker reads a range of the slices, and adjacent partitions share requests. The loop is no longer the limit, but a byte's CPU time fell by only an eighth. | Holds |
+| [611 Rounds larger than memory](611-rounds-larger-than-memory.md) | Summed slices are spilled first, and never dropped. Both servers' caches grow with the host's memory. | Holds |
+| [671 The cost of an upload](671-the-cost-of-an-upload.md) | A client opens its holders' data connections early. Encoding on threads gains nothing. | Holds |
 | [192 Faults of the partitioned round](192-faults-of-the-partitioned-round.md) | A standby's complete tally only postpones its work. Seven smaller faults were fixed. | Revised by [199](199-review-of-the-partitioned-round.md) (start of the timeout) and [212](212-independent-check-with-large-updates.md) (stalled reads) |
+| [540 Timeout for exclusions](540-timeout-for-exclusions.md) | The timeout never shortens within a round, and a signature needs a failed attempt that began after it. | Holds |
+| [541 Aggregators serve what they have read](541-aggregators-serve-what-they-have-read.md) | Aggregators serve each other ciphertext, and forward signed attestations. Probe reads and forwarded reads are deleted. | Revised by [621](621-cost-of-a-coordinators-events.md) (signed measurements) |
+| [620 What standbys read](620-what-standbys-read.md) | Standbys read in pauses, or in place of a silent, slow or late machine. With five aggregators, a failure at the close costs 4 s. | Holds |
+| [621 Cost of a coordinator's events](621-cost-of-a-coordinators-events.md) | A poll visits only running reads, and has no fixed rate. Measurements are signed and sent once. | Holds |
+| [622 Memory over many rounds](622-memory-over-many-rounds.md) | Ended rounds are freed without the cycle collector. Bounded caches still add up to 10 MB. | Holds |
+| [542 Committees grow by time](542-committees-grow-by-time.md) | An `overdue` record enlarges every committee. An aggregator detects its own hung workers. | Holds |
+| [543 Holders of a model](543-holders-of-a-model.md) | The ledger ranks a model's holders, and a substitute needs three approvals. No count of refusals ends an upload. | Holds |
 
 ## Transport
 
@@ -94,8 +111,11 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | --- | --- | --- |
 | [20 TLS library](20-tls-library.md) | TLS uses the OpenSSL binding of `cryptography`, with memory BIOs. | Revised by [119](119-private-openssl-names.md) (certificates and callbacks) |
 | [119 Private OpenSSL names](119-private-openssl-names.md) | The certificate is built from fixed bytes, and callbacks use `ctypes`. | Holds |
-| [21 Multiplexing](21-multiplexing.md) | Bodies travel in 256 KiB fragments, with a 2 MiB window before acceptance and synchronous cancellation. | Holds |
-| [22 Socket options](22-socket-options.md) | Sockets have watermarks and a 10 s user timeout, and loopback uses Reno. | Revised by [118](118-sockets-on-ordinary-hosts.md) (no loopback case), [38](38-uploads-between-hosts.md) (receive window) |
+| [21 Multiplexing](21-multiplexing.md) | Bodies travel in 256 KiB fragments, with a 2 MiB window before acceptance and synchronous cancellation. | Revised by [600](600-data-connections.md) |
+| [600 Data connections](600-data-connections.md) | A body is striped over up to 16 connections, by its length and the round trip. | Holds |
+| [601 The cost of a request](601-cost-of-a-request.md) | A small call takes a fifth less CPU time in the transport. | Holds |
+| [22 Socket options](22-socket-options.md) | Sockets have watermarks and a 10 s user timeout, and loopback uses Reno. | Revised by [118](118-sockets-on-ordinary-hosts.md) (no loopback case), [38](38-uploads-between-hosts.md) (receive window), [531](531-end-to-end-ping.md) (dead peers) |
+| [531 End-to-end ping](531-end-to-end-ping.md) | Any byte counts as an answer, and a second connection distinguishes a stale tunnel from a slow server. | Holds |
 | [118 Sockets on ordinary hosts](118-sockets-on-ordinary-hosts.md) | Every address gets the same options, with BBR if allowed. Each address of a name is used. | Holds |
 | [23 Event loop](23-event-loop.md) | Processes use uvloop. | Holds |
 | [24 Transport bugs](24-transport-bugs.md) | Buffers have a budget per key, and a connection closes after 256 GiB. | Revised by [117](117-limits-per-organization.md) |
@@ -116,8 +136,12 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [38 Uploads between hosts](38-uploads-between-hosts.md) | A client sends five shards at a time, and avoids the active aggregators' hosts. | Revised by [177](177-transfer-scheduler.md) |
 | [136 Invalid receipts and false reports](136-invalid-receipts-and-false-reports.md) | A sender follows heads while its record is pending, and reads after a report back off. | Holds |
 | [151 One code path](151-one-code-path.md) | No transfer decision depends on whether an address is loopback. | Holds |
-| [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Revised by [221](221-queues-and-tails.md) (the window) |
-| [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Holds |
+| [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Revised by [680](680-limit-by-queueing-delay.md) (the window), [681](681-hedging-by-progress.md) |
+| [680 Limit by queueing delay](680-limit-by-queueing-delay.md) | A process's outstanding bytes grow while its link's queue is short. Each traffic class accepts a shorter queue than the one before. | Holds |
+| [681 Hedging by progress](681-hedging-by-progress.md) | A transfer is late if a duplicate would overtake it. Duplicates still feed an overload with 1,000 trainers. | Holds |
+| [682 Figures on stock hosts](682-figures-on-stock-hosts.md) | Close-to-model is half of 0.2's, but 10 s. 1,000 trainers complete their rounds. Most goals are missed. | Holds |
+| [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Revised by [630](630-distribution-on-stock-hosts.md) |
+| [630 Distribution on stock hosts](630-distribution-on-stock-hosts.md) | Every node relays over connections that are opened ahead, holders read from the decision on, and a hedge avoids the members that owe a slice. | Holds |
 | [221 Queues and tails](221-queues-and-tails.md) | Overflowing queues caused the slow transfers. A smaller window and an order that mixes the regions remove most; pacing does not. | Holds |
 | [325 Slow connections](325-slow-connections.md) | Where each connection is the limit, the window shrinks to six transfers. A search for a better count gained a third there, but slowed saving on uneven links, so it is left out. | Holds |
 | [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
@@ -133,7 +157,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [124 Spare copies](124-spare-copies.md) | A spare copy stays until the holder proves its own, up to 64 files per sender. | Revised by [380](380-third-pass-with-lying-members.md) (later generations) |
 | [122 Data directory owner](122-data-directory-owner.md) | A marker names a data directory's owner. Without one, the contents decide. | Holds |
 | [123 Unreadable files](123-nothing-is-discarded-on-a-doubt.md) | A server discards only bytes that it has read and found wrong. | Holds |
-| [126 File owners](126-file-owners-and-unreadable-keys.md) | A new file gets its directory's owner, and a server outlives an unreadable key file. | Holds |
+| [522 Nodes that cannot write](522-nodes-that-cannot-write.md) | A node copies its database to memory at the first failed write, and keeps serving. | Holds |
+| [126 File owners](126-file-owners-and-unreadable-keys.md) | A new file gets its directory's owner, and a server outlives an unreadable key file. | Revised by [552](552-temporary-files-links-and-trusted-epochs.md) (links) |
 | [196 Cost of a disk read](196-cost-of-a-disk-read.md) | A node caches tables and repeated reads, and reads into pooled buffers. | Holds |
 | [205 Concurrent repairs](205-concurrent-repairs.md) | Steady rates on the test network project to 1.4 to 1.6 hours with three blobs at a time, and 1.3 to 1.4 with six. | Revised by [233](233-tail-of-a-repair.md) |
 | [233 The tail of a long repair](233-tail-of-a-repair.md) | The first repairer was the sender's nearest node. Rotating it shortened a whole repair by over a fifth. | Holds |
@@ -150,17 +175,22 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [33 Rate and memory](33-repair-rate-and-memory.md) | A node runs three repairs, of which two read, from a separate buffer pool. | Revised by [195](195-shares-for-background-work.md) (all three read) |
 | [34 Blobs repaired twice](34-blobs-repaired-twice.md) | A blob with an unreachable holder waits up to 10 s after the latest declaration. | Holds |
 | [82 Repair on separate machines](82-repair-on-separate-machines.md) | The rate grew with the links, and missed the goal of 2 hours. | Superseded by [39](39-final-figures-on-separate-machines.md) |
-| [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Holds |
+| [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Revised by [520](520-nodes-return-by-themselves.md) (a node's own declaration) |
+| [520 Nodes return by themselves](520-nodes-return-by-themselves.md) | A node's own key declares it lost, and reinstates it after a wait that doubles. | Holds |
+| [670 Config rows without the nodes' states](670-config-rows-without-node-states.md) | A change of a node's state stores no whole config, so one member adds at most 56 MB to the ledger in a day. | Holds |
 | [127 Challenges](127-challenges-without-ciphertext.md) | A holder answers with a hash keyed by a nonce, and sends no ciphertext. | Revised by [165](165-parity-checks.md) (lying holders) |
 | [128 Who may repair](128-who-may-repair.md) | The config and the blob's entry select who may read a blob for a repair. | Holds |
 | [129 Rules for relocations](129-rules-for-relocations.md) | A selected repairer signs a move to another member, and each member's moves of a blob are bounded. | Revised by [166](166-review-of-repair-rules.md) |
 | [130 Admitting repaired shards](130-admitting-repaired-shards.md) | A new holder confirms the move with a validator, and quotas count organizations. | Holds |
-| [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Holds |
+| [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Revised by [521](521-forgeable-evidence.md) (a failure only raises an alert) |
+| [521 Forgeable evidence](521-forgeable-evidence.md) | A failed parity check only raises an alert. Repairs and uploads rank former readers last. | Holds |
 | [166 Review of the repair rules](166-review-of-repair-rules.md) | Five faults were fixed. A member may take more moves of a blob while no other has a slot. | Holds |
 | [195 Shares for background work](195-shares-for-background-work.md) | While a round is active, repair, audits and maintenance each get a share of a node's rate. | Revised by [206](206-audits-and-repair-during-a-round.md) (the share of audits) |
 | [206 Audits and repair during a round](206-audits-and-repair-during-a-round.md) | Audits get 10% and a burst of two shards. A round cancels a repair's unpaced reads. | Revised by [230](230-pacing-by-bytes.md) |
-| [230 Pacing by a round's bytes](230-pacing-by-bytes.md) | Background work yields for the time that a round's bytes need, and gets more while its links are idle. | Holds |
-| [315 Concurrent restorations](315-concurrent-restorations.md) | An empty node asks up to `data_shards` times as many repairers at once. | Holds |
+| [230 Pacing by a round's bytes](230-pacing-by-bytes.md) | Background work yields for the time that a round's bytes need, and gets more while its links are idle. | Revised by [651](651-one-bucket-for-background-work.md) (the shares) |
+| [315 Concurrent restorations](315-concurrent-restorations.md) | An empty node asks up to `data_shards` times as many repairers at once. | Revised by [651](651-one-bucket-for-background-work.md) (the shares) |
+| [650 One table of peer health](650-one-table-of-peer-health.md) | A process's transfers share one table, in which liars cannot cause an entry for a correct peer. Repair waits for a recipient. | Holds |
+| [651 One bucket for background work](651-one-bucket-for-background-work.md) | During round traffic, repair gets a constant tenth of a node's rate. Validators still postpone relocations. | Holds |
 | [211 Repair reserve and pushed updates](211-repair-reserve-and-pushed-updates.md) | The repair reserve grows as spare nodes get fewer. Senders that push are a reverted commit. | Holds |
 
 ## Audit
@@ -170,12 +200,16 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [60 Audit bundle](60-audit-bundle.md) | A bundle has the state at a round's opening and every block up to its end. | Revised by [134](134-retractions-in-exports.md) (later retractions), [102](102-layers-and-one-executor.md) (the executor) |
 | [61 Canonical exports](61-canonical-exports.md) | Each file of an export must equal the canonical encoding of its value. | Holds |
 | [62 Replay speed](62-replay-speed.md) | Threads hash whole files while processes compute ranges, in one pass. | Revised by [87](87-live-replay.md) (live replays) |
-| [87 Live replay](87-live-replay.md) | Each worker reads whole updates from the cluster and adds them to shared sums. | Holds |
-| [63 Ledger audit and impact](63-ledger-audit-and-impact.md) | A ledger audit keeps its tables in a temporary SQLite file, and `audit impact` reads only each round's last record. | Holds |
-| [134 Retractions in exports](134-retractions-in-exports.md) | The state has a hash chain of revocations and the list of rollbacks. | Holds |
+| [87 Live replay](87-live-replay.md) | Each worker reads whole updates from the cluster and adds them to shared sums. | Revised by [551](551-recomputing-a-lost-model.md) (lost models) |
+| [551 Recomputing a lost model](551-recomputing-a-lost-model.md) | An audit searches back to the last readable ancestor, and recomputes forward. | Holds |
+| [63 Ledger audit and impact](63-ledger-audit-and-impact.md) | A ledger audit keeps its tables in a temporary SQLite file, and `audit impact` reads only each round's last record. | Revised by [553](553-finding-a-poisoned-update.md) (suspects) |
+| [134 Retractions in exports](134-retractions-in-exports.md) | The state has a hash chain of revocations and the list of rollbacks. | Revised by [550](550-verdicts-with-the-whole-ancestry.md) (the whole ancestry) |
+| [550 Verdicts with the whole ancestry](550-verdicts-with-the-whole-ancestry.md) | A report has every retraction and dispute of a model's ancestors, and says what is unknown. | Holds |
 | [190 Audits of two fingerprint versions](190-audits-of-two-fingerprint-versions.md) | Workers hash the slices on which they compute. A version 1 file gets a second pass that links its two fingerprints. | Holds |
-| [191 The fingerprint of a file](191-fingerprints-of-files.md) | `fedvault fingerprint` takes only canonical payloads, and a cluster's models are pinned to those of 0.1. | Revised by [232](232-inputs-of-one-model.md) (two fingerprints) |
+| [191 The fingerprint of a file](191-fingerprints-of-files.md) | `fedvault fingerprint` takes only canonical payloads, and a cluster's models are pinned to those of 0.1. | Revised by [232](232-inputs-of-one-model.md) (two fingerprints), [511](511-rollbacks-that-delete-nothing.md) (proposals) |
 | [202 A verifier of version 2 from the docs](202-verifier-of-version-2.md) | The docs sufficed for slices, committees and roles. The verifier now says what it cannot check after governance. | Holds |
+| [552 Temporary files, links and trusted epochs](552-temporary-files-links-and-trusted-epochs.md) | A lock marks a live temporary file, a replacement writes a link's target, and a file of epoch proofs excludes former validators. | Holds |
+| [553 Finding a poisoned update](553-finding-a-poisoned-update.md) | A score of norms and agreement finds crude poison, and misses a diluted backdoor. | Holds |
 
 ## Adapters and training
 
@@ -183,30 +217,40 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | --- | --- | --- |
 | [41 Reading adapters](41-reading-adapters.md) | An adapter is copied once into the payload, and the copy is checked. | Holds |
 | [43 Training integrations](43-training-integrations.md) | The payload is written to the home before it is signed, so a restart resends the same bytes. | Revised by [110](110-copies-of-the-weights.md) (optimizers), [112](112-resuming-within-a-round.md) (checkpoints) |
-| [110 Copies of the weights](110-copies-of-the-weights.md) | Three checks by value detect an optimizer that would write old weights back. | Holds |
+| [110 Copies of the weights](110-copies-of-the-weights.md) | Three checks by value detect an optimizer that would write old weights back. | Revised by [571](571-optimizer-state-after-a-rollback.md) (rollbacks), [573](573-exact-checks-in-the-integrations.md) (the third check) |
 | [111 Untrained rounds](111-untrained-rounds.md) | A round extends until a step has a usable gradient and the weights have changed. | Holds |
 | [112 Resuming within a round](112-resuming-within-a-round.md) | A checkpoint's adapter is kept if its round and parent are current. | Holds |
-| [113 Flower clients that ignore the model](113-flower-clients-that-ignore-the-model.md) | A suspect client trains once more, from an offset parent. | Holds |
+| [113 Flower clients that ignore the model](113-flower-clients-that-ignore-the-model.md) | A suspect client trains once more, from an offset parent. | Superseded by [573](573-exact-checks-in-the-integrations.md) |
+| [573 Exact checks in the integrations](573-exact-checks-in-the-integrations.md) | Tests for equality replace the thresholds, and Flower's second training run. | Revised by [592](592-second-reading-of-the-changed-tests.md) (an optimizer's copy) |
 | [114 Initializers of model 0](114-initializers-of-model-0.md) | Founding accepts only the initializers on an allow-list. | Holds |
-| [260 Momentum applied by the members](260-momentum-applied-by-members.md) | Members start from the model plus a share of its last change, and need 13 or 14 rounds for the loss of 24. | Holds |
-| [261 Following a plan](261-following-a-plan.md) | The callback sets the Trainer's length at its construction, and submits when the validators' time runs out. | Holds |
+| [260 Momentum applied by the members](260-momentum-applied-by-members.md) | Members start from the model plus a share of its last change, and need 13 or 14 rounds for the loss of 24. | Revised by [571](571-optimizer-state-after-a-rollback.md) (a lost model) |
+| [571 Optimizer state after a rollback](571-optimizer-state-after-a-rollback.md) | The integrations clear the optimizer's state after a rollback or a revocation. | Holds |
+| [261 Following a plan](261-following-a-plan.md) | The callback sets the Trainer's length at its construction, and submits when the validators' time runs out. | Revised by [572](572-schedule-from-the-plan.md) (length and schedule) |
+| [572 Schedule from the plan](572-schedule-from-the-plan.md) | The Trainer's loop is unbounded, and each round sets the length and the schedule from the plan. | Holds |
 | [262 Pinning the base model](262-pinning-the-base-model.md) | The spec has a digest of the checkpoint's tensors, and the callback compares the live weights with them. | Holds |
 | [263 FSDP, 16-bit adapters and Flower](263-sharding-rounding-and-flower.md) | A base that is sharded at load is supported; rounding at load is not submitted; Flower is called by public names. | Holds |
 | [335 Warnings for trainers](335-warnings-for-trainers.md) | Every warning and caveat has a verdict. Five covered for a wrong result or a leak. | Holds |
-| [336 Inferring the parent and the task](336-inferring-the-parent-and-the-task.md) | A model is pending from its read until the next update. That exposes an abandoned parent or a forgotten task. | Holds |
-| [337 Checking live models](337-checking-live-models.md) | The client takes a `PeftModel`, a forward hook finds a Flower client's, and an unpinned base is checked by its name. | Holds |
-| [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Revised by [164](164-operator-check.md) (the documented loop passes `parent`), [336](336-inferring-the-parent-and-the-task.md) |
-| [240 Tasks as views](240-tasks-as-views.md) | A config, state or head selects one task, and a round's id is its number in `default`. A map has at most 15 fields. | Holds |
-| [241 Initial models](241-initial-models.md) | The proposer sends model 0 to the aggregators before it proposes. | Holds |
+| [336 Inferring the parent and the task](336-inferring-the-parent-and-the-task.md) | A model is pending from its read until the next update. That exposes an abandoned parent or a forgotten task. | Superseded by [560](560-named-parents-and-tasks.md) |
+| [337 Checking live models](337-checking-live-models.md) | The client takes a `PeftModel`, a forward hook finds a Flower client's, and an unpinned base is checked by its name. | Revised by [501](501-frozen-weights.md) (frozen parameters, an unpinned base) |
+| [501 Frozen weights](501-frozen-weights.md) | Every frozen parameter must come from the checkpoint, also a renamed one. A setting with two readings is refused. | Holds |
+| [135 Updates after a rollback](135-updates-after-a-rollback.md) | The home's reads and attempts decide whether an update starts from an abandoned model. | Revised by [164](164-operator-check.md) (the documented loop passes `parent`), [336](336-inferring-the-parent-and-the-task.md), [560](560-named-parents-and-tasks.md) (nothing is inferred) |
+| [560 Named parents and tasks](560-named-parents-and-tasks.md) | A client requires the parent after a rollback, and the task from a member of several. | Holds |
+| [561 Ancestry and outcomes](561-ancestry-and-outcomes.md) | A read reports the retractions of a model's ancestors, or `unknown` without a quorum, and what became of the member's update. | Holds |
+| [240 Tasks as views](240-tasks-as-views.md) | A config, state or head selects one task, and a round's id is its number in `default`. A map has at most 15 fields. | Revised by [510](510-keys-of-finished-tasks.md) (finished tasks) |
+| [241 Initial models](241-initial-models.md) | The proposer sends model 0 to the aggregators before it proposes. | Revised by [513](513-three-gaps-around-tasks.md) (which upload counts) |
+| [513 Three gaps around tasks](513-three-gaps-around-tasks.md) | A round without an update adopts new keys, model 0 belongs to its proposal, and a small task can be paused. | Holds |
 | [242 Periods](242-periods.md) | Budgets and proposals follow the rounds of `default`, and a validators' tick when it stalls. | Holds |
 | [243 Cost of tasks](243-cost-of-tasks.md) | Eight tasks at once move 93% of one task's rate, and 66% with small updates. Stalled and finished tasks cost nothing measurable. | Holds |
 | [250 Idle rounds](250-idle-rounds.md) | The time that the required updates take beyond that of recent rounds moves the deadline, once. | Holds |
 | [251 Plans and the end of a run](251-plans-and-the-end-of-a-run.md) | A plan is a list of named scalars, and one call drives a training loop to the last round. | Holds |
 | [252 Round times](252-round-times.md) | A round's time is the median of its close votes' clocks, without a clamp. | Holds |
-| [253 Metrics and releases](253-metrics-and-releases.md) | Curves are unweighted order statistics. Only a proposal tags a model, and a tag never moves. | Holds |
-| [270 Continuous audit](270-continuous-audit.md) | Auditors sign each round's replay. Open disputes are in the state, and mark models without stopping rounds. | Holds |
-| [271 Erasure](271-erasure.md) | If the genesis allows it, a proposal removes an ended update's holders, and each node deletes its copies. | Revised by [300](300-review-of-tasks-and-erasure.md) (shard roots) |
-| [272 Dates and history](272-dates-and-history.md) | Dates bisect the closes, in UTC by default. Updates have a reference, and a proposal can annul a revocation. | Holds |
+| [253 Metrics and releases](253-metrics-and-releases.md) | Curves are unweighted order statistics. Only a proposal tags a model, and a tag never moves. | Revised by [552](552-temporary-files-links-and-trusted-epochs.md) (withdrawals) |
+| [270 Continuous audit](270-continuous-audit.md) | Auditors sign each round's replay. Open disputes are in the state, and mark models without stopping rounds. | Revised by [511](511-rollbacks-that-delete-nothing.md) (disputes after a rollback), [550](550-verdicts-with-the-whole-ancestry.md) (late exclusions) |
+| [511 Rollbacks that delete nothing](511-rollbacks-that-delete-nothing.md) | A rollback changes a finished task's final model, and an abandoned model keeps its disputes. | Holds |
+| [271 Erasure](271-erasure.md) | If the genesis allows it, a proposal removes an ended update's holders, and each node deletes its copies. | Revised by [300](300-review-of-tasks-and-erasure.md) (shard roots), [512](512-erasing-enough-inputs.md) (the other inputs), [550](550-verdicts-with-the-whole-ancestry.md) (bundles) |
+| [512 Erasing enough inputs](512-erasing-enough-inputs.md) | An erasure includes further inputs until their sum exposes none. | Holds |
+| [272 Dates and history](272-dates-and-history.md) | Dates bisect the closes, in UTC by default. Updates have a reference, and a proposal can annul a revocation. | Revised by [562](562-the-time-of-a-model.md) (dates) |
+| [562 The time of a model](562-the-time-of-a-model.md) | Validators note when they commit a round's end, and `--at` refuses a time that those notes do not decide. | Holds |
 
 ## Commands and operation
 
@@ -218,12 +262,15 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [51 Monitoring](51-monitoring.md) | One monitor per member queries the servers, and renders its page without scripts. | Revised by [290](290-one-list-of-conditions.md) and [291](291-status-page-and-runbooks.md) |
 | [290 One list of conditions](290-one-list-of-conditions.md) | Alerts, `doctor`, `/readyz` and the page share detectors. Changes stay until acknowledged, and one liar silences nothing. | Holds |
 | [291 Status page and runbooks](291-status-page-and-runbooks.md) | A small script patches the page in place. Tests run the runbooks' own commands. | Holds |
-| [280 Access log](280-access-log.md) | One wrapper logs every reply with a body before it is sent. A reader that needs too many lines waits. | Holds |
-| [281 HTTP proxies](281-http-proxies.md) | Every connection can be a tunnel. A failing proxy is never bypassed, and loopback stays direct. | Holds |
+| [280 Access log](280-access-log.md) | One wrapper logs every reply with a body before it is sent. A reader that needs too many lines waits. | Revised by [533](533-a-blocked-log.md) (a blocked log) |
+| [533 A blocked log](533-a-blocked-log.md) | A line that the pipe does not take goes to a thread, with a bounded backlog. | Holds |
+| [281 HTTP proxies](281-http-proxies.md) | Every connection can be a tunnel. A failing proxy is never bypassed, and loopback stays direct. | Revised by [531](531-end-to-end-ping.md) (stale tunnels) |
+| [532 Outdated addresses](532-outdated-addresses.md) | A server that cannot listen asks the validators for its address. One variable bootstraps every role. | Holds |
 | [282 Keys at rest](282-keys-at-rest.md) | The admin key takes OpenSSH's encryption, and each role has its own user and credentials. | Holds |
-| [283 Settings as typed](283-settings-as-typed.md) | One function normalizes settings by their types. Ambiguous units are refused. | Holds |
+| [283 Settings as typed](283-settings-as-typed.md) | One function normalizes settings by their types. Ambiguous units are refused. | Revised by [501](501-frozen-weights.md) (quoted values) |
 | [52 Command start-up](52-command-start-up.md) | Commands import their dependencies late, and use no huge pages. | Revised by [97](97-command-times.md) (the figures) |
 | [97 Command times](97-command-times.md) | A thread touches a submission's buffers before they are needed. | Holds |
+| [631 Commands without connections](631-commands-without-connections.md) | A command opens its connections while it waits, and prepares no later operation. | Holds |
 | [214 Crash at exit](214-crash-at-exit.md) | An exit handler closes open clients, because their event loops crashed some processes. | Holds |
 | [53 Checking arguments](53-checking-arguments.md) | One decorator checks the API's arguments against their annotations. | Holds |
 | [121 Versions and containers](121-versions-and-containers.md) | CI tests the lowest declared versions, and pools follow the cgroup's limits. | Holds |
@@ -236,14 +283,16 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [149 Benchmark traffic](149-benchmark-traffic-and-floors.md) | The default traffic has unequal norms, late arrivals, a revocation and readers. Each figure has a floor. | Holds |
 | [172 Links, machines and members](172-links-machines-and-members.md) | Only proposals change link rates, machine counts and who aggregates. One formula predicts a burst. | Holds |
 | [173 Comparing faulty rounds](173-comparing-faulty-rounds.md) | Each fault or load is timed against a healthy round with the same arrivals and inputs. | Holds |
-| [207 Cost of each fault](207-cost-of-each-fault.md) | Aggregators probe a model's candidate holders. Only a region that is cut off at the close still misses the goal. | Holds |
+| [207 Cost of each fault](207-cost-of-each-fault.md) | Aggregators probe a model's candidate holders. Only a region that is cut off at the close still misses the goal. | Revised by [650](650-one-table-of-peer-health.md) (the probes) |
 | [208 Cold rounds and four machines](208-cold-rounds-and-four-machines.md) | A cold round is nearly as fast as a warm one. With 20 aggregator machines, one machine's CPU limits the burst. | Holds |
 | [209 Alternatives and final figures](209-alternatives-and-figures-on-separate-machines.md) | Pulls, relays, 3 active aggregators and the slice size stay. Close-to-model takes 2.3 s, and a burst 15.6 s. | Revised by [222](222-figures-after-the-workers.md) (the figures) |
 | [210 Headroom on separate machines](210-headroom-on-separate-machines.md) | 100 x 600 MB takes 48 s. Batched polls shorten a burst of 300 trainers from 47 to 37 s, which still misses its target. | Holds |
 | [222 Figures after the workers](222-figures-after-the-workers.md) | Close-to-model takes 1.7 s, and a burst 14.0 s. Lossy links need BBR. | Holds |
 | [311 Goals and single runs](311-goals-and-single-runs.md) | Every goal of release 0.2 with its result, and the single runs that the manual leaves out. | Holds |
 | [150 Figures to beat](150-figures-to-beat.md) | Release 0.1 on the test network, compared with separate machines. | Holds |
-| [168 One driver on separate machines](168-one-driver-on-separate-machines.md) | An auditor's host starts and checks the benchmark's rounds, for this version and for 0.1. | Holds |
+| [168 One driver on separate machines](168-one-driver-on-separate-machines.md) | An auditor's host starts and checks the benchmark's rounds, from one command, for this version and for 0.2. | Holds |
+| [660 Costs by role](660-costs-by-role.md) | Servers count requests, the kernel counts bytes, and a test bounds both. | Holds |
+| [661 PCCL](661-pccl.md) | It runs with conda-forge's glibc and a stub of the CUDA driver. | Holds |
 | [04 First complete version](04-baseline.md) | The figures of a835ea9, and a roofline measured with all cores busy. | Revised by [09](09-what-bounds-a-round.md) (the roofline), [98](98-final-figures.md) (the figures) |
 | [09 What bounds a round](09-what-bounds-a-round.md) | The disk bounds a burst, so the roofline is measured in the same run. | Holds |
 | [78 Synthetic year](78-synthetic-year.md) | Workers write a year of history directly into a stopped cluster. | Holds |
@@ -267,6 +316,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [154 Daily cost of one member](154-daily-cost-of-one-member.md) | The ledger cost is measured on the most expensive known strategy. It is mostly stored configs. | Holds |
 | [70 History checker](70-history-checker.md) | Each answer is an interval of ledger prefixes, so the check needs no search. | Revised by [94](94-review-of-the-checker.md) (stricter checks) |
 | [157 Lying members in the history checker](157-lying-members-in-the-history-checker.md) | Members lie with all their servers and keys while the others govern. Seven runs broke no promise. | Holds |
+| [580 Checks that do not follow the product](580-checks-that-do-not-follow-the-product.md) | Four checks that had copied the product's behavior are replaced, and the load records each update's true parent. | Holds |
+| [581 A lifecycle in the history checker](581-a-consortiums-lifecycle-in-the-history-checker.md) | `--lifecycle` finishes tasks, replaces parties, moves servers and fills disks during the random faults. | Holds |
 | [74 Faulty parties](74-faulty-parties.md) | A faulty server is the real one, changed in its own process, and each fault must take effect. | Revised by [163](163-seams-for-faults.md) |
 | [163 Seams for faults](163-seams-for-faults.md) | Tests set up faults through public names and clock parameters. | Holds |
 | [93 Compatibility fixture](93-compatibility-fixture.md) | Each release's files are archived, and a test starts servers on them at a fixed address. | Holds |
@@ -291,7 +342,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [96 Following the docs](96-following-the-docs.md) | Seven problems of a new user were fixed, among them a `min_updates` of 1 after a suspension. | Revised by [53](53-checking-arguments.md) (argument types), [140](140-exposed-updates.md) (`min_updates`) |
 | [310 A shorter manual](310-a-shorter-manual.md) | The manual keeps what a user acts on. Mechanisms stand in docstrings, and a test checks every link. | Holds |
 | [164 Operator check](164-operator-check.md) | Running the runbooks and the upgrade led to five fixes. A round that an outage leaves open, and the inferred parent, are unresolved. | Holds |
-| [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Holds |
+| [160 Service lifecycle](160-one-service-lifecycle.md) | The three servers compose the same functions to claim a directory, listen and restart. | Revised by [532](532-outdated-addresses.md) (addresses) |
 | [161 Verified shard types](161-verified-shard-types.md) | Verified tables and shards have their own types, which only the verifying functions construct. | Holds |
 | [102 Layers and one executor](102-layers-and-one-executor.md) | A test asserts the order of the packages, and one function executes blocks. | Holds |
 | [199 Review of the partitioned round](199-review-of-the-partitioned-round.md) | Seven faults were fixed, of which two halted rounds. A rollback after a decision can reveal an update. | Revised by [231](231-limits-on-reads-and-absences.md), [232](232-inputs-of-one-model.md) |
@@ -300,7 +351,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [301 Second review](301-second-review.md) | An update is repeated only in its own task, and proposed models have limits on parts and on free disk space. | Holds |
 | [330 Review of the round with lying members](330-review-of-the-round-with-lying-members.md) | Three faults were fixed, of which two let one aggregator delay rounds. Three smaller ones were left. | Revised by [360](360-second-pass-with-lying-members.md) (what it left) |
 | [360 Second pass with lying members](360-second-pass-with-lying-members.md) | Seven faults were fixed, of which one halted rounds and one blocked repairs. | Revised by [380](380-third-pass-with-lying-members.md) (what it left) |
-| [361 A member with many nodes](361-members-with-many-nodes.md) | An upload counts failures and refusals by member. | Holds |
+| [361 A member with many nodes](361-members-with-many-nodes.md) | An upload counts failures and refusals by member. | Revised by [543](543-holders-of-a-model.md) (refusals) |
 | [362 Terms of repairers](362-terms-of-repairers.md) | A term runs from when the blob's repair became due, and all members together restart it once in 16 hours. | Holds |
 | [380 Third pass with lying members](380-third-pass-with-lying-members.md) | Three faults were fixed, of which one halted repairs. | Revised by [390](390-fourth-pass-with-lying-members.md) (restorations) |
 | [381 A starved repair queue](381-starved-repair-queue.md) | Blobs that need a member that has recently failed come last in a pass. | Revised by [390](390-fourth-pass-with-lying-members.md) (order of the deferred blobs) |
@@ -308,24 +359,24 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [395 A bound on the repair queue](395-bound-on-the-repair-queue.md) | Any failure defers a blob, so the time to repair is linear in the queue's length, whoever is penalized. | Revised by [400](400-sixth-pass-with-lying-members.md) (retries and their recipients) |
 | [400 Sixth pass with lying members](400-sixth-pass-with-lying-members.md) | Two assumptions of 395 failed. Retries keep one slot, and a blob's attempts rotate its recipients. | Holds |
 | [405 Seventh pass with lying members](405-seventh-pass-with-lying-members.md) | A long scan left one job for each pass. A pass now starts jobs for at least as long as it has skipped pages. | Holds |
-| [421 One job per file](421-one-job-per-file.md) | The repairer is three modules, and three repeated rules are written once. `Relocator`'s records of failures stay separate. | Holds |
+| [421 One job per file](421-one-job-per-file.md) | The repairer is three modules, and three repeated rules are written once. `Relocator`'s records of failures stay separate. | Revised by [650](650-one-table-of-peer-health.md) (the records of failures) |
 | [356 Review of consensus, the network and the submission](356-review-of-consensus-and-submission.md) | One member could halt the ledger with a flood. No loss, leak or false evidence was found. | Holds |
 | [375 Turns for every peer](375-turns-for-every-peer.md) | Every server's handlers and a client's reads take turns. A cheap backlog no longer takes them all. | Holds |
 | [355 Sharing the event loop](355-sharing-the-event-loop.md) | An organization beyond its share of a server's time takes turns. | Holds |
 | [426 Figures of the final code](426-figures-of-the-final-code.md) | On one machine, the figures are near those from before the reviews' fixes, and the same goals are missed. | Holds |
 | [410 Cost of the turns and the round keys](410-cost-of-the-turns.md) | With the fixes of the reviews, a burst takes about 2% longer. Close-to-model time is within its noise. | Holds |
 | [201 Templates of the partitioned round](201-templates-of-the-partitioned-round.md) | The liar signs valid messages of the new types, and found no fault. Tests start short timeouts at an event. | Revised by [203](203-second-reading-of-replaced-tests.md) (the share of repair) |
-| [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Holds |
+| [203 Second reading of the replaced tests](203-second-reading-of-replaced-tests.md) | Ten weakened checks were restored, of which two found faults in the relays. Two hedges are later than before. | Revised by [650](650-one-table-of-peer-health.md) (the hedge of an upload) |
 | [212 Independent check with large updates](212-independent-check-with-large-updates.md) | Stalled reads have a bound. Two history runs fail: restoration is slow under continuous rounds, and one check ignores the last kills. | Revised by [213](213-restoration-and-memory.md) |
 | [213 Restorations and the demo's memory](213-restoration-and-memory.md) | Restorations get a period at full speed, and a local cluster's aggregators divide one memory limit. | Revised by [230](230-pacing-by-bytes.md) (restorations) |
 | [316 Independent check before the release](316-independent-check.md) | Runs with 8 MB updates, and with 60 MB in bursts, pass. One with 40 members failed `repair`. Slow restorations and a skipped read limit were fixed. | Revised by [365](365-history-runs-under-continuous-load.md) |
 | [365 History runs under continuous load](365-history-runs-under-continuous-load.md) | Runs with 60 MB updates pass without bursts. The checker lists blobs by a replay, because its queries timed out with 40 members. | Revised by [419](419-a-wiped-node-with-large-shards.md) (a failed run) |
-| [425 The checks before release 0.2](425-checks-before-release-0-2.md) | Runs with power loss pass on one machine, after three corrections of the checker. None ran on separate machines. | Holds |
-| [424 A correct update that was refused](424-a-correct-update-that-was-refused.md) | The checker lacked the rule of [336](336-inferring-the-parent-and-the-task.md), and now recomputes the distances behind such a refusal. | Holds |
-| [419 A wiped node with large shards](419-a-wiped-node-with-large-shards.md) | `losses` demanded a restoration faster than the pacing allows, so an outage now includes the least time for the damaged bytes. | Revised by [423](423-second-reading-of-the-damaged-nodes-outage.md) |
-| [423 A second reading of a damaged node's outage](423-second-reading-of-the-damaged-nodes-outage.md) | Damage excuses a declaration only while the node restores its shards. The refactorings of 421 change no behavior. | Holds |
+| [425 The checks before release 0.2](425-checks-before-release-0-2.md) | Runs with power loss pass on one machine, after three corrections of the checker. None ran on separate machines. | Revised by [580](580-checks-that-do-not-follow-the-product.md) (the corrections) |
+| [424 A correct update that was refused](424-a-correct-update-that-was-refused.md) | The checker lacked the rule of [336](336-inferring-the-parent-and-the-task.md), and now recomputes the distances behind such a refusal. | Superseded by [560](560-named-parents-and-tasks.md) |
+| [419 A wiped node with large shards](419-a-wiped-node-with-large-shards.md) | `losses` demanded a restoration faster than the pacing allows, so an outage now includes the least time for the damaged bytes. | Superseded by [520](520-nodes-return-by-themselves.md) |
+| [423 A second reading of a damaged node's outage](423-second-reading-of-the-damaged-nodes-outage.md) | Damage excuses a declaration only while the node restores its shards. The refactorings of 421 change no behavior. | Superseded by [520](520-nodes-return-by-themselves.md) |
 | [411 An unproved remark](411-unproved-remark-in-a-validators-log.md) | One validator's log has only what its blocks prove, so it does not mark the execution of a proposal. | Holds |
-| [412 The replies of one validator](412-replies-of-one-validator.md) | One validator could hide a revoked update of version 1, so f + 1 must now agree on that fingerprint. | Holds |
+| [412 The replies of one validator](412-replies-of-one-validator.md) | One validator could hide a revoked update of version 1, so f + 1 must now agree on that fingerprint. | Revised by [530](530-bounded-lag.md) (the rate of replies) |
 | [305 Trial of tasks and monitoring](305-trial-of-tasks-and-monitoring.md) | Errors name a wrong task. The demo peaks at 20.2 GB with aggregator workers, and the monitoring test regained its gauges. | Holds |
 | [320 Design review of tasks, audits and operations](320-design-review-of-tasks-and-operations.md) | Two bugs lay between features: `model verify` with a pinned base, and `audit signatures` in a second task. Four repeated pieces are written once. | Revised by [347](347-design-review-before-release-0-2.md) (what it left) |
 | [345 The fixture of release 0.2](345-fixture-of-release-0-2.md) | A cluster with three tasks and a chain with every kind of record pin version 2. The upgrade is interrupted around its commits. | Holds |
@@ -338,3 +389,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [343 The key of a stalled round](343-key-of-a-stalled-round.md) | A new aggregator could get a key of earlier rounds, and a fix needs a key for each round. | Superseded by [350](350-round-keys.md) |
 | [344 Commands of the operators' pages](344-commands-of-the-operator-pages.md) | The commands ran as written, except those for systemd and containers. | Holds |
 | [422 Commands of the docs](422-commands-of-the-docs.md) | The pages ran before release 0.2. A weaker erasure code now needs `--accept-risks`, and four commands were incomplete. | Holds |
+| [591 Review of the round's new rules](591-review-of-the-round.md) | One unsigned record raised an exception in the ledger's rules. Five suspicions were refuted. | Holds |
+| [592 Second reading of the changed tests](592-second-reading-of-the-changed-tests.md) | Six changes of tests were weaker, and were corrected. Two faults of 0.2 remain as assumptions of the promises. | Holds |
+| [593 Long runs and the cost of the fixes](593-long-runs-and-the-cost-of-the-fixes.md) | Seed 31514 failed on slow rounds, and passed after their fixes. The validators used half as much CPU time again. | Revised by [640](640-asking-only-a-quorum.md) (the causes) |
+| [690 Review of the transfers](690-review-of-the-transfers.md) | Eight faults cost time or memory, and were fixed. None lost data or gave a wrong answer. | Holds |
+| [691 The whole suite, and a second reading](691-whole-suite-and-second-reading.md) | A stalled piece could wait 7.5 s for a copy, and a benchmark synced the volumes of another test. Four tests accept more, each by a decision. | Holds |
+| [692 Independent check of the transfers](692-independent-check-of-the-transfers.md) | The history runs that reached a verdict passed. A simulator seed showed that certified reads exceeded their memory limit, which is fixed. | Holds |

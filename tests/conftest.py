@@ -3,6 +3,7 @@
 import os
 from contextlib import ExitStack, contextmanager
 
+import hypothesis
 import pytest
 
 from tests.support.clock import ManualClock
@@ -59,3 +60,14 @@ def cluster(create_cluster):
 @pytest.fixture
 def clock():
     return ManualClock()
+
+
+# Every run draws the same examples. `deadline` and `too_slow` would assert a duration.
+hypothesis.settings.register_profile(
+    "deterministic",
+    derandomize=True,
+    database=None,
+    deadline=None,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
+)
+hypothesis.settings.load_profile("deterministic")

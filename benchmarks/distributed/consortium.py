@@ -1,106 +1,110 @@
-"""A consortium with one member per host, for measurements and fault tests on separate machines.
+"""The founding of a consortium on host 0, and the installation of each host's members."""
 
-    found SEED_DIRECTORY HOST...          once, anywhere; then copy SEED_DIRECTORY to every host
-    install SEED_DIRECTORY INDEX DIR      once on host INDEX
-    start DIR                             on each host, also after a crash
-
-DIR is a cluster directory with one member, so `fedvault cluster status` and `cluster stop` work on it.
-Its homes are DIR/members/member-NN and DIR/auditors/auditor-0. One caller creates every key and each host
-gets the auditor's, so a real consortium uses `fedvault found` instead.
-"""
-
-import os
-import shutil
+import base64
+import tempfile
 import tomllib
 from pathlib import Path
 
 import click
+import msgspec
 from msgspec.structs import replace
 
 from fedvault.founding.settings import convert_settings
-from fedvault.local_cluster import control
+from fedvault.home.directory import INITIAL_MODEL_FILE_NAME
 from fedvault.local_cluster.creation import create_cluster
-from fedvault.local_cluster.directory import ClusterDirectory
+from fedvault.local_cluster.directory import ClusterDirectory, Process
 from fedvault.local_cluster.synthetic import load_layout
 
-PATH = click.Path(path_type=Path)
+
+def assign_members(descriptions, trainer_count):
+    """Return the host index of each member by name: one for each host with servers, then the trainers."""
+    roles = [description["role"] for description in descriptions]
+    indexes = [index for index, role in enumerate(roles) if role in ("member", "aggregator")]
+    trainer_hosts = [index for index, role in enumerate(roles) if role == "trainer"]
+    extra_count = len(trainer_hosts) if trainer_count is None else trainer_count - len(indexes)
+    trainer_hosts = trainer_hosts or [index for index, role in enumerate(roles) if role == "member"]
+    indexes += [trainer_hosts[number % len(trainer_hosts)] for number in range(extra_count)]
+    return {f"member-{number:02}": index for number, index in enumerate(indexes)}
 
 
-@click.group(help=__doc__)
-def main():
-    pass
-
-
-def get_member_name(index):
-    return f"member-{index:02}"
-
-
-@main.command("found")
-@click.argument("seed_directory", type=PATH)
-@click.argument("hosts", nargs=-1, required=True, metavar="HOST[=REGION]...")
-@click.option("--layout", type=PATH, help="Default: the built-in 60 MB layout.")
-@click.option("--base-port", default=7400, show_default=True)
-@click.option(
-    "--config",
-    "config_file",
-    type=click.File("rb"),
-    help="Founding settings (docs/configuration.md). It may omit any member and any key but a member's name.",
-)
-def found_consortium(seed_directory, hosts, layout, base_port, config_file):
-    """Create member-00, member-01, ... for the HOSTS. Members without a REGION rotate through six."""
-    hosts, _, regions = zip(*(host.partition("=") for host in hosts), strict=True)
-    table = tomllib.load(config_file) if config_file else {}
-    members = {get_member_name(index): {"region": region or None} for index, region in enumerate(regions)}
+def _create_settings(options, descriptions, member_hosts):
+    table = tomllib.loads(options.config.read_text()) if options.config else {}
+    server_count = sum(description["role"] in ("member", "aggregator") for description in descriptions)
+    members, aggregators = {}, []
+    for name, index in member_hosts.items():
+        host, has_servers = descriptions[index], len(members) < server_count
+        entry = {"name": name, "region": host["region"], "link_mbit": host["link_mbit"]}
+        members[name] = entry if has_servers else entry | {"roles": ["trainer"]}
+        if has_servers and host["role"] == "aggregator":
+            aggregators.append(name)
     for entry in table.get("members", ()):
         if (name := entry.get("name")) not in members:
             raise click.UsageError(f"--config has the member {name!r}, expected one of {', '.join(members)}")
         members[name] |= entry
-    table["members"] = [entry | {"name": name} for name, entry in members.items()]
-    settings = convert_settings(table)
-    genesis = create_cluster(seed_directory, settings, *load_layout(layout), base_port, hosts)
-    click.echo(f"{len(members)} members, {genesis.config.storage}, aggregators {genesis.config.aggregators}")
+    if options.all_aggregate or aggregators:
+        table.setdefault("aggregation", {})["aggregators"] = (
+            "members" if options.all_aggregate else aggregators
+        )
+    entries = [{key: value for key, value in entry.items() if value} for entry in members.values()]
+    return convert_settings(table | {"members": entries})
 
 
-@main.command("install")
-@click.argument("seed_directory", type=PATH)
-@click.argument("index", type=int)
-@click.argument("directory", type=PATH)
-@click.option("--log-directory", type=PATH, help="Default: DIRECTORY/logs.")
-@click.option("--listen-host", default="0.0.0.0", show_default=True)
-def install_member(seed_directory, index, directory, log_directory, listen_host):
-    """Copy member INDEX's home and first vote log to the new DIRECTORY.
+def found_consortium(options, descriptions, member_hosts, auditor_directory):
+    """Install the auditor in `auditor_directory`, and return the package that each host installs."""
+    spec, model = load_layout(options.layout, options.scale)
+    hosts = [options.hosts[index] for index in member_hosts.values()]
+    with tempfile.TemporaryDirectory(dir=auditor_directory) as path:
+        seed = ClusterDirectory(Path(path) / "seed")
+        settings = _create_settings(options, descriptions, member_hosts)
+        create_cluster(seed.directory, settings, spec, model, options.base_port + 1, hosts)
+        all_processes, genesis = seed.read_processes(), seed.genesis_path.read_bytes()
 
-    Never repeat this for a member that has lost its disk: a second first vote log lets it vote twice.
-    """
-    seed, cluster = ClusterDirectory(seed_directory), ClusterDirectory(directory)
-    member = get_member_name(index)
-    processes = [process for process in seed.read_processes() if process.member == member]
-    directory.mkdir(parents=True)
-    shutil.copy(seed.genesis_path, cluster.genesis_path)
-    shutil.copytree(seed.auditor_home, cluster.auditor_home)
-    shutil.copytree(seed.get_member_home(member), cluster.get_member_home(member))
+        def pack_file(path):
+            """A package omits model 0 and the copies of the genesis, which are large."""
+            if path.name == INITIAL_MODEL_FILE_NAME:
+                return {"copy": "model"}
+            if (content := path.read_bytes()) == genesis and path != seed.genesis_path:
+                return {"copy": "genesis"}
+            return {"content": base64.b64encode(content).decode()}
+
+        def pack_members(names):
+            processes = [process for process in all_processes if process.member in names]
+            roots = [seed.auditor_home, *map(seed.get_member_home, names)]
+            roots += [seed.get_data_directory(process.name) for process in processes]
+            paths = [seed.genesis_path, *(path for root in roots for path in sorted(root.rglob("*")))]
+            files = {
+                str(path.relative_to(seed.directory)): pack_file(path) for path in paths if path.is_file()
+            }
+            return {"members": names, "processes": msgspec.to_builtins(processes), "files": files}
+
+        install_package(pack_members([]), options, ClusterDirectory(auditor_directory))
+        return [
+            pack_members([name for name, host in member_hosts.items() if host == index])
+            for index in range(len(descriptions))
+        ]
+
+
+def install_package(package, options, cluster):
+    """Write a cluster directory with this host's members, on which the `fedvault cluster` commands work."""
+    for name, entry in package["files"].items():
+        if not (path := cluster.directory / name).resolve().is_relative_to(cluster.directory.resolve()):
+            raise click.UsageError(f"the package has the path {name!r}, expected one in {cluster.directory}")
+        if entry.get("copy") == "model":
+            content = load_layout(options.layout, options.scale)[1]
+        else:
+            content = (
+                cluster.genesis_path.read_bytes() if "copy" in entry else base64.b64decode(entry["content"])
+            )
+        for parent in reversed(path.parents[: len(Path(name).parts) - 1]):
+            parent.mkdir(0o700, exist_ok=True)
+        path.touch(0o600)
+        path.write_bytes(content)
+    processes = msgspec.convert(package["processes"], list[Process])
     for process in processes:
-        if (source := seed.get_data_directory(process.name)).exists():
-            shutil.copytree(source, cluster.get_data_directory(process.name))
-        cluster.get_data_directory(process.name).mkdir(0o700, exist_ok=True)
+        cluster.get_data_directory(process.name).mkdir(0o700, parents=True, exist_ok=True)
     cluster.write_processes(
-        [replace(item, address=f"{listen_host}:{item.address.rpartition(':')[2]}") for item in processes]
+        [
+            replace(item, address=f"{options.listen_host}:{item.address.rpartition(':')[2]}")
+            for item in processes
+        ]
     )
-    if log_directory:
-        log_directory.mkdir(parents=True, exist_ok=True)
-        (directory / "logs").symlink_to(log_directory.absolute())
-    os.sync()
-
-
-@main.command("start")
-@click.argument("directory", type=PATH)
-@click.option("--wait/--no-wait", default=True, help="Wait until the processes are ready and know model 0.")
-def start_member(directory, wait):
-    """Start those of the member's processes that are not running."""
-    cluster = ClusterDirectory(directory)
-    if cluster.read_processes():
-        control.start_processes(cluster, wait=wait)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,4 @@
-"""Times the repair after a region loses its storage nodes, on a consortium from consortium.py.
+"""Times the repair after a region loses its storage nodes, on a consortium from `rounds.py --keep`.
 
 Run `python -m benchmarks.distributed.region_loss DIR INDEX REGION` on every host at once. The region's
 members wipe their nodes and declare them lost, and restore them empty after the repair. One other member

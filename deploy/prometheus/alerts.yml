@@ -72,6 +72,11 @@ groups:
         for: 60m
         labels: {severity: warning}
         annotations: {summary: "An own storage node has missing or corrupt shards{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultStorageDataLost
+        expr: fedvault_problem{condition="storage_data_lost"}
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "An own storage node found its disk empty in the last day{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultClockSkew
         expr: fedvault_problem{condition="clock_skew"}
         for: 10m
@@ -102,6 +107,11 @@ groups:
         for: 60m
         labels: {severity: warning}
         annotations: {summary: "Stored updates or models lack shards{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultParityCheckFailed
+        expr: fedvault_problem{condition="parity_check_failed"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A storage node lacks its shards, or others lie about it{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultRoundOverdue
         expr: fedvault_problem{condition="round_overdue"}
         for: 1m
@@ -127,6 +137,16 @@ groups:
         for: 0m
         labels: {severity: critical}
         annotations: {summary: "An auditor's replay does not match a certified model{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultInputRevoked
+        expr: fedvault_problem{condition="input_revoked"}
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "An update in a latest or tagged model has been revoked{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultModelRetracted
+        expr: fedvault_problem{condition="model_retracted"}
+        for: 0m
+        labels: {severity: info}
+        annotations: {summary: "A latest or tagged model has a revoked input, or is rolled back{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultAuditLagging
         expr: fedvault_problem{condition="audit_lagging"}
         for: 10m

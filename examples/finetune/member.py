@@ -54,7 +54,7 @@ def main() -> None:
     base_model, tokenizer = load_base_model(), load_tokenizer()
 
     with Client(options.home) as client, tempfile.TemporaryDirectory() as directory:
-        global_model = client.get_model()
+        global_model = client.wait_for_parent(timeout=TIMEOUT_SECONDS)
         while (round_number := global_model.next_round) <= options.rounds:
             global_model.save(directory)
             model = PeftModel.from_pretrained(base_model, directory, is_trainable=True)
@@ -65,9 +65,9 @@ def main() -> None:
                 for name, trained in tensors.items():
                     parent = torch.tensor(global_model.tensors[name])
                     tensors[name] = parent + options.update_scale * (trained - parent)
-            client.submit_update(tensors, round_number=round_number, timeout=TIMEOUT_SECONDS)
+            client.submit_update(tensors, parent=global_model, timeout=TIMEOUT_SECONDS)
             base_model = model.unload()
-            global_model = client.wait_for_model(round_number, timeout=TIMEOUT_SECONDS)
+            global_model = client.wait_for_parent(timeout=TIMEOUT_SECONDS)
 
 
 if __name__ == "__main__":

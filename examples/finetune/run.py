@@ -61,7 +61,7 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=10, help="optimizer steps per member and round")
-    parser.add_argument("--rule", choices=["clipped_mean", "mean", "trimmed_mean"], default="clipped_mean")
+    parser.add_argument("--rule", default="scaled_clipped_mean", help="the aggregation rule")
     parser.add_argument("--update-scale", type=float, default=1.0, help="multiplies the last member's delta")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -28,6 +28,10 @@ class InvalidInputError(FedvaultError):
     exit_status = 2
 
 
+class UnnamedTaskError(InvalidInputError):
+    """The error for a call that names no task, although its member could mean several."""
+
+
 class RefusedError(FedvaultError):
     """The error for a refusal. The ledger's rules forbid the request; a retry gets the same answer."""
 

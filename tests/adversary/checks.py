@@ -1,5 +1,7 @@
 """The checks of a run. Each violation's message starts with the name of its check."""
 
+import time
+
 import numpy as np
 
 from fedvault.errors import FedvaultError
@@ -10,9 +12,9 @@ from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import State
 from fedvault.home.directory import Home
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.tables import Table, build_key
-from fedvault.ledger.transition import find_config
 from fedvault.remote.keyring import Keyring
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root, hash_chunk
@@ -23,6 +25,8 @@ from tests.support.memory_store import MemoryStore
 
 # A rotation that is due in round r may leave the old generation to the rounds before r + KEY_GRACE_ROUNDS.
 KEY_GRACE_ROUNDS = 2
+# A round that awaits keys takes no update. This timeout precedes those of the submissions and the model.
+AWAITED_KEY_TIMEOUT = TIMEOUT / 2
 
 
 class ViolationError(AssertionError):
@@ -51,6 +55,7 @@ class Checker:
         self.view = LedgerView(Ledger(cluster.genesis, MemoryStore()), liar)
         self.certificates, self.models, self.records = [], [], []
         self.honest_processes = [item for item in cluster.select_processes() if item.member != liar]
+        self._awaited_key_deadlines = {}
 
     def fetch_blocks(self):
         """Copy every committed block. Unlike a validator's catch-up, this checks each record's signatures."""
@@ -155,6 +160,16 @@ class Checker:
                 first = due_rounds.setdefault(key_id, number)
                 message = f"rotation: {key_id} was due in round {first}, and is in force in round {number}"
                 require(number < first + KEY_GRACE_ROUNDS, message)
+
+    def check_awaited_keys(self):
+        """A halted round ends no grace period of `check_rotations`, so its wait needs a timeout."""
+        keys, now = self.view.ledger.head.round_config.group_keys, time.monotonic()
+        for key_id in (key.key_id for key in keys if key.needs_rotation):
+            require(
+                now < self._awaited_key_deadlines.setdefault(key_id, now + AWAITED_KEY_TIMEOUT),
+                f"rotation: round {self.view.state.round.number} has awaited the successor of {key_id} "
+                f"for {AWAITED_KEY_TIMEOUT} s",
+            )
 
     def check_confidentiality(self, removal_round):
         """No key of the former aggregator may open an update of a round after `removal_round`."""

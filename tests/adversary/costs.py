@@ -9,14 +9,14 @@ The rows of the table in docs/limits.md consist of:
 - Disk for its updates: 1 certified and 4 uncertified shards a round.
 - Disk for models: only as an aggregator: all 14 shards of each attested model, of which 13 are collected.
 - Disk for repaired shards: 256 shards at a time, of moves that are due and that it may commit.
-- Memory for connections: 64 MiB of messages and one reply more, 256 connections of 0.7 MiB, and 4096 calls of
+- Memory for connections: 64 MiB of messages and one reply more, 512 connections of 0.7 MiB, and 4096 calls of
   10 KiB.
 - Memory for decoding: briefly, 32 times those 64 MiB.
 - Memory for pending records: 32 times 176 MiB: 24 MiB in its own quotas, and 4 MiB of valid records through
   each other validator.
 - Memory for its blocks: 32 times 6 buffered blocks, and the certificates of 4 messages of the next epoch.
 - Memory for shards: 36 uploads, 32 disk reads and 1 shard that is rebuilt for it.
-- Memory for relayed reads: only as an aggregator: 16 reads of 8 MiB, with their authentication tags.
+- Memory for served stripes: only as an aggregator: 8 replies.
 """
 
 import re
@@ -27,10 +27,10 @@ from fedvault.formats.blocks import MAX_BLOCK_BYTES
 from fedvault.formats.sizes import divide_rounding_up
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 from fedvault.network.limits import DECODED_SIZE_FACTOR, DEFAULT_LIMITS, MAX_MESSAGE_BYTES
-from fedvault.remote.shard_reader import MAX_WINDOW_BYTES
-from fedvault.services.aggregator.forwarding import MAX_FORWARDED_READS_PER_PEER
+from fedvault.services.aggregator.retained_stripes import MAX_REPLIES_PER_PEER
 from fedvault.services.storage import reads, uploads
 from fedvault.services.storage.shard_files import compute_file_size
+from fedvault.shards.geometry import Geometry
 
 ROUNDS_PER_DAY = 144
 CONNECTION_BYTES, CALL_BYTES, DECODED_VOTE_BYTES = int(0.7 * 2**20), 10 * 2**10, 160
@@ -83,8 +83,8 @@ def compute_memory_costs(role, largest_header, member_count):
     if role == "validator":
         return costs | _compute_validator_memory(member_count)
     if role == "aggregator":
-        # Authentication tags add up to a third to a window.
-        return costs | {"Memory for relayed reads": MAX_FORWARDED_READS_PER_PEER * MAX_WINDOW_BYTES * 4 // 3}
+        stripe_bytes = largest_header.code.data_shards * Geometry(largest_header).chunk_bytes
+        return costs | {"Memory for served stripes": MAX_REPLIES_PER_PEER * stripe_bytes}
     buffer_count = (
         UPLOAD_PURPOSE_COUNT * uploads.MAX_UPLOADS_PER_MEMBER
         + READER_ROLE_COUNT * reads.MAX_DISK_READS_PER_ORGANIZATION

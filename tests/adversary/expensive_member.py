@@ -9,16 +9,18 @@ from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import StorageParameters, WrappedSecret
 from fedvault.formats.encoding import Tag, encode
-from fedvault.formats.evaluations import MAX_METRIC_COUNT
+from fedvault.formats.evaluations import MAX_METRIC_COUNT, EvaluationWithdrawalRecord
 from fedvault.formats.key_records import SecretShare
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, ExclusionRecord
 from fedvault.ledger import budgets
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.ledger.governance_checks import MAX_PROPOSAL_BYTES, MAX_REGISTERED_NODES_PER_MEMBER
+from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.ledger.readers import list_entitled_readers, list_readers, list_round_recipients
 from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT
 from fedvault.ledger.restarts import create_restart_record
+from tests.adversary.costs import ROUNDS_PER_DAY
 from tests.support import governance, repair
 from tests.support.consortium import Consortium, create_digest, create_encryption_key, create_member, get_key
 from tests.support.memory_store import MemoryStore
@@ -31,6 +33,7 @@ LONGEST_ADDRESS = f"{'x' * 243}.localhost:65535"
 ACTIVE_NODE_COUNT = 2 * (MAX_DEPARTURES_PER_SLOT + 1) + 1
 SPENT_BUDGETS = {
     budgets.CONFIG_CHANGES,
+    budgets.NODE_CHANGES,
     budgets.KEY_ROTATIONS,
     budgets.GOVERNANCE_BYTES,
     budgets.SHARE_BYTES,
@@ -79,6 +82,10 @@ class ExpensiveMember:
     def _head(self):
         return self.ledger.head
 
+    @property
+    def _time_ms(self):
+        return self._head.state.round.number * 86_400_000 // ROUNDS_PER_DAY
+
     def _commit_block(self, *records):
         """Commit one block at the member's expense."""
         previous_count = self.ledger.store.byte_count
@@ -90,8 +97,8 @@ class ExpensiveMember:
         self._commit_block(record)
         return record
 
-    def get_balance(self, budget):
-        return budget.get_balance(self.ledger.tables, self._head.state.round.number, NAME)
+    def get_balance(self, budget, account=NAME):
+        return budget.get_balance(self.ledger.tables, self._head.state.round.number, account)
 
     def _list_node_ids(self, *states):
         nodes = self._head.config.members_by_name[NAME].storage_nodes
@@ -116,16 +123,28 @@ class ExpensiveMember:
             ]
             self._build_and_commit(governance.create_edit, NAME, *addresses, *additions)
             for node_id in self._list_node_ids("active")[ACTIVE_NODE_COUNT:]:
-                self._build_and_commit(repair.create_loss_record, node_id)
+                self._build_and_commit(repair.create_loss_record, node_id, time_ms=self._time_ms)
 
     def _spend_config_changes(self):
-        """A reinstatement is the cheapest charge that stores two configs. A rotation keeps one charge."""
+        """A reinstatement stores two configs, and resets the node's wait. A rotation keeps one charge."""
+
+        def rank_node(node_id):
+            node = self._head.config.nodes[node_id]
+            return node.loss_history.declaration_count, self.get_balance(budgets.NODE_CHANGES, node.name)
+
         while self.get_balance(budgets.CONFIG_CHANGES) > min(self.get_balance(budgets.KEY_ROTATIONS), 1):
-            node_id = min(
-                self._list_node_ids("lost"), key=lambda n: self._head.config.nodes[n].reinstatement_count
-            )
+            node_id = max(self._list_node_ids("lost"), key=rank_node)
             self._build_and_commit(repair.create_state_record, node_id, "active")
-            self._build_and_commit(repair.create_loss_record, node_id)
+            self._build_and_commit(repair.create_loss_record, node_id, time_ms=self._time_ms)
+
+    def _spend_node_changes(self):
+        """Each node reinstates itself as soon as it may. The validators' next declaration is free."""
+        for node_id in self._list_node_ids("lost"):
+            node, time_ms = self._head.config.nodes[node_id], self._time_ms
+            is_due = 1000 * compute_reinstatement_time(self._head.config, node) <= time_ms
+            if is_due and self.get_balance(budgets.NODE_CHANGES, node.name):
+                self._build_and_commit(repair.create_own_state_record, node_id, "active", time_ms)
+                self._build_and_commit(repair.create_loss_record, node_id, time_ms=time_ms)
 
     def _spend_key_rotation(self):
         """One charge starts an epoch and both generations. Disabling the submit key before it is free."""
@@ -228,6 +247,10 @@ class ExpensiveMember:
         self._commit_block(AttestationEvidenceRecord(wrong, attestation))
         metrics = tuple((f"x{index:063}", 0.5) for index in range(MAX_METRIC_COUNT))
         self._commit_block(consortium.create_evaluation(self._head, manifest.round_id, NAME, metrics, 2**40))
+        claim = manifest.round_id, NAME
+        admin_key = head.config.members_by_name[NAME].admin_key
+        signature = consortium.sign(admin_key, Tag.EVALUATION_WITHDRAWAL, claim)
+        self._commit_block(EvaluationWithdrawalRecord(*claim, signature))
 
     def _take_byte_count(self, block_count):
         """Add an empty block for each view that the member led meanwhile, and reset the count."""
@@ -241,6 +264,7 @@ class ExpensiveMember:
         first_index = self._head.state.record_count
         for _ in range(round_count):
             self._enlarge_config()
+            self._spend_node_changes()
             self._spend_config_changes()
             # The round awaits these keys, so each generation stores the round's config too.
             for key in self._head.round_config.group_keys:

@@ -36,7 +36,8 @@ WEIGHTS = {"storage.StoreShard": 12, "record.UpdateRecord": 4, "record.EditRecor
 # A repair or a rotation is due for only a moment, so these also follow each change of the config.
 DUE_WORK_LABELS = ("storage.StoreRepairedShard", "aggregator.ConfirmGroupKey") * 4
 CLOSED_ROUND_LABELS = (
-    *("validator.ReportAbsence", "record.AbsenceRecord", "record.DecisionRecord", "aggregator.ForwardShard"),
+    *("validator.ReportAbsence", "record.AbsenceRecord", "record.DecisionRecord"),
+    *("validator.ReportOverdue", "record.OverdueRecord", "aggregator.ReadRetainedStripe"),
     *("aggregator.RoundReport", "aggregator.RoundReport", "aggregator.GetModelTable"),
 )
 # By the type of a committed record: the messages that follow it, because its phase of the round is short.

@@ -16,6 +16,7 @@ def create_generator(seed, consortium=None):
     secrets = {name: [get_key(NAME, name).seed] for name in get_public_keys(ledger.head.config.members[0])}
     generator = MessageGenerator(LedgerView(ledger, NAME), secrets, ADDRESSES, seed, round_count=1)
     consortium.run_round(ledger)
+    consortium.commit(ledger, consortium.create_evaluation(ledger.head, 0, NAME))
     addition = AddAuditor(governance.create_auditor("auditor-1"))
     for proposer in (NAME, "member-01"):
         consortium.commit(

@@ -1,11 +1,12 @@
 """Plausible messages of an aggregator or a model's reader, between a round's close and its end."""
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.aggregation.partitions import Machine, plan_partitions
 from fedvault.formats import aggregator_requests as reports
 from fedvault.formats import model_requests, requests, round_records, statements
-from fedvault.formats.encoding import decode, decode_typed
+from fedvault.formats.encoding import decode, decode_typed, encode
 from fedvault.shards.geometry import Geometry
 from tests.adversary.mutation import UNSIGNED, HashableDict
 
@@ -19,7 +20,8 @@ class RoundTemplates:
         self._own_signature = statements.MemberSignature(view.name, UNSIGNED)
 
     def _list_partitions(self):
-        return plan_partitions(self._view.genesis, self._view.config, self._view.state.absent_aggregators)
+        view, state = self._view, self._view.state
+        return plan_partitions(view.genesis, view.config, state.absent_aggregators, state.overdue_count)
 
     def _build_decision(self):
         round_state, config = self._view.state.round, self._view.ledger.head.round_config
@@ -58,6 +60,15 @@ class RoundTemplates:
         votes = statements.ValidatorSignatures.from_mapping(signatures.get(report, {}))
         return round_records.AbsenceRecord(report.round_number, report.member, votes)
 
+    def create_overdue_report(self) -> requests.ReportOverdue:
+        return requests.ReportOverdue(self._view.state.round.number, self._view.state.overdue_count + 1)
+
+    def create_overdue(self) -> round_records.OverdueRecord:
+        report = self.create_overdue_report()
+        return round_records.OverdueRecord(
+            report.round_id, report.count, statements.ValidatorSignatures((), ())
+        )
+
     def create_partition_evidence(self) -> round_records.PartitionEvidenceRecord:
         """Only the evidence against the member's wrong reports discloses other aggregators' witnesses."""
         wrong_hash, own = self._generator.randbytes(32), self._own_signature
@@ -70,17 +81,20 @@ class RoundTemplates:
         return round_records.PartitionEvidenceRecord(claim, (own,), wrong_hash, own)
 
     def _build_partition_report(self, slices):
-        """A dict is one slot, so the measurements in it are mutated here."""
+        """The encoded measurements are one slot, so they are mutated here."""
         view, choice, attestation = self._view, self._choice, None
         members = [entry.member for entry in view.state.round.get_input_set()]
         valid = reports.InputMeasurement(None, (self._generator.random(),))
-        measurements = {member: choice((valid, self._mutator.mutate_struct(valid))) for member in members}
-        unreadable = {member: choice((UNSIGNED, None)) for member in members[: choice((0, 0, 1, None))]}
+        values = [choice((valid, self._mutator.mutate_struct(valid))) for _ in members]
+        measurements = reports.PartitionAttestation(
+            blake3(encode(members)).digest() + encode(values), UNSIGNED
+        )
+        unreadable = dict.fromkeys(members[: choice((0, 0, 1, None))], UNSIGNED)
         if view.state.decision or choice((False, True)):
             rows = self._generator.randbytes(len(slices) * Geometry(view.model_header).row_bytes)
             attestation = reports.PartitionAttestation(rows, UNSIGNED)
         return reports.PartitionReport(
-            slices.start, slices.stop, HashableDict(measurements), HashableDict(unreadable), attestation
+            slices.start, slices.stop, measurements, HashableDict(unreadable), attestation
         )
 
     def create_round_report(self) -> reports.RoundReport:
@@ -96,8 +110,9 @@ class RoundTemplates:
         )
 
     def _find_model_table(self):
-        replies = self._replies[model_requests.GetModelTable]
-        return decode(replies[-1][2], model_requests.ModelTable) if replies else None
+        replies = reversed(self._replies[model_requests.GetModelTable])
+        tables = (decode(reply[2], model_requests.ModelTable | None) for reply in replies)
+        return next(filter(None, tables), None)
 
     def _select_model_round(self):
         """An aggregator serves the models of the current round and of the one before it."""

@@ -8,8 +8,10 @@ from fedvault.consensus.messages import Envelope
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats import storage_requests as storage
+from fedvault.formats.aggregator_requests import ReadRetainedStripe
 from fedvault.formats.blobs import Blob
 from fedvault.formats.model_requests import (
+    ExpectModel,
     GetModelTable,
     PullModelShard,
     ReadModelShard,
@@ -30,12 +32,13 @@ NODE_REQUEST_TYPES = (
     storage.ChallengeShard,
     storage.ChallengeParity,
     storage.ReportNode,
+    storage.DateNodeChange,
     ReadModelShard,
 )
 MEMBER_REQUEST_TYPES = (requests.AnnounceUpdate, GetModelTable, ReadModelSlice)
-AGGREGATOR_REQUEST_TYPES = (PullModelShard, requests.ReportAbsence)
+AGGREGATOR_REQUEST_TYPES = (ExpectModel, PullModelShard, requests.ReportAbsence, requests.ReportOverdue)
 # These take effect only if several servers get them.
-BROADCAST_TYPES = (requests.AnnounceUpdate, requests.ReportAbsence)
+BROADCAST_TYPES = (requests.AnnounceUpdate, requests.ReportAbsence, storage.DateNodeChange)
 CONNECTION_KEY_NAMES = ("client", "admin", "submit", "validator", "aggregator", "storage-0", "storage-1")
 
 
@@ -45,7 +48,9 @@ def _allocate_reply_body(message, model_geometry):
         byte_count = reads[0].stripe_count * Geometry(reads[0].blob.header).chunk_bytes
     elif isinstance(message, storage.RebuildShard):
         byte_count = Geometry(message.blob.header).shard_bytes
-    elif isinstance(message, ReadModelSlice):
+    elif isinstance(message, ReadModelSlice) or (
+        isinstance(message, ReadRetainedStripe) and message.stripe is not None
+    ):
         byte_count = model_geometry.data_shards * model_geometry.chunk_bytes
     elif isinstance(message, ReadModelShard):
         byte_count = max(message.end_slice - message.first_slice, 0) * model_geometry.chunk_bytes

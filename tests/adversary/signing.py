@@ -1,5 +1,6 @@
 """The signatures that one member can put on any message."""
 
+from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
@@ -9,7 +10,7 @@ from fedvault.formats.aggregator_requests import RoundReport, SignedManifest
 from fedvault.formats.audits import AuditRecord
 from fedvault.formats.blobs import ReceiptClaim, list_holders
 from fedvault.formats.encoding import Tag
-from fedvault.formats.evaluations import EvaluationRecord
+from fedvault.formats.evaluations import EvaluationRecord, EvaluationWithdrawalRecord
 from fedvault.formats.model_requests import PullModelShard, ReadModelShard
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.governance_changes import get_public_keys
@@ -25,14 +26,21 @@ SIGNED_VALUES = {
     round_records.RevocationRecord: lambda item: ("admin", Tag.REVOCATION, item.revocation),
     AuditRecord: lambda item: ("client", Tag.AUDIT, item.audit),
     EvaluationRecord: lambda item: ("submit", Tag.EVALUATION, item.evaluation),
+    EvaluationWithdrawalRecord: lambda item: (
+        "admin",
+        Tag.EVALUATION_WITHDRAWAL,
+        (item.round_id, item.member),
+    ),
     round_records.RestartRecord: lambda item: ("validator", Tag.RESTART, item.nonce),
     repair.NodeStateRecord: lambda item: ("admin", Tag.NODE_STATE, item.change),
+    repair.OwnNodeStateRecord: lambda item: ("storage-0", Tag.OWN_NODE_STATE, item.change),
     repair.RelocationRecord: lambda item: ("storage-0", Tag.RELOCATION, item.relocations),
     governance.ProposalRecord: lambda item: ("admin", Tag.PROPOSAL, item.proposal),
     governance.ApprovalRecord: lambda item: ("admin", Tag.APPROVAL, item.proposal),
     governance.WithdrawalRecord: lambda item: ("admin", Tag.WITHDRAWAL, item.proposal_digest),
     governance.EditRecord: lambda item: ("admin", Tag.EDIT, astuple(item)[:-1]),
     key_records.SecretSharesRecord: lambda item: ("client", Tag.SECRET_SHARES, item.shares),
+    key_records.KeyConfirmationRecord: lambda item: ("client", Tag.KEY_CONFIRMATION, item.confirmation),
     v1.GroupKeyRecord: lambda item: ("aggregator", Tag.GROUP_KEY, item.key),
     v1.ShareRecord: lambda item: ("client", Tag.KEY_SHARE, item.shares),
     v1.ShareRejectionRecord: lambda item: ("client", Tag.KEY_SHARE_REJECTION, item.share),
@@ -110,6 +118,10 @@ class Signer:
                     claim = blob, list_holders(receipts)
                     (publisher,) = self._sign_as_aggregator([attested.publisher], Tag.MODEL_HOLDERS, claim)
                     attested = replace(attested, publisher=publisher)
+                if isinstance(attested, statements.ApprovedManifest):
+                    claim = attested.manifest.round_id, 1
+                    approvals = self._sign_as_aggregator(attested.approvals, Tag.SUBSTITUTE_HOLDERS, claim)
+                    attested = replace(attested, approvals=approvals)
                 return round_records.ModelRecord(attested, self._sign_receipts(blob, receipts))
             case statements.AttestedManifest(manifest, items):
                 return replace(value, attestations=self._sign_as_aggregator(items, Tag.ATTESTATION, manifest))
@@ -123,6 +135,8 @@ class Signer:
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.DECISION, decision))
             case round_records.AbsenceRecord(round_number, member):
                 return self._sign_votes(value, Tag.ABSENCE, (view.state.epoch, round_number, member))
+            case round_records.OverdueRecord(round_number, count):
+                return self._sign_votes(value, Tag.OVERDUE, (view.state.epoch, round_number, count))
             case round_records.PartitionEvidenceRecord(claim, witnesses, wrong_hash, item):
                 (attestation,) = self._sign_as_aggregator(
                     [item], Tag.PARTITION, replace(claim, rows_hash=wrong_hash)
@@ -139,8 +153,10 @@ class Signer:
             case key_records.KeyGenerationRecord(key, items):
                 claim = build_confirmation(view.config, key)
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.KEY_GENERATION, claim))
-            case round_records.TimedCloseRecord():
-                return self._sign_timed_close(value)
+            case round_records.TimedCloseRecord(round_id, epoch, is_complete):
+                return self._sign_timed_votes(value, Tag.CLOSE, epoch, round_id, is_complete)
+            case repair.TimedNodeLossRecord(claim):
+                return self._sign_timed_votes(value, Tag.NODE_LOSS, claim)
             case round_records.CloseRecord(round_number, epoch, is_complete):
                 return self._sign_votes(value, Tag.CLOSE, (epoch, round_number, is_complete))
             case round_records.TickRecord(period):
@@ -169,18 +185,32 @@ class Signer:
         return value
 
     def _sign_permit(self, request, round_number, node_key):
+        if request.permit is None:
+            return request
         claim = round_number, request.shard_index, node_key
         return replace(request, permit=self._sign_as_aggregator([request.permit], Tag.SHARD_PERMIT, claim)[0])
 
     def _sign_partition_report(self, round_number, report):
         unreadable = HashableDict(
-            (member, signature and self._sign_value("aggregator", Tag.EXCLUSION, (round_number, member)))
-            for member, signature in report.unreadable.items()
+            (member, self._sign_value("aggregator", Tag.EXCLUSION, (round_number, member)))
+            for member in report.unreadable
         )
         if attestation := report.attestation:
             claim = self._view.create_partition_claim(report.first_slice, report.end_slice, attestation.rows)
             attestation = replace(attestation, signature=self._sign_value("aggregator", Tag.PARTITION, claim))
-        return replace(report, unreadable=unreadable, attestation=attestation)
+        if proof := report.proof:
+            claim = self._view.create_partition_claim(report.first_slice, report.end_slice, proof.rows)
+            proof = replace(
+                proof, signatures=self._sign_as_aggregator(proof.signatures, Tag.PARTITION, claim)
+            )
+        if measurements := report.measurements:
+            claim = round_number, report.first_slice, report.end_slice, blake3(measurements.rows).digest()
+            measurements = replace(
+                measurements, signature=self._sign_value("aggregator", Tag.MEASUREMENTS, claim)
+            )
+        return replace(
+            report, measurements=measurements, unreadable=unreadable, attestation=attestation, proof=proof
+        )
 
     def _sign_round_report(self, report):
         """The report does not contain its decision, so this signs that of `signed_manifest`."""
@@ -188,7 +218,13 @@ class Signer:
         if (signature := report.decision_signature) and report.signed_manifest:
             decision = replace(report.signed_manifest.manifest, model=None)
             signature = self._sign_value("aggregator", Tag.DECISION, decision)
-        return replace(report, partitions=partitions, decision_signature=signature)
+        approvals = tuple(
+            self._sign_value("aggregator", Tag.SUBSTITUTE_HOLDERS, (report.round_id, count))
+            for count, _ in enumerate(report.holder_approvals, 1)
+        )
+        return replace(
+            report, partitions=partitions, decision_signature=signature, holder_approvals=approvals
+        )
 
     def _add_proof(self, edit, key_name, public_key):
         key = self.keys.get(public_key) or self.get_key("admin")
@@ -209,11 +245,10 @@ class Signer:
         signatures[own_index] = self._sign_value("validator", tag, value)
         return replace(parent, votes=statements.ValidatorSignatures.from_mapping(signatures))
 
-    def _sign_timed_close(self, record):
+    def _sign_timed_votes(self, record, tag, *fields):
         signers, own_index = record.votes.signers, self._view.config.validators.index(self._view.member)
         times_ms = {own_index: 2**53} | dict(zip(signers, record.times_ms, strict=False))
-        value = (record.epoch, record.round_id, record.is_complete, times_ms[own_index])
-        signed = self._sign_votes(record, Tag.CLOSE, value)
+        signed = self._sign_votes(record, tag, (*fields, times_ms[own_index]))
         if signed.votes.signers == signers:
             return signed
         return replace(signed, times_ms=tuple(times_ms[signer] for signer in sorted(times_ms)))

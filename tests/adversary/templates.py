@@ -9,12 +9,12 @@ from fedvault.adapters.reader import build_payload
 from fedvault.consensus.messages import BlockProposal
 from fedvault.formats import governance, key_records, repair, requests, round_records, statements
 from fedvault.formats import storage_requests as storage
-from fedvault.formats.aggregator_requests import ConfirmGroupKey, ForwardShard
+from fedvault.formats.aggregator_requests import ConfirmGroupKey, ReadRetainedStripe
 from fedvault.formats.audits import AUDIT_RESULTS, Audit
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list_holders
-from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint
+from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint, LossHistory, Member, StorageNode
 from fedvault.formats.encoding import decode, decode_typed
-from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation
+from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation, EvaluationWithdrawalRecord
 from fedvault.ledger.governance_changes import get_endpoints
 from fedvault.ledger.readers import list_reader_keys, list_round_recipients
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
@@ -171,6 +171,10 @@ class Templates:
         metrics = tuple((name, 1e308) for name in names)
         return Evaluation(self._select_entry().blob.header.round_id, self._view.name, 1, metrics)
 
+    def create_evaluation_withdrawal(self) -> EvaluationWithdrawalRecord:
+        round_number = self._generator.randrange(self._view.state.round.number)
+        return EvaluationWithdrawalRecord(round_number, self._view.name, UNSIGNED)
+
     def create_restart(self) -> round_records.RestartRecord:
         view, key, nonce = self._view, self._signer.get_key("validator"), self._generator.randbytes(32)
         return create_restart_record(view.consortium_id, view.ledger.tables, view.name, key, nonce)
@@ -184,15 +188,35 @@ class Templates:
     def create_state_record(self) -> repair.NodeStateRecord:
         return repair.NodeStateRecord(self.create_state_change(), UNSIGNED)
 
-    def create_loss_record(self) -> repair.NodeLossRecord:
+    def create_dating_request(self) -> storage.DateNodeChange:
+        node = self._view.member.storage_nodes[0]
+        state = "lost" if node.state == "active" else "active"
+        return storage.DateNodeChange(
+            repair.NodeStateChange(node.node_id, state, node.reinstatement_count), 0
+        )
+
+    def _select_timed_votes(self, request_type, reply_type, default):
+        """Return `default` or a value that validators have signed, with their signatures and their times."""
         names, votes = [member.name for member in self._view.config.validators], defaultdict(dict)
-        for member, _, reply in self._replies[storage.ReportNode]:
-            if vote := decode_typed(reply, storage.LossVote | None):
-                votes[vote.claim][names.index(member)] = vote.signature
+        for member, request, reply in self._replies[request_type]:
+            if vote := decode_typed(reply, reply_type):
+                votes[getattr(vote, "claim", None) or request.change][names.index(member)] = vote
+        value = self._choice([default, *votes])
+        signatures = {index: vote.signature for index, vote in votes[value].items()}
+        times_ms = tuple(votes[value][index].time_ms for index in sorted(signatures))
+        return value, statements.ValidatorSignatures.from_mapping(signatures), times_ms or (0,)
+
+    def create_loss_record(self) -> repair.TimedNodeLossRecord:
         node = self._choice(list(self._view.config.nodes.values()))
         claim = repair.LossClaim(node.node_id, self._view.state.epoch, node.reinstatement_count)
-        claim = self._choice([claim, *votes])
-        return repair.NodeLossRecord(claim, statements.ValidatorSignatures.from_mapping(votes[claim]))
+        return repair.TimedNodeLossRecord(
+            *self._select_timed_votes(storage.ReportNode, storage.LossVote | None, claim)
+        )
+
+    def create_own_state_record(self) -> repair.OwnNodeStateRecord:
+        default = self.create_dating_request().change
+        change, *votes = self._select_timed_votes(storage.DateNodeChange, storage.TimedVote, default)
+        return repair.OwnNodeStateRecord(change, UNSIGNED, *votes)
 
     def create_repaired_upload(self) -> storage.StoreRepairedShard:
         config = self._view.config
@@ -251,6 +275,12 @@ class Templates:
         process = self._choice(moved[:1] or list(real))
         return governance.SetAddress(process, real[process].address)
 
+    def create_storage_node(self) -> StorageNode:
+        return self._mutator.build_struct(StorageNode, loss_history=self._mutator.create_struct(LossHistory))
+
+    def create_member(self) -> Member:
+        return self._mutator.build_struct(Member, storage_nodes=(self._mutator.create_struct(StorageNode),))
+
     def create_node_addition(self) -> governance.AddStorageNode:
         endpoint = Endpoint(self._choice(self._mutator.addresses), self._generate_public_key())
         return governance.AddStorageNode(len(self._view.member.storage_nodes), endpoint)
@@ -303,10 +333,11 @@ class Templates:
         first, end = sorted(self._generator.sample(range(Geometry(entry.blob.header).stripe_count + 1), 2))
         return requests.ReadShard(entry.blob, shard_index, first, end - first, True)
 
-    def create_forwarded_read(self) -> ForwardShard:
-        read = self.create_read()
-        holder = self._view.config.nodes[self._view.list_holders(read.blob)[read.shard_index]]
-        return ForwardShard(holder.endpoint.public_key, read)
+    def create_stripe_read(self) -> ReadRetainedStripe:
+        current = self._view.state.round
+        entries = self._view.list_entries(current.parent.round_number)
+        blob = next(item.blob for item in entries if item.fingerprint == current.parent.fingerprint)
+        return ReadRetainedStripe(current.number, blob, self._choice((None, *Geometry(blob.header).stripes)))
 
     def create_challenge(self) -> storage.ChallengeShard:
         read = self.create_read()

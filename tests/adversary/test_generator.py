@@ -16,10 +16,18 @@ MESSAGE_COUNT_PER_TYPE = 150
 RECORDS_THAT_NEED_OTHERS = {
     # Other parties' signatures or receipts, which only a real cluster supplies.
     *("UpdateRecord", "TimedCloseRecord", "ExclusionRecord", "ModelRecord"),
-    *("NodeLossRecord", "RelocationRecord", "KeyGenerationRecord"),
-    *("AbsenceRecord", "TickRecord", "DecisionRecord", "PartitionEvidenceRecord"),
+    *(
+        "NodeLossRecord",
+        "TimedNodeLossRecord",
+        "OwnNodeStateRecord",
+        "RelocationRecord",
+        "KeyGenerationRecord",
+    ),
+    *("AbsenceRecord", "OverdueRecord", "TickRecord", "DecisionRecord", "PartitionEvidenceRecord"),
     # An auditor.
-    "AuditRecord",
+    *("AuditRecord", "KeyConfirmationRecord"),
+    # A version 2 ledger.
+    "Version3UpgradeRecord",
     # A version 1 ledger.
     "CloseRecord",
     *("GroupKeyRecord", "ShareRecord", "ShareRejectionRecord", "Version1RelocationRecord", "UpgradeRecord"),

@@ -85,8 +85,15 @@ def test_round_report_enters_every_tally_with_valid_signatures(consortium, gener
         ]
         for partition in view.partitions:
             tally = board.get_tally(partition)
-            assert NAME in tally.measurements_by_sender
-            attestation, unreadable = tally.attestations[NAME], tally.reports[NAME].unreadable
+            attestation, unreadable = tally.model.attestations[NAME], tally.reports[NAME].unreadable
+            signed = tally.measurements.attestations[NAME]
+            claims.append(
+                (
+                    Tag.MEASUREMENTS,
+                    view.create_measurement_claim(partition.slices, signed.rows),
+                    signed.signature,
+                )
+            )
             claims.append(
                 (Tag.PARTITION, view.create_claim(partition.slices, attestation.rows), attestation.signature)
             )
@@ -95,7 +102,7 @@ def test_round_report_enters_every_tally_with_valid_signatures(consortium, gener
             ]
         valid_tags.update(claim[0] for claim in claims if view.is_signed_by(NAME, *claim))
     assert len(view.partitions) > 1
-    assert valid_tags == {Tag.DECISION, Tag.ATTESTATION, Tag.PARTITION, Tag.EXCLUSION}
+    assert valid_tags == {Tag.DECISION, Tag.ATTESTATION, Tag.PARTITION, Tag.EXCLUSION, Tag.MEASUREMENTS}
 
 
 def test_announcement_has_some_of_the_holders(generator):

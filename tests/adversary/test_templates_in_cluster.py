@@ -26,8 +26,8 @@ NAME, LOST_NODE = "member-00", "member-01-storage-0"
 # PullModelShard needs the reply to GetModelTable.
 DECIDED_ROUND_LABELS = (
     *("aggregator.GetModelTable", "aggregator.ReadModelSlice", "aggregator.ReadModelShard"),
-    *("aggregator.ForwardShard", "storage.PullModelShard", "validator.ReportAbsence"),
-    "aggregator.RoundReport",
+    *("aggregator.ReadRetainedStripe", "storage.PullModelShard", "validator.ReportAbsence"),
+    *("validator.ReportOverdue", "aggregator.RoundReport"),
 )
 
 

@@ -75,6 +75,7 @@ class Workload:
                 error = self._trainer.exception()
                 raise ViolationError(f"rounds: an honest member got {error!r}") from error
             self._checker.fetch_blocks()
+            self._checker.check_awaited_keys()
             if predicate():
                 return
             require(

@@ -73,7 +73,8 @@ def read_shard(cluster, organization, key_name, round_number, member, task="defa
 def execute_proposal(cluster, *options):
     """The first active members that `options` do not name propose and approve, until it is executed."""
     proposer = min(read_head(cluster).config.voters, key=lambda name: name in options)
-    status = cluster.run_cli("governance", "propose", *options, "--reason", "test", home=proposer)
+    selection = () if "--task" in options else ("--task", "default")
+    status = cluster.run_cli("governance", "propose", *selection, *options, "--reason", "test", home=proposer)
     return approve_proposal(cluster, status, options)
 
 

@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedvault.adapters.base_model import compute_base_digest, find_checkpoint, replace_base_digest
 from fedvault.adapters.reader import create_spec
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
 from fedvault.founding.settings import convert_settings
@@ -20,6 +21,7 @@ from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
 from fedvault.local_cluster.ports import reserve_ports
 from fedvault.local_cluster.synthetic import generate_update, load_layout
 from fedvault.local_cluster.temporary import guard_cluster
+from fedvault.runtime.files import TEMPORARY_SUFFIX
 
 ADAPTERS = Path(__file__).parents[1] / "data" / "adapters"
 SMALL_MODEL = ADAPTERS / "llama_f32" / "reference"
@@ -71,6 +73,12 @@ def wait_until(predicate, timeout=TIMEOUT, interval=0.05):
     return result
 
 
+def copy_home(home, target, *ignored_patterns):
+    """Copy a home that clients may be writing in, whose temporary files can vanish. Return `target`."""
+    ignore = shutil.ignore_patterns(f"*{TEMPORARY_SUFFIX}*", *ignored_patterns)
+    return shutil.copytree(home, target, ignore=ignore)
+
+
 class Cluster(ClusterDirectory):
     """A local cluster under test.
 
@@ -100,6 +108,12 @@ class Cluster(ClusterDirectory):
         if (name, task) not in self._clients:
             self._clients[name, task] = self._stack.enter_context(Client(self.get_home(name), task=task))
         return self._clients[name, task]
+
+    def delete_from_home(self, name, subdirectory=""):
+        """Close the clients of `name`, which write in its home, and delete the home or its `subdirectory`."""
+        for key in [key for key in self._clients if key[0] == name]:
+            self._clients.pop(key).close()
+        shutil.rmtree(self.get_home(name) / subdirectory)
 
     def run_cli(self, *arguments, home=AUDITOR_NAME, expected_status=0):
         """Run a command with that name's --home and --json, and return the decoded output."""
@@ -169,7 +183,7 @@ class Cluster(ClusterDirectory):
         round_number = parent.next_round
         for member in members or self.members:
             update = self.create_update(member, round_number, parent)
-            self.get_client(member, task).submit_update(update, round_number=round_number, timeout=TIMEOUT)
+            self.get_client(member, task).submit_update(update, parent=parent, timeout=TIMEOUT)
         return self.get_client(task=task).wait_for_model(round_number, timeout=TIMEOUT)
 
     def print_problems(self, max_line_count=15):
@@ -197,6 +211,8 @@ def run_cluster(
     ]
     converted = convert_settings({"members": members, **settings})
     spec, payload = load_layout(layout) if layout else create_spec(model)
+    if not layout and (base_directory := find_checkpoint(model.parent / "base_model")):
+        spec = replace_base_digest(spec, compute_base_digest(base_directory))
     port_count = count_ports(converted)
     with ExitStack() as stack:
         base_port = stack.enter_context(reserve_ports(port_count + SPARE_PORT_COUNT))

@@ -9,5 +9,7 @@ PARTICIPANT_OPTIONS = [option for name in PARTICIPANTS for option in ("--partici
 
 
 def create_task(cluster, name, *options, model=OTHER_MODEL):
-    execute_proposal(cluster, "--create-task", name, "--model", model, *options)
+    """If the members aggregate, PARTICIPANTS tolerate no failed aggregator, which is a risk."""
+    risk_options = ["--accept-risks"] if cluster.genesis.config.members_aggregate else []
+    execute_proposal(cluster, "--create-task", name, "--model", model, *risk_options, *options)
     return cluster.get_client(task=name).get_model(timeout=TIMEOUT)

@@ -6,7 +6,7 @@ from fedvault import RefusedError
 from fedvault.consensus.messages import Envelope
 from fedvault.errors import FedvaultError
 from fedvault.formats import requests, storage_requests
-from fedvault.formats.aggregator_requests import ForwardShard, RoundReport
+from fedvault.formats.aggregator_requests import ReadRetainedStripe, RoundReport
 from fedvault.formats.model_requests import GetModelTable
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
@@ -89,9 +89,15 @@ def test_requests_need_their_role(ended):
         (holder, read, {"auditor"}),
         (model_holder, model_read, {"member", "auditor", "aggregator"}),
         (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32)), {"validator", "storage"}),
+        (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32), True), set()),
+        (
+            model_holder,
+            storage_requests.ChallengeShard(model_read.blob, 0, 0, 1, bytes(32), True),
+            {"validator"},
+        ),
         (holder, storage_requests.ChallengeParity(blob, bytes(32), ()), {"validator", "storage"}),
         (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),
-        (aggregator, ForwardShard(model_holder.public_key, model_read), {"aggregator"}),
+        (aggregator, ReadRetainedStripe(2, model_read.blob, None), {"aggregator"}),
         (aggregator, RoundReport(1, 0, ()), {"aggregator"}),
     ]:
         roles = {

@@ -1,6 +1,5 @@
 """The access log of a running cluster, whose servers log only errors otherwise."""
 
-import shutil
 from collections import Counter
 from datetime import datetime
 
@@ -8,7 +7,7 @@ import pytest
 
 from fedvault.errors import RefusedError
 from tests.cluster.governance_support import read_shard
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until, write_sliced_layout
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until, write_sliced_layout
 from tests.support.access_logs import read_events
 
 VALIDATOR = "member-00-validator"
@@ -60,7 +59,7 @@ def test_refusals_name_the_blob_and_the_owner_of_a_replaced_key(cluster, tmp_pat
     assert [event for event in events if "may not read" in event["reason"] and "member-02" in event["reason"]]
     assert not read_events(cluster, "read", organization="member-01", key="client", member="member-02")
 
-    stolen = shutil.copytree(cluster.get_home("member-03"), tmp_path / "stolen")
+    stolen = copy_home(cluster.get_home("member-03"), tmp_path / "stolen")
     (stolen / "keys" / "admin.key").unlink()
     old_key = cluster.genesis.config.members_by_name["member-03"].client_key.hex()
     cluster.run_cli("keys", "rotate", "client", home="member-03")

@@ -19,6 +19,9 @@ from tests.support.faulty_aggregators import (
     hold_jobs,
     limit_slice_memory,
     lose_storage_links,
+    shorten_hung_timeout,
+    use_every_worker,
+    withhold_stripes,
 )
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import count_faults, run_faulty, start_faulty
@@ -179,6 +182,22 @@ def test_slices_beyond_the_memory_limit_wait_for_disk_space_and_are_encrypted(sh
         wait_until(lambda: len(read_contents()) < SLICE_BYTES)
 
 
+def test_several_workers_compute_the_same_models_as_one(shared_cluster):
+    """The second round's parent is the slices that the workers have computed in the first."""
+    cluster, names = shared_cluster, shared_cluster.list_names("aggregator")
+    with run_faulty(cluster, use_every_worker, names):
+        for member in cluster.members[:2]:
+            current = ControlledRound(cluster)
+            current.scale_update(member, 100)
+            current.submit_updates()
+            current.close()
+            current.check_model()
+            assert current.list_evidence() == []
+        worker_pids = list_process_tree(cluster.get_pid(names[0]))[1:]
+        log = cluster.read_log(names[0])
+        assert [f"measured in pid={pid}" in log for pid in worker_pids] == [True] * 3
+
+
 def test_aggregator_and_its_workers_end_together(shared_cluster):
     cluster, current = shared_cluster, ControlledRound(shared_cluster)
     names = cluster.list_names("aggregator")[:2]
@@ -193,6 +212,21 @@ def test_aggregator_and_its_workers_end_together(shared_cluster):
     current.submit_updates()
     current.close()
     current.check_model()
+
+
+def test_aggregator_is_not_ready_while_a_worker_hangs(shared_cluster):
+    cluster, name = shared_cluster, shared_cluster.list_names("aggregator")[0]
+    start_faulty(cluster, shorten_hung_timeout, [name])
+    worker_pid = list_process_tree(cluster.get_pid(name))[-1]
+    os.kill(worker_pid, signal.SIGSTOP)
+    try:
+        ControlledRound(cluster).finish()
+        wait_until(lambda: (status := cluster.get_status(name)) and status.state == "recovering")
+        assert f"pid={worker_pid} has hung" in cluster.read_log(name)
+    finally:
+        os.kill(worker_pid, signal.SIGCONT)
+    wait_until(lambda: (status := cluster.get_status(name)) and status.state == "ready")
+    cluster.restart(name)
 
 
 def move_shards(cluster, sources, targets):
@@ -243,13 +277,17 @@ def test_unreadable_input_is_excluded_by_a_ledger_record(cluster):
     assert current.list_evidence() == []
 
 
-@pytest.mark.parametrize("rule", ["clipped_mean", "trimmed_mean"])
-def test_aggregator_drops_an_input_that_was_lost_after_it_read_it(create_cluster, tmp_path, rule):
+@pytest.mark.parametrize(
+    ("rule", "is_served"), [("clipped_mean", True), ("clipped_mean", False), ("trimmed_mean", False)]
+)
+def test_aggregator_serves_or_drops_an_input_that_was_lost_after_it_read_it(
+    create_cluster, tmp_path, rule, is_served
+):
     cluster = create_cluster(layout=write_sliced_layout(tmp_path, SLICE_COUNT), aggregation={"rule": rule})
     current, nodes = ControlledRound(cluster), cluster.list_names("storage")
     early, late, stopped = cluster.list_names("aggregator")
     cluster.kill(late, stopped)
-    start_faulty(cluster, hold_jobs, [early], tmp_path)
+    start_faulty(cluster, hold_jobs if is_served else withhold_stripes, [early], tmp_path)
     current.submit_updates(cluster.members[:1])
     partition_count = len(plan_partitions(cluster.genesis, cluster.genesis.config))
     wait_until(lambda: count_finished_jobs(cluster, early, jobs.ReadInput) >= partition_count)
@@ -257,8 +295,13 @@ def test_aggregator_drops_an_input_that_was_lost_after_it_read_it(create_cluster
     for path in list((cluster.directory / "data").rglob("1-*.shard")):
         path.unlink()
     cluster.start(*nodes, late)
+    if not is_served:
+        # The third aggregator signs the exclusion and computes nothing, so the model needs the early one.
+        (hold_directory := tmp_path / "held").mkdir()
+        (hold_directory / jobs.ComputePartition.__name__).touch()
+        start_faulty(cluster, hold_jobs, [stopped], hold_directory)
     current.submit_updates(cluster.members[1:])
-    current.check_model(cluster.members[1:], {"member-00": "unreadable"})
+    current.check_model(*(() if is_served else (cluster.members[1:], {"member-00": "unreadable"})))
     assert current.list_evidence() == []
 
 

@@ -76,7 +76,7 @@ def test_wrong_model_of_three_aggregators_is_disputed_before_the_next_round_ends
         wait_for_result(cluster, following.number, "confirmed")
 
     home = cluster.get_home(MEMBERS[0])
-    assert "It may be wrong" in run_cli("model", "get", "--output", tmp_path / "model", "--home", home).stdout
+    assert "it may be wrong" in run_cli("model", "get", "--output", tmp_path / "model", "--home", home).stdout
     assert [item.is_disputed for item in member.list_models(good.round_number)] == [False, True, True]
     tag = ("model", "tag", "v1", "--require-audit", "--round")
     assert (

@@ -11,7 +11,7 @@ import pytest
 
 from fedvault.audit import payloads
 from fedvault.audit.checks import Check, CheckError
-from fedvault.audit.online import replay
+from fedvault.audit.online import measurer
 from fedvault.audit.online.export import export_rounds
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.online.readers import Readers
@@ -27,7 +27,7 @@ from tests.support.faulty_servers import run_faulty
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster, tmp_path_factory):
     """A payload has two locked ranges. Round 1 clips an input, round 2 is trimmed, round 3 is wrong."""
-    layout = write_small_layout(tmp_path_factory.mktemp("layout"), replay.LOCKED_RANGE_ELEMENTS // 8 + 5)
+    layout = write_small_layout(tmp_path_factory.mktemp("layout"), measurer.LOCKED_RANGE_ELEMENTS // 8 + 5)
     cluster = create_module_cluster(layout=layout)
     execute_proposal(cluster, "--set", "rule", "trimmed_mean")
     scaled = {name: values * 3 for name, values in cluster.create_update("member-00", 1).items()}
@@ -49,7 +49,7 @@ def test_workers_replay_what_a_bundle_verifies_and_find_a_wrong_model(cluster, r
     live = LiveCluster(cluster.get_client())
     rounds = replay_rounds(live, readers, 0, 2).rounds
     assert [item.fingerprint for item in rounds[1:]] == [model.fingerprint for model in cluster.models]
-    assert [item.rule for item in rounds[1:]] == ["clipped_mean", "trimmed_mean"]
+    assert [item.rule for item in rounds[1:]] == ["scaled_clipped_mean", "trimmed_mean"]
     assert rounds[1].inputs[0].clip_factor < 1
     export_rounds(live, readers, 0, 2, tmp_path / "bundle")
     assert verify_export(tmp_path / "bundle", cluster.genesis, 1).rounds == rounds

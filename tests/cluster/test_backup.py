@@ -47,6 +47,8 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     cluster.run_cli("keys", "encrypt", home=MEMBER)
     run_round()
     cluster.stop(*names)
+    # The archive must have the keys themselves, also if they are on another volume.
+    (home / "keys").symlink_to((home / "keys").rename(tmp_path / "key-volume"))
     run_shell(backup_command)
     assert (tmp_path / "home.tar.gz").stat().st_mode & 0o077 == 0
     for name in names:
@@ -56,6 +58,8 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     run_round()
 
     cluster.wipe(*names)
+    (home / "keys").unlink()
+    (tmp_path / "key-volume").rename(home / "keys")
     home.rename(tmp_path / "lost")
     run_shell(restore_command)
     # The validator and one storage node get their old disks, and the others empty ones.

@@ -65,6 +65,13 @@ def test_network_drops_the_share_of_packets_in_its_profile(run_probe):
     assert 394 <= counts["lost"] <= counts["reported"] <= 630
 
 
+def test_segments_under_one_header_are_lost_independently(run_probe):
+    counts = run_probe("segment_loss")
+    assert counts["intact"] and counts["packets"] > 2**24 / 1448
+    # 1% of 11,587 segments is 116. Losing a whole frame would resend several times as many.
+    assert 60 <= counts["resent"] <= 2 * counts["lost"] and counts["lost"] < 0.015 * counts["packets"]
+
+
 def test_packets_from_another_region_arrive_later_and_in_order(run_probe):
     assert run_probe("delay") == [f"{host} {index}" for host in ("sender", "distant") for index in range(3)]
 
@@ -83,6 +90,11 @@ def test_partition_drops_only_the_packets_that_cross_it(run_probe):
     assert run_probe("partition") == {"within": 1, "across": 0}
 
 
+def test_stock_hosts_use_cubic_although_the_sockets_request_bbr(run_probe):
+    expected = {"algorithms": ["cubic"] * 4, "tcp_rmem": "4096 131072 6291456", "slow_start_after_idle": "1"}
+    assert run_probe("stock_host") == expected
+
+
 def test_round_with_realistic_traffic_crosses_every_link(require_namespaces, arguments, tmp_path):
     options = ["--network", "uneven", "--mtu", 1500, "--arrivals", "uneven", "--spread-seconds", 2]
     report = run_cli(*arguments, *options, "--rounds", 1, "--audit-reads-per-second", 2.5, "--json").json
@@ -97,6 +109,8 @@ def test_round_with_realistic_traffic_crosses_every_link(require_namespaces, arg
         (use["host"], use["direction"]) for use in entry["links"] if use["bytes"] > report["update_bytes"]
     }
     assert used >= {("auditor-0", "down"), *((name, way) for name in MEMBERS for way in ("up", "down"))}
+    assert entry["requests"]["storage"]["StoreShard"] >= len(MEMBERS)
+    assert entry["role_bytes"]["member"]["sent_bytes"] > len(MEMBERS) * report["update_bytes"]
     assert not (tmp_path / "cluster").exists()
     text = "\n".join(format_report(report))
     assert "; floor 0.5" in text and all(f"\n{name} " in text for name in MEMBERS)
@@ -171,7 +185,7 @@ def test_machine_without_namespaces_gets_a_clear_error(require_namespaces, argum
 @pytest.mark.parametrize(
     ("options", "expected"),
     [
-        (["--network", "equl"], "expected equal, uneven or a TOML file"),
+        (["--network", "equl"], "expected stock, tuned, jumbo, equal, uneven or a TOML file"),
         (["--network", "equal", "--loss-percent", "nan"], "loss_percent"),
         (["--mtu", 1500], "need --network"),
         (["--revocations", 2], "expected at most 1"),

@@ -21,7 +21,7 @@ def test_round_through_the_commands(create_cluster, tmp_path):
     initial = cluster.run_cli("model", "get", "--output", tmp_path / "parent", home=sender)
     assert (initial["round"], initial["fingerprint"]) == (0, cluster.genesis.model_fingerprint.hex())
     certificate = cluster.run_cli("submit", TRAINED, "--parent", tmp_path / "parent", home=sender)
-    assert certificate.keys() == {"round", "member", "fingerprint", "ledger_index"}
+    assert certificate.keys() == {"task", "round", "member", "fingerprint", "ledger_index"}
     assert cluster.run_cli("submit", TRAINED, "--round", 1, home=sender) == certificate
     assert get_error("submit", EARLIER_CHECKPOINT, "--round", 1) == "conflict"
     assert cluster.run_cli("evidence", "list") == []

@@ -5,7 +5,13 @@ import pytest
 from fedvault.aggregation.partitions import plan_partitions
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import write_sliced_layout
-from tests.support.faulty_aggregators import shorten_absence_delays, stay_silent, stop_computing
+from tests.support.faulty_aggregators import (
+    limit_slice_memory,
+    report_measurements_only,
+    shorten_overdue_timeout,
+    stay_silent,
+    stop_computing,
+)
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import run_faulty, spawn_faulty
 
@@ -41,9 +47,16 @@ def six_aggregators(create_module_cluster):
         6, storage_nodes=1, aggregation=aggregation, rounds=MANUAL_CLOSE, start=False
     )
     for role in ("validator", "aggregator"):
-        spawn_faulty(cluster, shorten_absence_delays, cluster.list_names(role), [])
+        spawn_faulty(cluster, shorten_overdue_timeout, cluster.list_names(role), [])
     cluster.start()
     return cluster
+
+
+def check_overdue_round(current):
+    """The ledger names no aggregator."""
+    kinds = {item.kind for item in current.auditor.list_records() if item.round_number == current.number}
+    assert "overdue" in kinds and "absence" not in kinds
+    assert current.auditor.list_evidence() == []
 
 
 @pytest.mark.parametrize("behavior", [stay_silent, stop_computing])
@@ -54,9 +67,21 @@ def test_aggregators_that_answer_probes_and_do_no_work_are_replaced(six_aggregat
     with run_faulty(cluster, behavior, [f"{member}-aggregator" for member in idle_members]):
         current = ControlledRound(cluster)
         current.finish()
-    records = [item for item in current.auditor.list_records() if item.round_number == current.number]
-    assert {item.member for item in records if item.kind == "absence"} & set(idle_members)
-    assert current.auditor.list_evidence() == []
+    check_overdue_round(current)
+
+
+def test_committee_grows_although_a_liar_shows_its_working_members_an_agreement(six_aggregators, tmp_path):
+    cluster = six_aggregators
+    (partition,) = plan_partitions(cluster.genesis, cluster.genesis.config)
+    *idle_members, first, second = sorted(partition.organizations)
+    liar, *full_names = (f"{member}-aggregator" for member in idle_members)
+    with (
+        run_faulty(cluster, limit_slice_memory, full_names, 0, tmp_path),
+        run_faulty(cluster, report_measurements_only, [liar], first, second),
+    ):
+        current = ControlledRound(cluster)
+        current.finish()
+    check_overdue_round(current)
 
 
 def test_model_is_independent_of_machines_and_link_rates(create_cluster, tmp_path):

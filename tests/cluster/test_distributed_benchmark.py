@@ -4,50 +4,92 @@ import json
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from types import SimpleNamespace
 
+import pytest
+
+from benchmarks.distributed import link
+from benchmarks.distributed.consortium import found_consortium
 from fedvault.home.directory import Home
 from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.local_cluster.ports import HOST, reserve_ports
-from tests.cluster.harness import TIMEOUT, run_cli, write_small_layout
+from tests.cluster.harness import TIMEOUT, write_small_layout
 
-MEMBER_COUNT = 5
-SERVER_PORT_COUNT = 6 * MEMBER_COUNT
+ROLES = ["auditor", "member", "member", "member", "member", "trainer"]
 
 
-def test_separate_hosts_run_checked_rounds_with_realistic_traffic(tmp_path, pytestconfig):
-    def run_script(name, *arguments):
-        command = [sys.executable, "-m", f"benchmarks.distributed.{name}", *map(str, arguments)]
-        result = subprocess.run(command, cwd=pytestconfig.rootpath, capture_output=True, text=True)
-        assert result.returncode == 0, result.stderr
-        return result.stdout
+@pytest.fixture
+def run_hosts(pytestconfig):
+    def run_host(name, index, arguments):
+        command = [sys.executable, "-m", f"benchmarks.distributed.{name}", "--role", ROLES[index]]
+        command += ["--hosts", ",".join([HOST] * len(ROLES)), "--index", index, "--listen-host", HOST]
+        command += ["--base-port", base_port, "--timeout", TIMEOUT, *arguments]
+        return subprocess.run(
+            list(map(str, command)),
+            cwd=pytestconfig.rootpath,
+            capture_output=True,
+            text=True,
+            timeout=4 * TIMEOUT,
+        )
 
-    def run_member(index):
-        directory = tmp_path / f"host-{index}"
-        run_script("consortium", "install", seed, index, directory, "--listen-host", HOST)
-        stack.callback(run_cli, "cluster", "stop", directory)
-        run_script("consortium", "start", directory)
-        run_script("rounds", "member", directory, index, *round_arguments)
+    with reserve_ports(1 + 6 * len(ROLES)) as base_port, ThreadPoolExecutor(len(ROLES)) as executor:
+        yield lambda name, get_arguments: list(
+            executor.map(lambda index: run_host(name, index, get_arguments(index)), range(len(ROLES)))
+        )
 
-    seed, results, config = tmp_path / "seed", tmp_path / "results.jsonl", tmp_path / "consortium.toml"
-    config.write_text(
+
+@pytest.fixture
+def run_rounds(run_hosts, tmp_path):
+    options = ["--layout", write_small_layout(tmp_path, 2**14), "--output-directory", tmp_path / "output"]
+    return lambda get_arguments: run_hosts(
+        "rounds", lambda index: [*options, "--directory", tmp_path / f"host-{index}", *get_arguments(index)]
+    )
+
+
+def test_separate_hosts_run_checked_rounds_with_realistic_traffic(run_rounds, tmp_path):
+    arguments = ["--trainers", 6, "--fault", 3, "KILL", 0, "member-01-storage-0", 0, "0.5x2"]
+    hosts = run_rounds(lambda index: arguments)
+    assert [(host.returncode, host.stderr) for host in hosts if host.returncode] == []
+    assert "6 trainers, 4 validators" in hosts[0].stdout and not any(host.stdout for host in hosts[1:])
+    results = list(map(json.loads, (tmp_path / "output/rounds.jsonl").read_text().splitlines()))
+    assert [(item["round"], item["clipped_count"] > 0, len(item["members"])) for item in results] == [
+        (1, False, 6),
+        (2, True, 6),
+        (3, True, 6),
+    ]
+    assert results[1]["timeline"].keys() >= {"close", "read", "attested", "certified", "model"}
+    assert results[1]["hosts"][-1]["roles"]["member"]["sent_bytes"] > 2 * 2**16
+    assert sum(host["requests"].get("storage StoreShard", 0) for host in results[1]["hosts"]) >= 6
+    assert (tmp_path / "output/member-01-storage-0.log").read_text().count("ready at height") == 2
+    assert not list(tmp_path.glob("host-*/*"))
+
+
+def test_config_overrides_the_defaults_and_a_hosts_description(tmp_path):
+    (config := tmp_path / "consortium.toml").write_text(
         'rounds.min_updates = 2\n[[members]]\nname = "member-01"\nregion = "north"\nroles = ["trainer"]\n'
     )
-    with ExitStack() as stack, ThreadPoolExecutor(MEMBER_COUNT) as executor:
-        base_port = stack.enter_context(reserve_ports(SERVER_PORT_COUNT + 1))
-        options = ["--config", config, "--layout", write_small_layout(tmp_path, 2**14)]
-        run_script("consortium", "found", seed, *options, "--base-port", base_port, *[HOST] * MEMBER_COUNT)
-        round_arguments = ["--barrier-port", base_port + SERVER_PORT_COUNT, "--timeout", TIMEOUT, 0, 0.5]
-        members = executor.map(run_member, range(MEMBER_COUNT))
-        output = run_script("rounds", "auditor", seed, results, *round_arguments)
-        list(members)
-
-    founded = Home(ClusterDirectory(seed).auditor_home).genesis.config
+    layout, member_hosts = write_small_layout(tmp_path), {f"member-{index:02}": index for index in range(5)}
+    options = SimpleNamespace(
+        config=config, layout=layout, scale=1, all_aggregate=False, hosts=[HOST] * 5, base_port=20000
+    )
+    descriptions = [{"role": "member", "region": f"region-{index}", "link_mbit": None} for index in range(5)]
+    (directory := tmp_path / "auditor").mkdir()
+    found_consortium(options, descriptions, member_hosts, directory)
+    founded = Home(ClusterDirectory(directory).auditor_home).genesis.config
     member = founded.members[1]
     assert (founded.rounds.min_updates, member.region, member.validator) == (2, "north", None)
-    assert [
-        (item["round"], item["traffic"], item["clipped_count"], len(item["members"]))
-        for item in map(json.loads, results.read_text().splitlines())
-    ] == [(1, "plain", 0, MEMBER_COUNT), (2, "realistic", 1, MEMBER_COUNT)]
-    report = run_script("rounds", "report", results, "--details", "--log-directory", tmp_path)
-    assert set(output.splitlines()) < set(report.splitlines())
+
+
+def test_failure_of_one_host_stops_all_and_deletes_their_data(run_rounds, tmp_path):
+    # Host 1 has an aggregator, and cannot generate its model 0.
+    hosts = run_rounds(lambda index: [0, *(["--layout", tmp_path / "absent.json"] if index == 1 else [])])
+    assert all(host.returncode for host in hosts) and "absent.json" in hosts[1].stderr
+    assert not list(tmp_path.glob("host-*/*"))
+
+
+def test_plain_tcp_runs_every_pattern(run_hosts):
+    hosts = run_hosts(
+        "link", lambda index: ["--megabytes", 1, "--connections", 2, "--repeats", 1, "--pause-seconds", 0]
+    )
+    assert [(host.returncode, host.stderr) for host in hosts if host.returncode] == []
+    assert [line.split()[0] for line in hosts[0].stdout.splitlines()[1:]] == list(link.PATTERNS)

@@ -11,7 +11,7 @@ import pytest
 
 from fedvault.home.directory import Home
 from fedvault.home.key_files import PASSPHRASE_FILE_VARIABLE
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until
 
 PASSPHRASE = "längere Wortfolge "
 
@@ -98,7 +98,7 @@ def test_terminal_asks_for_the_passphrase_and_never_shows_it(cluster, tmp_path):
     home = cluster.get_home("member-01")
     status, shown = run_in_terminal(home, "keys encrypt", PASSPHRASE, PASSPHRASE)
     assert status == 0 and PASSPHRASE not in shown
-    backup = shutil.copytree(home, tmp_path / "backup")
+    backup = copy_home(home, tmp_path / "backup")
     status, shown = run_in_terminal(home, "keys rotate client", "wrong")
     assert status == 2 and "passphrase is wrong" in shown
     assert run_in_terminal(home, "keys rotate client", PASSPHRASE)[0] == 0

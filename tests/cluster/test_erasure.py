@@ -56,7 +56,7 @@ def test_erasure_deletes_every_copy_and_keeps_the_certificate(cluster, tmp_path)
         assert cluster.get_client().get_update(number, SENDER).round_number == number
         erased_index = approve_proposal(cluster, status)["executed_index"]
         updates = runbook.run("round show")["updates"]
-        assert [item["erased_index"] for item in updates] == [None, erased_index, None, None]
+        assert [item["erased_index"] for item in updates] == [erased_index] * 3 + [None]
     for name in ("auditor-0", SENDER):
         with pytest.raises(
             RefusedError, match=f"index {erased_index} has erased .*Consent withdrawn"
@@ -71,7 +71,7 @@ def test_erasure_deletes_every_copy_and_keeps_the_certificate(cluster, tmp_path)
     cluster.start(stopped, spare, restored)
     wait_until(lambda: not list_shard_copies(cluster, root))
 
-    assert wait_for_full_redundancy(cluster).blob_count == blob_count - 1
+    assert wait_for_full_redundancy(cluster).blob_count == blob_count - 3
     cluster.run_cli("storage", "scrub", home=restored.rpartition("-storage")[0])
     assert get_storage_status(cluster).unreadable_count == 0 and not list_shard_copies(cluster, root)
     assert all(node.state == "active" for node in read_head(cluster).config.nodes.values())
@@ -89,8 +89,10 @@ def test_erasure_deletes_every_copy_and_keeps_the_certificate(cluster, tmp_path)
         None,
         ["erased_input", "model"],
     )
-    (erased,) = cluster.run_cli("audit", "export", *rounds, "--output", tmp_path / "bundle")["erased"]
-    assert (erased["member"], erased["reason"]) == (SENDER, "Consent withdrawn")
+    erased = cluster.run_cli("audit", "export", *rounds, "--output", tmp_path / "bundle")["erased"]
+    assert {item["member"]: item["reason"] for item in erased} == dict.fromkeys(
+        cluster.members[:3], "Consent withdrawn"
+    )
     verify = ("audit", "verify", "--genesis", cluster.genesis_path)
     assert run_cli(*verify, tmp_path / "bundle", "--json").json["rounds"] == replayed["rounds"]
     cluster.run_cli(
@@ -110,7 +112,7 @@ def test_update_that_was_certified_twice_is_erased_from_both_rounds_once_they_en
     first.submit_updates([SENDER])
     rollback = ("--rollback", first.parent.round_number)
     execute_proposal(cluster, *rollback)
-    cluster.get_client(SENDER).submit_update(first.updates[SENDER], first.number + 1, timeout=TIMEOUT)
+    cluster.get_client(SENDER).submit_update(first.updates[SENDER], parent=first.parent, timeout=TIMEOUT)
     roots = [get_shard_root(cluster, first.number + offset, SENDER) for offset in (0, 1)]
     erase = ("--erase", first.number, SENDER)
     refusal = cluster.run_cli(
@@ -121,7 +123,7 @@ def test_update_that_was_certified_twice_is_erased_from_both_rounds_once_they_en
     execute_proposal(cluster, *erase, *rollback)
     wait_until(lambda: not any(list_shard_copies(cluster, root) for root in roots))
     with pytest.raises(RefusedError, match="was revoked"):
-        cluster.get_client(SENDER).submit_update(first.updates[SENDER], first.number + 2, timeout=TIMEOUT)
+        cluster.get_client(SENDER).submit_update(first.updates[SENDER], parent=first.parent, timeout=TIMEOUT)
     assert len(cluster.run_round().manifest.inputs) == 4
 
 

@@ -80,7 +80,7 @@ def cluster(create_module_cluster, tmp_path_factory):
     cluster.get_client().get_model(timeout=TIMEOUT).save(directory / "adapter")
     create_task(cluster, "second", *repeat_option("--participant", PARTICIPANTS), model=directory / "adapter")
     routes = ModelRoutes(cluster.genesis, read_head(cluster).config.for_task("second"), ())
-    assert len(routes.relays) == len(MEMBERS)
+    assert len(routes.relays) == 2 * len(MEMBERS)
     start_faulty(cluster, aggregators.hold_jobs, CORRECT_AGGREGATORS, cluster.directory)
     return cluster
 
@@ -177,7 +177,7 @@ def test_committee_grows_and_faulty_members_are_removed(create_cluster):
 
     shard_root = get_shard_root(cluster, current.number, sender, "second")
     execute_proposal(cluster, "--task", "second", "--erase", current.number, sender)
-    execute_proposal(cluster, *repeat_option("--remove", FAULTY_MEMBERS))
+    execute_proposal(cluster, *repeat_option("--remove", FAULTY_MEMBERS), "--accept-risks")
     wait_for_full_redundancy(cluster)
     assert all(count_faults(cluster, *list_faulty_names(cluster, role)) for role in behaviors)
     cluster.kill(*(name for member in FAULTY_MEMBERS for name in cluster.list_names(member=member)))
@@ -189,5 +189,9 @@ def test_committee_grows_and_faulty_members_are_removed(create_cluster):
     correct_names = [name for name in cluster.list_names("storage") if get_owner(name) not in FAULTY_MEMBERS]
     wait_until(lambda: not list_shard_copies(cluster, shard_root, correct_names))
     cluster.kill(*correct_names[:4])
-    check_updates(cluster, current, [member for member in participants if member != sender])
+    kept = [
+        item.member for item in current.auditor.get_round(current.number).updates if not item.erased_index
+    ]
+    assert sender not in kept and len(kept) == len(participants) - 3
+    check_updates(cluster, current, kept)
     assert current.auditor.list_evidence() == []

@@ -19,12 +19,13 @@ def shared_cluster(create_module_cluster, tmp_path_factory):
 
 
 def check_reads(current, model):
-    """A new client knows of no faulty node."""
+    """A new client knows of no faulty node. One read in 26 needs none of four, so all updates are read."""
     with Client(current.cluster.get_home()) as client:
         assert client.get_model(current.number, timeout=TIMEOUT).payload == model.payload
-    with Client(current.cluster.get_home()) as client:
-        tensors = client.get_update(current.number, SENDER, timeout=TIMEOUT).tensors
-        assert (flatten_tensors(tensors) == flatten_tensors(current.updates[SENDER])).all()
+    for member in current.cluster.members:
+        with Client(current.cluster.get_home()) as client:
+            tensors = client.get_update(current.number, member, timeout=TIMEOUT).tensors
+            assert (flatten_tensors(tensors) == flatten_tensors(current.updates[member])).all()
 
 
 @pytest.mark.parametrize(

@@ -40,7 +40,7 @@ def test_member_with_a_faulty_validator_gets_only_right_answers(shared_cluster, 
     with run_faulty(cluster, behavior, [VALIDATOR]), ExitStack() as stack:
 
         def create_client():
-            """A client prefers the validator that last answered it, so each call gets a new one."""
+            """Each call gets a new client, which knows no head that would expose a stale reply."""
             return stack.enter_context(Client(cluster.get_home(MEMBER)))
 
         current = ControlledRound(cluster)

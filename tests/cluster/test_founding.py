@@ -118,7 +118,10 @@ def test_draft_states_the_machines_readers_tolerance_and_burst_time(tmp_path):
     tables = "".join(f'[[members]]\nname = "{name}"\nlink_mbit = 1\n' for name in MEMBERS)
     (config := tmp_path / "consortium.toml").write_text(f'[aggregation]\naggregators = "members"\n{tables}')
     options = ["--config", config, "--model", SMALL_MODEL, "--output", tmp_path / "draft", "--json"]
-    result = run_cli("found", "draft", *tmp_path.glob("*/public.json"), *options).json
+    command = ["found", "draft", *tmp_path.glob("*/public.json"), *options]
+    assert "members.weight is missing" in run_cli(*command, expected_status=2).json["message"]
+    config.write_text(config.read_text().replace("link_mbit", "weight = 1\nlink_mbit"))
+    result = run_cli(*command).json
     genesis = read_genesis(tmp_path / "draft")
     assert genesis.config.active_aggregators["north"].other_addresses == ("north.example:7406", "north:1")
     assert result["update_readers"] == [*sorted(MEMBERS), "audit"]

@@ -1,7 +1,6 @@
 """The runbooks of docs/governance.md, on clusters of 4 members."""
 
 import asyncio
-import shutil
 import subprocess
 import sys
 from contextlib import ExitStack, suppress
@@ -20,7 +19,7 @@ from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.local_cluster.directory import Process
 from fedvault.remote.blob_lookup import locate_blob
 from tests.cluster.governance_support import approve_proposal, create_newcomer, execute_proposal, read_head
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 
 
@@ -46,7 +45,7 @@ def test_proposal_commands(cluster):
     for member in ("member-02", "member-03"):
         assert run("approve", number, home=member)["state"] == "executed"
     assert run("status")["parameters"]["deadline_seconds"] == 900
-    assert [cluster.run_round().manifest.rule for _ in range(2)] == ["clipped_mean", "trimmed_mean"]
+    assert [cluster.run_round().manifest.rule for _ in range(2)] == ["scaled_clipped_mean", "trimmed_mean"]
 
     number = run("propose", "--weight", "member-00", 9, "--reason", "test")["number"]
     assert run("withdraw", number)["state"] == "closed"
@@ -81,22 +80,25 @@ def test_newcomer_gets_the_common_weight_or_needs_its_own(create_cluster):
 
 def test_stolen_submit_key(cluster, tmp_path):
     cluster.run_round()
-    stolen_home = shutil.copytree(cluster.get_home("member-01"), tmp_path / "stolen")
+    stolen_home = copy_home(cluster.get_home("member-01"), tmp_path / "stolen")
     (stolen_home / "keys" / "admin.key").unlink()
-    replacements = {"north": "member-01", "400": 1, "412": 2}
+    replacements = {"north": "member-01", "400": 1, "411": 1, "412": 2}
     with (
         Client(stolen_home) as thief,
         open_runbook(cluster, "A stolen submit key", replacements, "member-01") as runbook,
     ):
         forged = thief.submit_update(cluster.create_update("member-01", 2), round_number=2)
+        thief.report_metrics(1, {"loss": 0.0}, 1)
         assert runbook.run("keys disable-submit")["ledger_index"]
         assert cluster.run_cli("keys", "disable-submit", home="member-01")["ledger_index"] is None
         with pytest.raises((RefusedError, InvalidInputError)):
             thief.revoke_update(1, "test")
         signed = runbook.run("audit signatures")
-        assert [(item["round"], item["is_from_home"]) for item in signed] == [(1, True), (2, None)]
+        assert [(item["round"], item["is_from_home"]) for item in signed] == [(1, True), (2, None), (1, None)]
         assert signed[1]["fingerprint"] == forged.fingerprint
         runbook.run("revoke")
+        runbook.run("metrics withdraw")
+        assert cluster.get_client().list_metrics() == []
         cluster.run_cli("keys", "rotate", "submit", home="member-01")
         others = ["member-00", "member-02", "member-03"]
         assert [item.member for item in cluster.run_round(others).manifest.inputs] == others
@@ -123,8 +125,9 @@ def test_revocation_and_rollback_across_a_key_rotation(cluster):
     with pytest.raises(RefusedError, match="lacks generation 0"):
         newcomer.get_model(1)
 
-    replacements = {"west": "member-03", "412": 2, "411": 1}
+    replacements = {"west": "member-03", "400": 1, "420": 3, "412": 2, "411": 1}
     with open_runbook(cluster, "A poisoned update", replacements) as runbook:
+        assert runbook.run("audit suspects")["skipped_rounds"] == []
         assert runbook.run("audit impact")["rounds"] == [2, 3]
         cluster.get_client("member-00").submit_update(cluster.create_update("member-00", 4), round_number=4)
         approve_proposal(cluster, runbook.run("governance propose", home="member-00"), ["member-03"])
@@ -162,7 +165,7 @@ def test_interrupted_rotations_lock_nobody_out(cluster):
     for name in ("member-00-validator", "member-00-storage-0", "member-00-aggregator"):
         cluster.wipe(name)
     for name in (*cluster.members, "auditor-0"):
-        shutil.rmtree(cluster.get_home(name) / "cache")
+        cluster.delete_from_home(name, "cache")
     cluster.start()
     assert all(key["is_in_home"] for key in cluster.run_cli("keys", "list", home="member-00"))
     cluster.run_cli("keys", "rotate", "admin", home="member-00")

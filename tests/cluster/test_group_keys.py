@@ -178,6 +178,7 @@ def test_history_survives_the_loss_of_its_only_auditor(create_cluster):
 
     cluster.run_cli("keys", "sync", home=former)
     wait_until(lambda: [item["level"] for item in list_history_findings(cluster, "auditor-1")] == ["ok"])
+    cluster.run_cli("keys", "sync", home="auditor-1")
     execute_proposal(cluster, "--remove", "auditor-0")
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3, home="auditor-1")["matches"]
 

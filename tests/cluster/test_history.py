@@ -1,17 +1,36 @@
 """Selection by date, and key changes, reasons and references in the log and in reports."""
 
+import json
+import subprocess
+import sys
+import time
 from datetime import UTC, datetime
 from unittest import mock
 
 import pytest
 
 from fedvault import InvalidInputError, RefusedError
+from fedvault.client.round_times import MODEL_TIME_PRECISION_SECONDS
 from tests.cluster.governance_support import execute_proposal, read_head
-from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.support.faulty_rounds import ControlledRound
 
+SLOW_COMMAND = """
+import runpy, time
+time.time = lambda read_time=time.time: read_time() - 600
+runpy.run_module("fedvault", run_name="__main__")
+"""
 SENDER = "member-01"
 REASON = 'wrong data"; executes it\n\x1b[2J'
 REFERENCE = "consent:2027/118 \u00e9"
+
+
+def record_model_in_force(cluster):
+    """Append a time at which every validator has the latest record."""
+    head = read_head(cluster)
+    for name in cluster.list_names("validator"):
+        wait_until(lambda name=name: cluster.get_status(name).height >= head.header.height)
+    cluster.read_times.append(time.time())
 
 
 @pytest.fixture(scope="module")
@@ -22,12 +41,18 @@ def cluster(create_module_cluster, tmp_path_factory):
     cluster.get_client().get_model().save(directory)
     cluster.run_cli("submit", directory, "--round", 1, "--reference", REFERENCE, home=SENDER)
     cluster.run_round([name for name in cluster.members if name != SENDER])
+    cluster.read_times = []
+    record_model_in_force(cluster)
     cluster.run_round()
     cluster.get_client(SENDER).revoke_update(1, REASON)
     cluster.run_cli("keys", "rotate", "submit", home=SENDER)
+    record_model_in_force(cluster)
     cluster.run_round()
+    record_model_in_force(cluster)
     cluster.rollback_index = execute_proposal(cluster, "--rollback", 2)["executed_index"]
+    record_model_in_force(cluster)
     cluster.run_round()
+    record_model_in_force(cluster)
     cluster.times = {item.round_number: item.closed_at for item in cluster.get_client().list_models(1)}
     return cluster
 
@@ -37,19 +62,63 @@ def format_instant(unix_time):
 
 
 def test_model_in_force_at_a_date(cluster, tmp_path):
-    client, times = cluster.get_client(), cluster.times
-    dates = {"1 Jan 2020": 0, times[1] - 0.001: 0, times[1]: 1, times[3] - 0.001: 2, times[5]: 5, "today": 5}
-    assert {date: client.get_model(at=date).round_number for date in dates} == dates
-    assert client.get_round(at=datetime.fromtimestamp(times[2] + 0.001, UTC)).round_number == 3
-    assert (
-        cluster.run_cli("model", "get", "--at", format_instant(times[2] + 0.001), "--output", tmp_path)[
-            "round"
-        ]
-        == 2
+    client, times, (first, second, _, restored, last) = (
+        cluster.get_client(),
+        cluster.times,
+        cluster.read_times,
     )
+    dates = {
+        "1 Jan 2020": 0,
+        times[1] - 0.001: 0,
+        first: 1,
+        times[3] - 0.001: 2,
+        restored: 2,
+        last: 5,
+        "today": 5,
+    }
+    assert {date: client.get_model(at=date).round_number for date in dates} == dates
+    assert client.get_round(at=datetime.fromtimestamp(second, UTC)).round_number == 3
+    assert cluster.run_cli("model", "get", "--at", format_instant(second), "--output", tmp_path)["round"] == 2
     assert cluster.run_cli("round", "show", "--at", "3 March 2020 2pm +01:00")["round"] == 1
-    with pytest.raises(RefusedError, match="is 3 or 2: a rollback"):
-        client.get_model(at=times[3] + 0.001)
+
+
+def test_date_before_a_rollback_does_not_select_the_restored_model(cluster):
+    with pytest.raises(RefusedError, match="model 2 only if round 4, which started from model 3, had ended"):
+        cluster.get_client().get_model(at=cluster.read_times[2])
+
+
+def test_date_in_an_outage_of_the_aggregators_does_not_select_the_later_model(create_cluster):
+    cluster = create_cluster()
+    client, current, aggregators = (
+        cluster.get_client(),
+        ControlledRound(cluster),
+        cluster.list_names("aggregator"),
+    )
+    cluster.kill(*aggregators)
+    current.submit_updates()
+    wait_until(lambda: client.get_round(1).state == "closed")
+    outage_time = time.time()
+    time.sleep(MODEL_TIME_PRECISION_SECONDS)
+    cluster.start(*aggregators)
+    client.wait_for_model(1, TIMEOUT)
+    with pytest.raises(RefusedError, match="model 1 only if round 1"):
+        client.get_model(at=outage_time)
+
+
+def test_slow_clock_of_the_client_selects_the_same_model(cluster, tmp_path):
+    options = [
+        "--at",
+        str(cluster.read_times[0]),
+        "--output",
+        tmp_path,
+        "--home",
+        cluster.get_home(),
+        "--json",
+    ]
+    output = subprocess.check_output(
+        [sys.executable, "-c", SLOW_COMMAND, "model", "get", *options], timeout=TIMEOUT
+    )
+    assert json.loads(output)["round"] == 1
 
 
 def test_rounds_and_records_of_a_period(cluster, tmp_path):

@@ -1,8 +1,6 @@
 """What a command has reported as created survives a power loss directly after its exit."""
 
-import shutil
-
-from tests.cluster.harness import SMALL_MODEL, run_cli, run_cluster
+from tests.cluster.harness import SMALL_MODEL, copy_home, run_cli, run_cluster
 from tests.support.loop_volumes import LoopVolume, use_private_mounts
 
 
@@ -25,7 +23,7 @@ def run_and_cut_power(volume, *arguments):
 def test_each_step_of_the_founding_is_durable(tmp_path):
     members, model = ["north", "east", "south", "west"], ("--model", SMALL_MODEL)
     (config := tmp_path / "consortium.toml").write_text(
-        "".join(f'[[members]]\nname = "{x}"\n' for x in members)
+        "".join(f'[[members]]\nname = "{x}"\nweight = 1\n' for x in members)
     )
     public_files = [f"{name}/public.json" for name in (*members, "audit")]
     steps = [
@@ -46,7 +44,7 @@ def test_each_step_of_the_founding_is_durable(tmp_path):
 @use_private_mounts
 def test_new_keys_are_durable(tmp_path):
     with run_cluster(tmp_path / "cluster") as cluster, LoopVolume(tmp_path / "home.img") as volume:
-        home = shutil.copytree(cluster.get_home("member-00"), volume.directory / "home")
+        home = copy_home(cluster.get_home("member-00"), volume.directory / "home")
         volume.sync_files()
         for step in (("create", "storage-0"), ("rotate", "admin"), ("rotate", "submit", "decryption")):
             run_and_cut_power(volume, "keys", *step, "--home", home)

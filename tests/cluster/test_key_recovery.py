@@ -9,12 +9,12 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.governance import own_keys
 from fedvault.runtime.tasks import gather_all
 from tests.cluster.governance_support import execute_proposal, read_head, read_shard
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 
 
 def test_admin_key_stays_usable_after_the_client_key_moves_to_another_machine(cluster, tmp_path):
-    trainer_home = shutil.copytree(cluster.get_home("member-01"), tmp_path / "trainer")
+    trainer_home = copy_home(cluster.get_home("member-01"), tmp_path / "trainer")
     (trainer_home / "keys" / "admin.key").unlink()
     public_key = run_cli("keys", "create", "client", "--home", trainer_home).stdout.strip()
 
@@ -40,9 +40,7 @@ def test_admin_key_stays_usable_after_the_client_key_moves_to_another_machine(cl
 
 
 def test_monitor_key_reads_the_ledger_but_no_blob_and_ends_with_a_suspension(cluster, tmp_path):
-    home = shutil.copytree(
-        cluster.get_home("member-03"), tmp_path / "monitor", ignore=shutil.ignore_patterns("*.key")
-    )
+    home = copy_home(cluster.get_home("member-03"), tmp_path / "monitor", "*.key")
     public_key = run_cli("keys", "create", "monitor", "--home", home).stdout.strip()
     cluster.run_cli("keys", "rotate", "monitor", "--public-key", public_key, home="member-03")
     options = ["--home", home, "--json", "--timeout", TIMEOUT]
@@ -63,7 +61,7 @@ def test_one_vote_recovers_a_lost_home(cluster):
     cluster.run_round()
     home, names = cluster.get_home("member-03"), cluster.list_names(member="member-03")
     cluster.wipe(*names)
-    shutil.rmtree(home)
+    cluster.delete_from_home("member-03")
     replacements = {"north": "member-03", "eu-west": "region-d", "HOST": "127.0.0.1"}
     with open_runbook(cluster, "A lost home", replacements, "member-03") as runbook:
         run_cli(*runbook.get_arguments("found member"), "--storage-nodes", 2, "--home", home)

@@ -110,7 +110,7 @@ def test_start_follows_governance(create_cluster):
     wait_until(lambda: "member-05" in (cluster.get_data_directory(added) / "head").read_text("latin-1"))
     running = set(cluster.list_names())
     cluster.stop()
-    shutil.rmtree(cluster.get_home() / "cache")
+    cluster.delete_from_home("auditor-0", "cache")
     joined = {f"member-05-{role}" for role in ("validator", "storage-0", "aggregator")}
     assert start_cluster() == running - {f"{retired}-aggregator"} | joined
     processes = get_processes(cluster.directory)

@@ -1,5 +1,6 @@
 """Validators declare a node lost only for a shard that it could have rebuilt."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -7,16 +8,26 @@ from dataclasses import replace
 import pytest
 
 from fedvault.errors import UnavailableError
+from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
 from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import MIN_PROBE_INTERVAL_SECONDS
 from fedvault.runtime.loop import run_event_loop
+from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.restoration import Restorer
 from fedvault.services.storage.shard_files import ShardFiles
 from tests.cluster.harness import TIMEOUT, wait_until
-from tests.support.faulty_servers import count_faults, record_fault, start_faulty, wrap_method
+from tests.cluster.runbooks import open_runbook
+from tests.support.faulty_servers import (
+    capture_arguments,
+    count_faults,
+    record_fault,
+    start_faulty,
+    wrap_method,
+)
+from tests.support.node_states import read_declarers, run_round_until_uncached
 from tests.support.storage import (
     SMALL_CODE,
     get_gauge,
@@ -29,12 +40,6 @@ from tests.support.storage import (
 SENDER = "member-00"
 # Enough to span several times lost_after_seconds at the shortest probe interval.
 REPORT_COUNT = 12
-
-
-def run_round_until_uncached(cluster):
-    """Until a node has seen the round end, a repair can read a deleted shard from that node's memory."""
-    next_round, names = cluster.run_round().next_round, cluster.list_names("storage")
-    wait_until(lambda: all(cluster.get_status(name).round_number == next_round for name in names))
 
 
 def create_store(create_cluster):
@@ -52,27 +57,28 @@ def delete_shards(cluster, names):
 
 
 def list_lost_nodes(cluster):
-    return [node.name for node in get_storage_status(cluster).nodes if node.state == "lost"]
+    """Include the nodes that have reinstated themselves."""
+    return list(read_declarers(cluster))
 
 
-def report_nodes(cluster, names):
-    """Report the nodes for SENDER's update to every validator, with a storage key of SENDER."""
+def report_nodes(cluster, names, sender):
+    """Report the nodes for the blob of `sender` to every validator, with a storage key of SENDER."""
     config = cluster.genesis.config
     node_ids = [node.node_id for node in config.nodes.values() if node.name in names]
 
     async def send_reports():
         pool = ConnectionPool(Home(cluster.get_home(SENDER)).load_signing_key("storage-0"))
         for member in config.members:
-            for report in (ReportNode(node_id, BlobName(1, SENDER)) for node_id in node_ids):
+            for report in (ReportNode(node_id, BlobName(1, sender)) for node_id in node_ids):
                 await pool.call(member.validator, report, LossVote | None, timeout=TIMEOUT)
         await pool.close()
 
     run_event_loop(send_reports())
 
 
-def report_repeatedly(cluster, names):
+def report_repeatedly(cluster, names, sender=SENDER):
     for _ in range(REPORT_COUNT):
-        report_nodes(cluster, names)
+        report_nodes(cluster, names, sender)
         time.sleep(MIN_PROBE_INTERVAL_SECONDS)
 
 
@@ -149,18 +155,11 @@ def discard_chunks():
         return replace(shard, data=memoryview(bytes(len(shard.data))))
 
 
-@pytest.mark.parametrize(
-    ("member_count", "code", "round_count"),
-    # Of 4 members, one can falsify any single blob's parity checks, so that case needs several blobs.
-    [(6, SMALL_CODE, 1), (4, {}, 5)],
-)
-def test_node_that_keeps_only_the_hash_tables_is_declared_lost(
-    create_cluster, member_count, code, round_count
-):
+@pytest.mark.parametrize(("member_count", "code"), [(6, SMALL_CODE), (4, {})])
+def test_node_that_keeps_only_the_hash_tables_is_declared_lost(create_cluster, member_count, code):
     cluster = create_cluster(member_count, storage=code | {"lost_after_seconds": 2})
-    for _ in range(round_count):
-        cluster.run_round()
-    name = locate_shards(cluster, 1, SENDER)[0]
+    cluster.run_round()
+    name = locate_shards(cluster, 1)[0]
     start_faulty_nodes(cluster, discard_chunks, [name])
     assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
 
@@ -185,3 +184,35 @@ def test_member_that_falsifies_every_parity_check_of_a_shard_gets_no_node_declar
     start_faulty_nodes(cluster, falsify_parity_terms, sender_nodes, holders.index(name))
     report_repeatedly(cluster, [name])
     assert count_faults(cluster, *sender_nodes) and list_lost_nodes(cluster) == []
+
+
+def falsify_terms_of_first_correct_holder(*liars):
+    reads_arguments = capture_arguments(Reads, "__init__")
+
+    @wrap_method(Reads, "answer_parity_challenge")
+    async def falsify(original, reads, peer, request):
+        node, terms = reads_arguments["node"], await original(reads, peer, request)
+        holders = node.database.find_assignment(get_position(request.blob.header)).entry.holders
+        accused = [node.replica.config.node_owners[item].name in liars for item in holders].index(False)
+        pairs = zip(request.groups, terms, strict=True)
+        return tuple(os.urandom(len(term)) if accused in group else term for group, term in pairs)
+
+
+def test_parity_failures_that_the_tolerated_liars_forge_raise_an_alert_and_change_nothing(create_cluster):
+    cluster = create_store(create_cluster)
+    accused, *_, first, second = holders = locate_shards(cluster, 1)
+    liars = [get_owner(first), get_owner(second)]
+    names = [name for member in liars for name in cluster.list_names("storage", member)]
+    start_faulty_nodes(cluster, falsify_terms_of_first_correct_holder, names, *liars)
+    message = f"{accused} failed a parity check of the model of round 1"
+    wait_until(lambda: message in "".join(map(cluster.read_log, holders)), interval=0.2)
+    report_repeatedly(cluster, holders, MODEL_MEMBER)
+    report_repeatedly(cluster, locate_shards(cluster, 1, SENDER))
+    assert list_lost_nodes(cluster) == [] and locate_shards(cluster, 1) == holders
+    findings = cluster.run_cli("doctor", home=get_owner(accused), expected_status=None)["findings"]
+    assert ("parity_check_failed", accused) in [(item["condition"], item["subject"]) for item in findings]
+    with open_runbook(
+        cluster, "A parity check failed", {"N": "1", "NAME": SENDER}, get_owner(accused)
+    ) as runbook:
+        assert not any(item["damaged_count"] for item in runbook.run("storage scrub")["nodes"])
+        assert {item["state"] for item in runbook.run("storage locate")["shards"]} == {"active"}

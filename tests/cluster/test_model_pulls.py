@@ -12,9 +12,10 @@ from fedvault.formats.blobs import MODEL_MEMBER, Receipt, ReceiptClaim, list_hol
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ModelTable, PullModelShard, ReadModelShard
 from fedvault.formats.requests import ReadShard
-from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.round_records import DecisionRecord, ModelRecord
 from fedvault.formats.statements import ManifestInput, MemberSignature, PublishedManifest
 from fedvault.ledger.authorization import check_receipt
+from fedvault.ledger.model_holders import ModelHolders
 from fedvault.network.server import Reply, Server
 from fedvault.runtime.tasks import start_tasks
 from tests.cluster.harness import TIMEOUT, wait_until
@@ -151,15 +152,61 @@ def test_used_up_permit_does_not_fail_the_request_of_another_aggregator(cluster,
     assert len(list_round_files(cluster)) == 1
 
 
-def test_model_is_served_only_once_certified(cluster, aggregators):
+def close_round(cluster):
+    """Return the inputs of round 1."""
     inputs = []
     for member in cluster.members:
         certificate = cluster.get_client(member).submit_update(cluster.create_update(member, 1), 1)
         inputs.append(ManifestInput(member, bytes.fromhex(certificate.fingerprint), 1, 1.0))
     wait_until(lambda: cluster.get_client().get_round(1).state == "closed")
+    return tuple(inputs)
+
+
+def list_default_holders(cluster):
+    config = cluster.genesis.config
+    node_ids = ModelHolders(config, config.storage, cluster.genesis.consortium_id, 1).default_node_ids
+    return [config.nodes[node_id].name for node_id in node_ids]
+
+
+def sign_value(cluster, name, tag, value):
+    key = load_key(cluster, name, "aggregator")
+    return MemberSignature(name, key.sign(tag, cluster.genesis.consortium_id, value))
+
+
+def create_decision_record(cluster, attested):
+    decision = replace(attested.manifest, model=None)
+    names = (item.member for item in attested.attestations)
+    return DecisionRecord(
+        decision, tuple(sign_value(cluster, name, Tag.DECISION, decision) for name in names)
+    )
+
+
+def test_default_holders_read_from_the_decision_on_and_sign_only_for_the_attested_chunks(
+    cluster, aggregators
+):
+    """The first holder's early read gets wrong chunks."""
+    attested, holders = aggregators.model.attest(2, close_round(cluster)), list_default_holders(cluster)
+    client, early_reads, permitted_reads = cluster.get_client(), set(), set()
+
+    async def read(name, request):
+        (permitted_reads if request.permit else early_reads).add(request.shard_index)
+        shard = bytes(await aggregators.read_shard(name, request))
+        return shard if request.permit or request.shard_index else shard[::-1]
+
+    aggregators.read = read
+    client.run(client.session.ledger.submit_record(create_decision_record(cluster, attested)), TIMEOUT)
+    wait_until(lambda: len(early_reads) == len(holders))
+    for index, name in enumerate(holders):
+        receipt = aggregators.request_pull(aggregators.create_request(index, name, attested=attested), name)
+        claim = ReceiptClaim(aggregators.model.blob, index, 0)
+        check_receipt(cluster.genesis.consortium_id, cluster.genesis.config, claim, receipt)
+    assert permitted_reads == {0}
+
+
+def test_model_is_served_only_once_certified(cluster, aggregators):
     winner, loser = (EncodedBlob(cluster, member="", seed=seed) for seed in range(2))
-    attested = winner.attest(2, tuple(inputs))
-    holder, *_ = holders = winner.select_holders()
+    attested = winner.attest(2, close_round(cluster))
+    holder, *_ = holders = list_default_holders(cluster)
     receipts = tuple(
         aggregators.request_pull(aggregators.create_request(index, name, attested=attested), name)
         for index, name in enumerate(holders)
@@ -181,11 +228,10 @@ def test_model_is_served_only_once_certified(cluster, aggregators):
         return output
 
     async def read_during_certification():
+        await client.session.ledger.submit_record(create_decision_record(cluster, attested))
         name, value = attested.attestations[0].member, (winner.blob, list_holders(receipts))
-        signature = load_key(cluster, name, "aggregator").sign(Tag.MODEL_HOLDERS, winner.consortium_id, value)
-        published = PublishedManifest(
-            attested.manifest, attested.attestations, MemberSignature(name, signature)
-        )
+        publisher = sign_value(cluster, name, Tag.MODEL_HOLDERS, value)
+        published = PublishedManifest(attested.manifest, attested.attestations, publisher)
         record = ModelRecord(published, receipts)
         async with start_tasks(read_shard(winner), read_shard(loser)) as reads:
             assert not (await asyncio.wait(reads, timeout=1))[0]

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from tests.cluster.governance_support import approve_proposal, create_newcomer, execute_proposal
-from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, copy_home, run_cli, wait_until
 from tests.cluster.monitoring_support import (
     fetch,
     fetch_metrics,
@@ -144,7 +144,7 @@ def test_disk_faults_and_unreachable_servers_are_found(cluster, url, expect, tmp
 
 
 def test_key_changes_readers_and_suspension_are_reported(cluster, url, expect, tmp_path):
-    thief_home = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "thief")
+    thief_home = copy_home(cluster.get_home(MEMBER), tmp_path / "thief")
     run_cli("keys", "rotate", "submit", "--home", thief_home)
     cluster.run_cli("keys", "rotate", "submit", home="member-01")
     exit_status, problems = wait_until(
@@ -184,7 +184,7 @@ def test_key_changes_readers_and_suspension_are_reported(cluster, url, expect, t
 def test_each_task_is_watched_with_only_the_monitor_key(cluster, tmp_path):
     cluster.run_cli("keys", "rotate", "monitor", home=MEMBER)
     acknowledge_changes(cluster)
-    home = shutil.copytree(cluster.get_home(MEMBER), tmp_path / "monitor")
+    home = copy_home(cluster.get_home(MEMBER), tmp_path / "monitor")
     for path in (home / "keys").glob("*.key"):
         if path.stem != "monitor":
             path.unlink()

@@ -153,7 +153,7 @@ def test_readmitted_aggregator_of_two_machines_and_a_new_key_opens_no_round_of_i
     assert len(cluster.get_client().wait_for_model(4, TIMEOUT).manifest.inputs) == 4
     assert len(cluster.run_round().manifest.inputs) == 4
     home.save_secrets("aggregator-decryption", all_secrets)
-    assert list_opened_rounds(cluster, "member-02", 5) == [1, 2, 4, 5]
+    assert list_opened_rounds(cluster, "member-02", 5) == [1, 4, 5]
     assert cluster.get_client().list_evidence(timeout=TIMEOUT) == []
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
 

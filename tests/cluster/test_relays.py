@@ -11,8 +11,9 @@ from fedvault.coordination import jobs
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.encoding import Tag
-from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
+from fedvault.formats.model_requests import ExpectModel, GetModelTable, ReadModelShard, ReadModelSlice
 from fedvault.formats.statements import MemberSignature
+from fedvault.ledger.model_holders import ModelHolders
 from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.model_routes import ModelRoutes
@@ -24,7 +25,9 @@ from tests.support.faulty_servers import count_faults, record_fault, run_faulty,
 from tests.support.storage import call_endpoint, get_endpoint, get_gauge, load_key
 
 AGGREGATOR, READER = "member-00-aggregator", "member-03"
-RELAY, *OTHER_RELAYS = RELAYS = [f"member-{index:02}-storage-0" for index in (1, 2, 3)]
+RELAY, *OTHER_RELAYS = RELAYS = [
+    f"member-0{member}-storage-{node}" for member in (1, 2, 3) for node in (0, 1)
+]
 
 
 @pytest.fixture(scope="module")
@@ -190,6 +193,7 @@ def test_reads_of_a_new_model_need_their_role(cluster):
             (get_endpoint(cluster, RELAY), ReadModelSlice(current.number, 0), readers),
             (aggregator, ReadModelSlice(current.number, 0), {*readers, "permitted node", "other node"}),
             (aggregator, GetModelTable(current.number), {*readers, "permitted node", "other node"}),
+            (get_endpoint(cluster, RELAY), ExpectModel(current.number), {"aggregator"}),
             (aggregator, shard_read, {"permitted node"}),
             (aggregator, ReadModelShard(current.number, 1, 0, 1, shard_read.permit), set()),
             (aggregator, ReadModelShard(current.number - 1, 0, 0, 1, shard_read.permit), set()),
@@ -198,6 +202,20 @@ def test_reads_of_a_new_model_need_their_role(cluster):
                 role: get_error_code(cluster, caller, endpoint, request) for role, caller in callers.items()
             }
             assert codes == {role: None if role in expected else "unauthorized" for role in callers}, request
+
+
+def test_default_holder_reads_only_its_own_shard_without_a_permit(cluster):
+    genesis, aggregator = cluster.genesis, get_aggregator(cluster)
+    with hold_round(cluster) as current:
+        holders = ModelHolders(genesis.config, genesis.config.storage, genesis.consortium_id, current.number)
+        for node_id, node in genesis.config.nodes.items():
+            member = genesis.config.node_owners[node_id].name
+            for shard_index, holder_id in enumerate([*holders.default_node_ids, None]):
+                request = ReadModelShard(current.number, shard_index, 0, 1, None)
+                code = get_error_code(
+                    cluster, (member, node.name.removeprefix(f"{member}-")), aggregator, request
+                )
+                assert code == (None if node_id == holder_id else "unauthorized")
 
 
 def test_nothing_of_a_model_is_served_before_the_decision(cluster):

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
-from fedvault.formats.aggregator_requests import ForwardShard
+from fedvault.formats.aggregator_requests import ReadRetainedStripe
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, PayloadShape, Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import ReadShard
@@ -96,11 +96,11 @@ def test_former_aggregator_gets_no_shard_but_its_own(create_cluster):
     # Every repair stays due.
     start_faulty(cluster, interrupted_repairs.withhold_relocations, cluster.list_names("storage"))
 
-    forwarder = config.active_aggregators["member-01"].endpoint
+    aggregator = config.active_aggregators["member-01"].endpoint
     for key_name in ("storage-0", "validator", "aggregator", "client"):
         for create_call in (
             read_directly,
-            lambda holder, read: (forwarder, ForwardShard(holder.public_key, read)),
+            lambda holder, read: (aggregator, ReadRetainedStripe(read.blob.header.round_id, read.blob, 0)),
         ):
             assert fetch_shards(cluster, (FORMER_AGGREGATOR, key_name), entry, create_call) == []
     assert fetch_shards(cluster, repairer_caller, entry, read_directly) == []

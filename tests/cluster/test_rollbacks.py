@@ -5,11 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault import Client, RefusedError
+from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli
 
 POISONER = "member-03"
 
@@ -19,9 +20,8 @@ def incident(create_module_cluster, tmp_path_factory):
     """Round 3 is rolled back to model 0, with the revocation of an update of round 1. Round 4 stays open."""
     cluster, directory = create_module_cluster(), tmp_path_factory.mktemp("incident")
     models = [cluster.get_client().get_model(), cluster.run_round(), cluster.run_round()]
-    shutil.copytree(cluster.get_home("member-00"), directory / "unused-home")
     cluster.get_client("member-00").get_model()
-    shutil.copytree(cluster.get_home("member-00"), directory / "training-home")
+    copy_home(cluster.get_home("member-00"), directory / "training-home")
     spec, tensors = cluster.genesis.spec, cluster.create_update("member-00", 3, models[2])
     save_adapter(directory / "adapter", build_payload(tensors, spec), spec)
     execute_proposal(cluster, "--revoke", 1, POISONER, "--rollback", 0)
@@ -29,8 +29,10 @@ def incident(create_module_cluster, tmp_path_factory):
     return SimpleNamespace(cluster=cluster, directory=directory, models=models, ledger_index=ledger_index)
 
 
-def open_home_copy(incident, name, tmp_path):
-    return Client(shutil.copytree(incident.directory / name, tmp_path / name))
+@pytest.fixture
+def home(incident, tmp_path):
+    """Return a copy of the home of member-00 from before the rollback."""
+    return shutil.copytree(incident.directory / "training-home", tmp_path / "home")
 
 
 def read_output(cluster, *arguments):
@@ -71,7 +73,8 @@ def test_certificate_reports_its_revocation_or_rollback(incident, tmp_path, opti
     report, text = verify_new_export(incident.cluster, tmp_path / "proof", "export-certificate", *options)
     for field, remark in (("revoked_index", "revoked"), ("rolled_back_index", "rolled back")):
         assert report[field] == (incident.ledger_index if field in expected_fields else None)
-        assert (remark in text.splitlines()[-1]) == (field in expected_fields)
+        # The abandoned model also descends from the revoked update.
+        assert (remark in text.splitlines()[-1]) == bool({field, "rolled_back_index"} & {*expected_fields})
 
 
 def test_abandoned_model_is_marked_and_has_no_next_round(incident, tmp_path):
@@ -91,71 +94,110 @@ def test_sender_revokes_an_update_that_governance_has_revoked(incident):
     assert revocation.ledger_index == incident.ledger_index
 
 
-def assert_refused_as_abandoned(client, adapter):
-    with pytest.raises(RefusedError, match="rollback") as caught:
-        client.submit_update(adapter, 4, timeout=TIMEOUT)
+def assert_refused_as_abandoned(home, adapter):
+    """Assert that a new client refuses `adapter` with the current parent, and signs nothing."""
+    with Client(home) as client, pytest.raises(RefusedError, match="model 2, which the rollback") as caught:
+        client.submit_update(adapter, parent=client.get_model(), timeout=TIMEOUT)
     assert caught.value.code == "replay"
+    assert max(int(path.name) for path in home.glob("signed/*/*")) == 2
 
 
-@pytest.mark.parametrize("home_name", ["training-home", "unused-home"])
-@pytest.mark.parametrize("model_round", [1, 2])
-def test_update_of_an_abandoned_model_is_refused(incident, tmp_path, home_name, model_round):
-    tensors = incident.cluster.create_update("member-00", 7, incident.models[model_round])
-    with open_home_copy(incident, home_name, tmp_path) as client:
-        assert_refused_as_abandoned(client, tensors)
+def blend_models(start, target):
+    return {name: values + 0.6 * (target.tensors[name] - values) for name, values in start.tensors.items()}
 
 
-def test_reading_the_restored_model_does_not_clear_an_older_update(incident, tmp_path):
-    tensors = incident.cluster.create_update("member-00", 8, incident.models[2])
-    with open_home_copy(incident, "training-home", tmp_path) as client:
-        with pytest.raises(RefusedError, match="round 3 is closed"):
-            client.submit_update(tensors, 3, timeout=TIMEOUT)
-        assert client.get_model().next_round == 4
-        assert_refused_as_abandoned(client, tensors)
-        assert_refused_as_abandoned(client, incident.directory / "adapter")
-        assert_refused_as_abandoned(
-            client, incident.cluster.create_update("member-00", 9, client.get_model(2))
-        )
+@pytest.mark.parametrize(("start_round", "target_round"), [(0, 2), (2, 0)])
+def test_round_number_is_invalid_after_a_rollback(incident, home, start_round, target_round):
+    tensors = blend_models(incident.models[start_round], incident.models[target_round])
+    expected = f"rollback at ledger index {incident.ledger_index}.* --parent"
+    with Client(home) as client, pytest.raises(InvalidInputError, match=expected):
+        client.submit_update(tensors, client.get_model().next_round, timeout=TIMEOUT)
+    assert not list(home.glob("signed/*/4"))
 
 
-@pytest.mark.parametrize("is_file", [False, True])
-def test_update_that_is_finished_after_a_read_of_the_restored_model_is_refused(incident, tmp_path, is_file):
-    with open_home_copy(incident, "training-home", tmp_path) as client:
-        assert client.get_model().next_round == client.get_model().next_round == 4
-        adapter = incident.cluster.create_update("member-00", 10, incident.models[2])
-        if is_file:
-            adapter = shutil.copytree(
-                incident.directory / "adapter", tmp_path / "copy", copy_function=shutil.copy
-            )
-        assert_refused_as_abandoned(client, adapter)
-        assert_refused_as_abandoned(client, adapter)
+@pytest.mark.parametrize("form", ["model", "mapping", "round"])
+def test_update_that_named_an_abandoned_parent_stays_refused(incident, home, form):
+    model = incident.models[2]
+    tensors = blend_models(model, incident.models[0])
+    options = {"model": {"parent": model}, "mapping": {"parent": model.tensors}, "round": {"round_number": 3}}
+    expected = f"the rollback at ledger index {incident.ledger_index} abandoned"
+    with Client(home) as client, pytest.raises(RefusedError, match=expected) as caught:
+        client.submit_update(tensors, **options[form], timeout=TIMEOUT)
+    assert caught.value.code == "round_closed"
+    assert_refused_as_abandoned(home, tensors)
+    assert_refused_as_abandoned(home, tensors)
 
 
-def test_refused_update_stays_refused_after_a_read_of_the_restored_model(incident, tmp_path):
-    updates = [incident.cluster.create_update("member-00", seed, incident.models[2]) for seed in (11, 12)]
-    with open_home_copy(incident, "training-home", tmp_path) as client:
-        for _ in range(2):
-            for tensors in updates:
-                assert_refused_as_abandoned(client, tensors)
-            client.get_model()
+@pytest.mark.parametrize("form", ["model", "round"])
+def test_home_that_cannot_record_a_refused_parent_asks_for_the_same_call_again(incident, home, form):
+    adapter = incident.directory / "adapter"
+    options = {"model": {"parent": incident.models[2]}, "round": {"round_number": 3}}[form]
+    # A regular file in place of a directory also stops root from writing.
+    shutil.rmtree(home / "training")
+    (home / "training").touch()
+    with Client(home) as client:
+        with pytest.raises(InvalidInputError, match=r"cannot record the update's parent.*repeat this call"):
+            client.submit_update(adapter, **options, timeout=TIMEOUT)
+        (home / "training").unlink()
+        with pytest.raises(RefusedError, match="abandoned"):
+            client.submit_update(adapter, **options, timeout=TIMEOUT)
+    assert_refused_as_abandoned(home, adapter)
 
 
-def test_loop_with_round_numbers_continues_after_a_rollback(cluster):
-    cluster.run_round()
-    client = cluster.get_client("member-00")
-    abandoned = client.get_model()
+def test_parent_of_a_call_that_timed_out_is_remembered(incident, home):
+    with Client(home) as client, pytest.raises(UnavailableError):
+        client.submit_update(incident.directory / "adapter", parent=incident.models[2], timeout=0)
+    assert_refused_as_abandoned(home, incident.directory / "adapter")
+
+
+def test_attempt_that_release_0_2_recorded_names_its_parent(incident, home):
+    adapter, genesis = incident.directory / "adapter", incident.cluster.genesis
+    name = f"attempt-{compute_fingerprint(build_payload(adapter, genesis.spec)).hex()}"
+    (home / "training" / genesis.consortium_id.hex()[:16] / name).write_text("00000000000000000003")
+    assert_refused_as_abandoned(home, adapter)
+
+
+def test_adapter_stays_refused_after_its_parent_directory_is_overwritten(incident, home, tmp_path):
+    incident.models[2].save(tmp_path / "global")
+    submit = ("submit", incident.directory / "adapter", "--parent", tmp_path / "global", "--home", home)
+    assert "rollback" in run_cli(*submit, expected_status=3).stderr
+    text = run_cli("model", "get", "--next", "--output", tmp_path / "global", "--home", home).stdout
+    assert f"your update of round 2 was rolled back at ledger index {incident.ledger_index}" in text
+    assert run_cli(*submit, "--json", expected_status=3).json["error"] == "replay"
+
+
+def test_refused_update_is_saved_once_its_parent_is_restored(cluster):
+    client, parent = cluster.get_client("member-00"), cluster.run_round()
+    tensors = cluster.create_update("member-00", 2, parent)
     execute_proposal(cluster, "--rollback", 0)
-    with pytest.raises(RefusedError, match="round 2 is closed"):
-        client.submit_update(cluster.create_update("member-00", 2, abandoned), 2, timeout=TIMEOUT)
-    # Training from the restored model can lead to the abandoned one again.
-    certificate = client.submit_update(abandoned.tensors, client.get_model().next_round, timeout=TIMEOUT)
-    assert certificate.round_number == 3
+    for named_parent in (parent, client.get_model()):
+        with pytest.raises(RefusedError, match="model 1, which the rollback"):
+            client.submit_update(tensors, parent=named_parent, timeout=TIMEOUT)
+    execute_proposal(cluster, "--rollback", 1, "--accept-risks")
+    assert client.submit_update(tensors, parent=parent, timeout=TIMEOUT).round_number == 4
+
+
+def test_update_of_an_abandoned_model_is_refused_in_a_later_round(cluster):
+    abandoned = cluster.run_round()
+    execute_proposal(cluster, "--rollback", 0)
+    latest, client = cluster.run_round(), cluster.get_client(POISONER)
+    tensors = cluster.create_update(POISONER, 2, abandoned)
+    with pytest.raises(InvalidInputError, match="--parent"):
+        client.submit_update(tensors, latest.next_round, timeout=TIMEOUT)
+    for named_parent in (abandoned, latest):
+        with pytest.raises(RefusedError, match="model 1, which the rollback"):
+            client.submit_update(tensors, parent=named_parent, timeout=TIMEOUT)
+    assert client.get_round(4).updates == []
 
 
 def test_update_of_the_restored_model_is_saved_even_if_it_equals_an_abandoned_model(incident):
-    client = incident.cluster.get_client("member-01")
-    round_number = client.get_model().next_round
-    assert client.submit_update(incident.models[1].tensors, round_number, timeout=TIMEOUT).round_number == 4
+    client, tensors = incident.cluster.get_client("member-01"), incident.models[1].tensors
+    client.get_model(1)
+    with pytest.raises(InvalidInputError):
+        client.submit_update(tensors, 4, timeout=TIMEOUT)
+    certificate = client.submit_update(tensors, parent=client.get_model(), timeout=TIMEOUT)
+    assert certificate.round_number == 4
+    assert client.submit_update(tensors, 4, timeout=TIMEOUT) == certificate
 
 
 def test_input_of_an_abandoned_model_and_its_near_copy_are_refused(incident):
@@ -175,14 +217,7 @@ def test_update_of_an_undecided_round_is_saved_again_after_a_rollback(cluster):
     tensors = cluster.create_update("member-02", 1, parent)
     client.submit_update(tensors, 1, timeout=TIMEOUT)
     execute_proposal(cluster, "--rollback", 0)
-    assert client.submit_update(tensors, 2, timeout=TIMEOUT).round_number == 2
-
-
-def test_update_of_an_abandoned_model_is_refused_in_a_later_round(cluster):
-    abandoned = cluster.run_round()
-    execute_proposal(cluster, "--rollback", 0)
-    assert cluster.run_round().next_round == 4
-    assert_refused_as_abandoned(cluster.get_client(POISONER), cluster.create_update(POISONER, 2, abandoned))
+    assert client.submit_update(tensors, parent=parent, timeout=TIMEOUT).round_number == 2
 
 
 def test_reinstated_member_is_told_its_first_round(cluster):

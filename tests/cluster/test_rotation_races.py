@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from fedvault import Client
-from fedvault.client import submission
+from fedvault.client import signed_updates
 from fedvault.errors import RefusedError
 from fedvault.formats.round_records import RevocationRecord, UpdateRecord
 from fedvault.remote.status_probes import list_servers, probe_servers
@@ -57,7 +57,7 @@ def find_update(cluster, member):
 
 
 def test_submit_key_is_rotated_between_the_signature_and_the_upload(cluster, run_before_call):
-    results = run_before_call("member-00", ROTATE, submission, "certify_blob")
+    results = run_before_call("member-00", ROTATE, signed_updates, "certify_blob")
     certificate = submit_update(cluster, "member-00")
     assert results[0]["ledger_index"] < certificate.ledger_index
     assert find_update(cluster, "member-00").fingerprint == certificate.fingerprint

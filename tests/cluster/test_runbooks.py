@@ -10,7 +10,7 @@ from fedvault.local_cluster.creation import list_processes
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.services.storage.shard_files import ShardKey
 from tests.cluster.governance_support import approve_proposal, read_head
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.interrupted_submissions import submit_during_outage
 from tests.support.storage import (
@@ -166,7 +166,7 @@ def test_keys_rotate_in_the_home_and_on_another_machine(store, tmp_path):
     with open_runbook(store, "Key rotation", {"NAME...": ["submit", "storage-0"]}, "member-02") as runbook:
         runbook.run("keys rotate NAME...")
         assert all(key["is_in_home"] for key in runbook.run("keys list"))
-        admin_home = shutil.copytree(store.get_home("member-02"), tmp_path / "admin")
+        admin_home = copy_home(store.get_home("member-02"), tmp_path / "admin")
         public_key = runbook.run("keys create")["public_key"]
         run_cli(*runbook.get_arguments("keys rotate validator", {"HEX": public_key}), "--home", admin_home)
     after = read_head(store).config.members_by_name["member-02"]

@@ -25,6 +25,7 @@ from tests.support.crafted_blobs import (
     list_round_files,
     submit_record,
 )
+from tests.support.node_states import read_declarers, run_round_until_uncached
 from tests.support.storage import (
     get_gauge,
     get_storage_status,
@@ -116,7 +117,7 @@ def test_shard_of_an_inconsistent_blob_is_no_evidence_against_its_holder(create_
     update = EncodedBlob(cluster, is_consistent=False)
     receipts = update.store_all()
     submit_record(cluster, update.create_record(receipts))
-    cluster.run_round(cluster.members[1:])
+    run_round_until_uncached(cluster, cluster.members[1:])
     holder = cluster.genesis.config.nodes[receipts[0].node_id].name
     (path,) = (
         path for path in list_round_files(cluster, holder) if update.blob.shard_root.hex() in path.name
@@ -131,7 +132,7 @@ def test_shard_of_an_inconsistent_blob_is_no_evidence_against_its_holder(create_
         ),
         interval=0.5,
     )
-    assert {node.state for node in get_storage_status(cluster).nodes} == {"active"}
+    assert read_declarers(cluster) == {}
 
 
 FAILING_NODE_PROGRAM = """

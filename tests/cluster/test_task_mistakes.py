@@ -6,7 +6,7 @@ import pytest
 
 from fedvault import Client, InvalidInputError, RefusedError
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, copy_home, run_cli
 from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 
 
@@ -52,7 +52,7 @@ def test_update_without_a_task_name_does_not_reach_the_readers_of_default(create
         return cluster.run_cli("submit", adapter, *options, home=member, expected_status=expected_status)
 
     save_model("private")
-    assert "--task private" in submit_adapter("--round", 1)["message"]
+    assert "--task NAME" in submit_adapter("--round", 1)["message"]
     save_model("default")
     assert "--task private" in submit_adapter("--parent", tmp_path / "private")["message"]
     with Client(cluster.get_home(member)) as client:
@@ -61,7 +61,7 @@ def test_update_without_a_task_name_does_not_reach_the_readers_of_default(create
             client.submit_update(cluster.create_update(member, 1, parent), parent=parent)
         cluster.run_round(PARTICIPANTS, "private")
         parent = cluster.get_client(member, "private").get_model()
-        with pytest.raises(InvalidInputError, match="--task private"):
+        with pytest.raises(InvalidInputError, match="--task NAME"):
             client.submit_update({name: values + 1e-6 for name, values in parent.tensors.items()}, 1)
     assert cluster.get_client().get_round().updates == []
     assert (
@@ -69,14 +69,42 @@ def test_update_without_a_task_name_does_not_reach_the_readers_of_default(create
     )
 
 
-def test_loop_without_a_task_name_runs_beside_a_task_with_the_same_model(create_cluster):
+@pytest.mark.parametrize(
+    "change", [(), ("--finish-task", "private"), ("--task", "private", "--remove-participant", "member-00")]
+)
+def test_member_that_has_been_in_several_tasks_signs_only_in_a_named_task(create_cluster, tmp_path, change):
     cluster, member = create_cluster(), PARTICIPANTS[0]
+    parent = cluster.run_round()
+    # This copy of the home has never used the other task.
+    home = copy_home(cluster.get_home(member), tmp_path / "home")
+    create_task(cluster, "private", *PARTICIPANT_OPTIONS, "--participant", OUTSIDER, model=SMALL_MODEL)
+    if change:
+        execute_proposal(cluster, *change)
+    tensors = cluster.create_update(member, 2, parent)
+    with Client(home) as client:
+        for call in (
+            client.check_task_named,
+            lambda: client.submit_update(tensors, 2),
+            lambda: client.submit_update(tensors, parent=parent.tensors),
+            lambda: client.revoke_update(1, "test"),
+            lambda: client.report_metrics(1, {"loss": 1.0}, 1),
+        ):
+            with pytest.raises(InvalidInputError, match="several tasks, so nothing was signed"):
+                call()
+        assert (
+            "--task" in run_cli("model", "tag", "v1", "--round", 1, "--home", home, expected_status=2).stderr
+        )
+        assert not list(home.glob("signed/*/2"))
+        assert client.submit_update(tensors, parent=parent, timeout=TIMEOUT).task == "default"
+    revoke = ("revoke", "--round", 1, "--reason", "test", "--task", "default", "--home", home)
+    assert "in round 1 of task default" in run_cli(*revoke).stdout
+
+
+def test_member_of_only_the_default_task_needs_no_task_name(create_cluster):
+    cluster = create_cluster()
     create_task(cluster, "private", *PARTICIPANT_OPTIONS, model=SMALL_MODEL)
-    with Client(cluster.get_home(member)) as client:
-        parent = client.get_model()
-        cluster.get_client(member, "private").get_model()
-        client.submit_update(cluster.create_update(member, 1, parent), parent.next_round, timeout=TIMEOUT)
-    assert [item.member for item in cluster.get_client().get_round().updates] == [member]
+    with Client(cluster.get_home(OUTSIDER)) as client:
+        assert client.submit_update(cluster.create_update(OUTSIDER, 1), 1, timeout=TIMEOUT).task == "default"
 
 
 def test_refused_reader_learns_that_it_is_no_participant(cluster):
@@ -98,7 +126,7 @@ def test_log_and_disputes_select_a_task(cluster):
 
 def test_proposal_has_hex_fingerprints_and_descriptions(cluster):
     fingerprint = cluster.get_client().get_model(0).fingerprint
-    proposal = cluster.run_cli("model", "tag", "initial", "--round", 0, home="member-00")
+    proposal = cluster.run_cli("model", "tag", "initial", "--round", 0, "--task", "default", home="member-00")
     assert proposal["changes"][0]["fingerprint"] == fingerprint
     assert proposal["descriptions"] == [[f"permanently tag model 0, {fingerprint}, as initial"]]
 

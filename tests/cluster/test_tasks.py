@@ -24,7 +24,7 @@ from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until, wri
 from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.support import independent_verifier
 
-# The loop of release 0.1's README. It names no task.
+# The loop of release 0.1's README. It names no task, so a member of two tasks sets FEDVAULT_TASK.
 RELEASE_0_1_SCRIPT = """
 import sys
 from fedvault import Client
@@ -73,7 +73,8 @@ def test_task_runs_beside_a_script_of_release_0_1_until_it_is_finished(cluster, 
 
     def run_script(member):
         command = [sys.executable, "-c", RELEASE_0_1_SCRIPT, cluster.get_home(member), tmp_path / member]
-        return subprocess.run(command, capture_output=True, text=True, check=True, timeout=TIMEOUT).stdout
+        environment = os.environ | ({"FEDVAULT_TASK": "default"} if member in PARTICIPANTS else {})
+        return subprocess.check_output(command, text=True, timeout=TIMEOUT, env=environment)
 
     with ThreadPoolExecutor(4) as threads:
         outputs = threads.map(run_script, cluster.members)

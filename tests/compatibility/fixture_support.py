@@ -7,18 +7,27 @@ import tarfile
 from tests.compatibility.write_fixture import FIXTURE_DIRECTORY, describe_history
 
 REJECTED_FILE_PATTERN = "discarding|is damaged"
-# For each release, the paths of the keys that `describe_history` has gained since. A list adds no component.
-ADDED_KEY_PATHS = {
-    "0.1.0": {
+# For each release, the paths of the keys that its history and reports have gained. A list adds no component.
+ADDED_KEY_PATTERNS = {
+    "0.1.0": (
         "/records/details",
-        "/rounds/audits",
-        "/rounds/closed_at",
-        "/rounds/parent_round",
-        "/rounds/rolled_back_index",
-        "/rounds/updates/erased_index",
+        "/rounds/(audits|closed_at|parent_round|rolled_back_index|updates/erased_index)",
         "/tasks",
-    },
-    "0.2.0": set(),
+        "/updates/task",
+    ),
+    "0.2.0": (
+        "/(certificate|evidence|record)/(ancestry|warnings)",
+        "/(rollback|rounds|task)/(rounds/ancestry|rounds/is_model_unreadable|warnings)",
+        r"/tasks/\w+/(metrics|models|updates)/task",
+        r"/tasks/\w+/(metrics|summaries)/(has_abandoned_origin|revoked_input_count)",
+        r"/tasks/\w+/metrics/(is_disputed|rolled_back_index)",
+        r"/tasks/\w+/models/(has_quorum|outcomes|revoked_inputs|rollbacks|warnings)",
+        "/updates/task",
+    ),
+}
+# Each description that a release recorded, and today's JSON text for it.
+CHANGED_TEXTS = {
+    '"end the current[^"]*"': r'\g<0>, "if the task has finished, this only becomes its final model"',
 }
 
 
@@ -29,7 +38,10 @@ def extract_fixture(version, directory):
 
 
 def read_expected(directory):
-    return json.loads((directory / "expected.json").read_text())
+    text = (directory / "expected.json").read_text()
+    for pattern, replacement in CHANGED_TEXTS.items():
+        text = re.sub(pattern, replacement, text)
+    return json.loads(text)
 
 
 def list_rejected_files(cluster):
@@ -41,12 +53,12 @@ def list_rejected_files(cluster):
 
 
 def remove_added_keys(value, release, path=""):
-    """Return the JSON `value` without the keys that ADDED_KEY_PATHS names for `release`."""
+    """Return the JSON `value` without the keys that ADDED_KEY_PATTERNS matches for `release`."""
     if isinstance(value, dict):
         return {
             key: remove_added_keys(item, release, f"{path}/{key}")
             for key, item in value.items()
-            if f"{path}/{key}" not in ADDED_KEY_PATHS[release]
+            if not re.fullmatch("|".join(ADDED_KEY_PATTERNS[release]), f"{path}/{key}")
         }
     return [remove_added_keys(item, release, path) for item in value] if isinstance(value, list) else value
 

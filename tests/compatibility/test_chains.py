@@ -6,7 +6,7 @@ import pytest
 
 from fedvault.audit.chain import ChainReplay, create_genesis_opening
 from fedvault.formats.encoding import encode
-from fedvault.formats.v1 import UpgradeRecord
+from fedvault.formats.records import UPGRADE_TYPES
 from fedvault.ledger.rules import RULES_BY_VERSION
 from tests.compatibility.stored_chains import read_chain, read_chain_bytes
 
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 
 def test_chain_has_every_kind_of_record_and_keeps_its_encoding(release):
     genesis, batch = read_chain(release)
-    expected = {*RULES_BY_VERSION[genesis.version]} - {UpgradeRecord}
+    expected = {*RULES_BY_VERSION[genesis.version]} - {*UPGRADE_TYPES}
     assert {type(record) for block in batch.blocks for record in block.records} == expected
     assert encode((genesis, batch)) == read_chain_bytes(release)
 

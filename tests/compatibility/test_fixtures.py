@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import time
 from hashlib import sha256
 from itertools import product
 
@@ -64,7 +65,7 @@ def test_exports_verify(release, directory):
     assert reports["ledger"]["epoch_count"] == 2
     assert reports["evidence"]["member"] == "member-00"
     # The fixture of 0.1.0 has no reports.
-    assert release == "0.1.0" or reports == expected["exports"]
+    assert release == "0.1.0" or remove_added_keys(reports, release) == expected["exports"]
 
 
 def test_cluster_serves_and_repairs_its_history_and_runs_another_round(release, directory):
@@ -130,7 +131,7 @@ def test_upgrade_that_is_interrupted_around_each_commit_loses_nothing(tmp_path):
     expected = read_expected(extract_fixture("0.1.0", tmp_path))
     with open_cluster(tmp_path / "cluster") as cluster:
         validators = cluster.list_names("validator")
-        for step in product(("upgrade", "key_generation"), ("before", "after")):
+        for step in product(("upgrade", "upgrade_3", "key_generation"), ("before", "after")):
             spawn_faulty(cluster, exit_at_commit, validators, step)
             cluster.start(*cluster.list_names("storage"), *cluster.list_names("aggregator"), wait=False)
             wait_until(lambda: count_faults(cluster, *validators))
@@ -154,9 +155,9 @@ def test_watch_and_dates_cover_the_rounds_of_version_1(upgraded_cluster):
     client, model = upgraded_cluster.get_client(), upgraded_cluster.run_round()
     results = upgraded_cluster.run_cli("audit", "watch", "--once")
     assert sorted(item["round"] for item in results) == list(range(model.round_number + 1))
-    assert client.get_model(at=model.closed_at).round_number == model.round_number
-    with pytest.raises(RefusedError, match="have no times"):
-        client.get_model(at=model.closed_at - 1)
+    assert client.get_model(at=time.time()).round_number == model.round_number
+    with pytest.raises(RefusedError, match="is unknown"):
+        client.get_model(at=model.closed_at - 3600)
     assert client.select_rounds(since=model.closed_at - 1) == range(1, model.round_number + 1)
 
 

@@ -65,6 +65,7 @@ def test_upgrade_ends_the_epoch_and_the_round_and_keeps_updates_and_keys(consort
     assert saved and get_entry(ledger, 4, "member-00") == saved
     for key in before.config.group_keys:
         assert ledger.tables.get(build_group_key_row(key.key_id), GroupKey) == key
+    consortium.commit_upgrades(ledger)
     with pytest.raises(UnavailableError, match="new group keys"):
         ledger.check_record(consortium.create_update(after, "member-00"))
     consortium.rotate_due_keys(ledger)
@@ -77,7 +78,7 @@ def test_upgrade_ends_the_epoch_and_the_round_and_keeps_updates_and_keys(consort
 
 def test_upgrade_before_model_0_keeps_round_0(consortium):
     ledger = Ledger(GENESIS, MemoryStore())
-    consortium.commit(ledger, UpgradeRecord(2))
+    consortium.commit_upgrades(ledger)
     with pytest.raises(UnavailableError, match="new group keys"):
         ledger.check_record(consortium.create_model(ledger.head))
     consortium.rotate_due_keys(ledger)
@@ -114,7 +115,7 @@ def test_upgrade_records_exactly_the_codes_of_stored_blobs(consortium, ledger):
 
 
 def test_risks_of_a_version_1_config_are_reported_and_block_no_other_change(consortium, ledger):
-    consortium.commit(ledger, create_upgrade(ledger))
+    consortium.commit_upgrades(ledger)
     commit_changes(consortium, ledger, SetParameters(deadline_seconds=60.0))
     commit_changes(consortium, ledger, SetParameters(min_updates=3))
     privacy, redundancy = check_risks(ledger.head.config)

@@ -27,7 +27,7 @@ def test_upgrade_with_a_power_loss_around_each_commit_loses_nothing(tmp_path):
     with open_cluster(tmp_path / "cluster") as cluster, mount_volumes(cluster) as power_supply:
         names, validators = cluster.list_names(), cluster.list_names("validator")
         fault_count = 0
-        for step in product(("upgrade", "key_generation"), ("before", "after")):
+        for step in product(("upgrade", "upgrade_3", "key_generation"), ("before", "after")):
             cluster.start(*cluster.list_names("storage"), *cluster.list_names("aggregator"), wait=False)
             spawn_faulty(cluster, record_and_exit_at_commit, validators, step)
             wait_until(lambda count=fault_count: count_faults(cluster, *validators) > count, interval=0.002)

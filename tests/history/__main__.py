@@ -1,5 +1,6 @@
 """`python -m tests.history run` does everything on one machine; the other commands are its steps."""
 
+import logging
 import signal
 import sys
 import threading
@@ -62,6 +63,12 @@ def main():
     multiple=True,
     help="A new directory for the storage nodes' data. Repeat it to use several file systems.",
 )
+@click.option(
+    "--lifecycle",
+    "has_lifecycle",
+    is_flag=True,
+    help="Also finish tasks, replace parties, move servers, fill disks and cause long outages. Needs root.",
+)
 @click.option("--power-loss", "has_power_loss", is_flag=True, help="Also drop unsynced writes. Needs root.")
 @click.option(
     "--disable-fsync",
@@ -82,8 +89,10 @@ def run_all(directory, seed, members, **options):
     )
     if scenario.unsynced_roles and not scenario.has_power_loss:
         raise click.UsageError("--disable-fsync needs --power-loss")
-    if scenario.has_power_loss and (reason := find_missing_requirement()):
+    if scenario.needs_volumes and (reason := find_missing_requirement()):
         raise click.UsageError(reason)
+    # The load revokes many inputs, and a warning about each would hide the report.
+    logging.getLogger("fedvault.client").setLevel(logging.ERROR)
     try:
         run_scenario(directory.absolute(), scenario, click.echo)
     except LostWriteError as error:
@@ -122,7 +131,7 @@ def await_recovery(home, history, task):
 
     writer = HistoryWriter(history, "recovery")
     with Client(home, task=task) as client:
-        click.echo(writer.record_call("await_progress", {}, lambda: wait_for_new_round(client), int))
+        click.echo(writer.record_call("await_progress", {}, lambda: wait_for_new_round(lambda: client), int))
     read_status = partial(read_storage_status, home)
     click.echo(writer.record_call("await_repair", {}, lambda: wait_for_redundancy(read_status), dict))
 

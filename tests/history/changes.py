@@ -1,7 +1,6 @@
 """The changes that the honest members make during a run with lying members. Each must finish."""
 
 import random
-from contextlib import suppress
 
 from fedvault.client import storage_admin
 from fedvault.errors import RefusedError
@@ -10,6 +9,7 @@ from fedvault.formats.config import DEFAULT_TASK, GROUPS
 from fedvault.governance import own_keys, proposals
 from fedvault.governance.incident_drafts import draft_erasures
 from tests.history.inspection import list_opened_rounds, wait_for_rotation
+from tests.history.lifecycle import FINISHING_TASK
 from tests.history.recovery import RECOVERY_TIMEOUT_SECONDS
 
 MEAN_INTERVAL_SECONDS = 1.5
@@ -31,19 +31,27 @@ class Changes:
     The kinds come in shuffled cycles, one at a time. No lying member approves a proposal.
     """
 
-    def __init__(self, cluster, writer, lying_keys, seed):
-        self.cluster, self.writer, self.lying_keys = cluster, writer, lying_keys
-        self.honest_members = [name for name in cluster.members if name not in lying_keys]
-        self.clients = {name: cluster.get_client(name) for name in self.honest_members}
-        self.auditor, self.generator = cluster.get_client(), random.Random(f"{seed}:changes")
+    def __init__(self, system, lying_keys):
+        self.system, self.cluster, self.writer = system, system.cluster, system.writer
+        self.honest_members = [name for name in self.cluster.members if name not in lying_keys]
+        self.clients = {name: self.cluster.get_client(name) for name in self.honest_members}
+        self.lying_keys, self.generator = lying_keys, random.Random(f"{system.seed}:changes")
         self.pending_kinds, self.cycle_count, self.erased_roots = [], 0, []
+
+    @property
+    def auditor(self):
+        return self.system.get_auditor()
 
     def _list_kinds(self):
         kinds = [*CHANGE_KINDS, *["erase_update"] * self.cluster.genesis.allows_erasure]
         return kinds + ["pause_other_task", "roll_back_other_task"] * len(self._list_other_tasks())
 
     def _list_other_tasks(self):
-        return [task for task in self._read_head().config.task_names if task != DEFAULT_TASK]
+        return [
+            task
+            for task in self.system.read_head().config.task_names
+            if task not in (DEFAULT_TASK, FINISHING_TASK)
+        ]
 
     def run_changes(self, stop_event):
         """Run until `stop_event` is set and the first cycle is complete, or until a change fails."""
@@ -55,11 +63,9 @@ class Changes:
                 self.pending_kinds = self.generator.sample(kinds, len(kinds))
                 self.cycle_count += 1
             kind = self.pending_kinds.pop()
-            if self.writer.record_call("change", {"kind": kind}, getattr(self, f"_{kind}"), str)[1]:
-                return
-
-    def _read_head(self):
-        return self.auditor.run(self.auditor.session.ledger.read_barrier(), RECOVERY_TIMEOUT_SECONDS)
+            with self.system.governance_lock:
+                if self.writer.record_call("change", {"kind": kind}, getattr(self, f"_{kind}"), str)[1]:
+                    return
 
     def _run_as(self, member, function, *arguments, **options):
         client = self.clients[member]
@@ -70,7 +76,11 @@ class Changes:
         parameters = formats.SetParameters(min_updates=self.cluster.genesis.config.rounds.min_updates)
         pinned = [
             parameters,
-            *(formats.SetTaskParameters(task, parameters) for task in self._list_other_tasks()),
+            *(
+                formats.SetTaskParameters(task, parameters)
+                for task in self.system.read_head().config.task_names
+                if task != DEFAULT_TASK
+            ),
         ]
         proposer, *approvers = self.generator.sample(self.honest_members, len(self.honest_members))
         status = self._run_as(
@@ -78,7 +88,7 @@ class Changes:
         )
         while status.state != "executed":
             status = self._run_as(approvers.pop(), proposals.approve_proposal, status.number)
-        return self._read_head()
+        return self.system.read_head()
 
     def _wait_for_rotation(self):
         self.auditor.run(wait_for_rotation(self.auditor.session.ledger), RECOVERY_TIMEOUT_SECONDS)
@@ -102,21 +112,23 @@ class Changes:
 
     def _create_aggregator_changes(self, member):
         """Return the change that removes the aggregator of `member`, and the one that then restores it."""
-        config = self._read_head().config
+        config = self.system.read_head().config
         if not config.members_aggregate:
             return formats.SetAggregators(removed=(member,)), formats.SetAggregators((member,))
         others = tuple(name for name in config.aggregators if name != member)
         return formats.ReplaceAggregators(others), formats.ReplaceAggregators(None)
 
     def _remove_lying_aggregator(self):
-        member = self.generator.choice(sorted(self.lying_keys.keys() & self._read_head().config.aggregators))
+        member = self.generator.choice(
+            sorted(self.lying_keys.keys() & self.system.read_head().config.aggregators)
+        )
         removal, addition = self._create_aggregator_changes(member)
         return self._exclude_reader(member, ["updates"], [removal], [addition])
 
     def _suspend_lying_member(self, *other_changes):
         member = self.generator.choice(sorted(self.lying_keys))
         changes = [formats.SetState(member, "active")]
-        config = self._read_head().config
+        config = self.system.read_head().config
         if member in config.aggregators and not config.members_aggregate:
             changes.append(formats.SetAggregators((member,)))
         exclusions = [formats.SetState(member, "suspended"), *other_changes]
@@ -124,10 +136,10 @@ class Changes:
 
     def _draw_rollback(self, task):
         """Return the change that restores a random earlier model."""
-        manifest, round_count = None, self._read_head().for_task(task).state.round.number
+        manifest, round_count = None, self.system.read_head().for_task(task).state.round.number
         while manifest is None:
             number = self.generator.randrange(round_count)
-            client = self.cluster.get_client(task=task)
+            client = self.system.get_auditor(task)
             manifest = client.get_round(number, timeout=RECOVERY_TIMEOUT_SECONDS).model
         return formats.RollBack(number, bytes.fromhex(manifest.fingerprint), task)
 
@@ -146,16 +158,16 @@ class Changes:
         self._execute_proposal(formats.SetTaskState(task, "running"))
 
     def _erase_update(self):
-        number = self.generator.randrange(self._read_head().state.round.number)
+        number = self.generator.randrange(self.system.read_head().state.round.number)
         updates = self.auditor.get_round(number, timeout=RECOVERY_TIMEOUT_SECONDS).updates
         if members := [update.member for update in updates if update.erased_index is None]:
-            draft = draft_erasures(self.auditor.session.ledger, number, self.generator.choice(members))
+            draft = draft_erasures(self.auditor.session.ledger, [(number, self.generator.choice(members))])
             self._execute_proposal(*(changes := self.auditor.run(draft, RECOVERY_TIMEOUT_SECONDS)))
             self.erased_roots += [change.blob.shard_root.hex() for change in changes]
 
     def _reappoint_honest_aggregator(self):
         """In between, the lying aggregators can stall rounds and rotations, but stay under the threshold."""
-        aggregators = self._read_head().config.aggregators
+        aggregators = self.system.read_head().config.aggregators
         member = self.generator.choice([name for name in aggregators if name in self.honest_members])
         for change in self._create_aggregator_changes(member):
             self._execute_proposal(change)
@@ -171,14 +183,17 @@ class Changes:
         self._run_as(member, own_keys.rotate_keys, dict.fromkeys(key_names))
         self._wait_for_rotation()
         # A member replaces its validator key at most once in a round.
-        self._wait_for_round(self._read_head().state.round.number + 1)
+        self._wait_for_round(self.system.read_head().state.round.number + 1)
         return member, key_names
 
     def _drain_node(self):
         """The injector destroys no member's first node, so this one can be reinstated."""
         member = self.generator.choice(self.honest_members)
-        with suppress(RefusedError):  # The validators have declared the node lost.
+        try:
             self._run_as(member, storage_admin.set_node_state, f"{member}-storage-0", "draining")
-        self._wait_for_round(self._read_head().state.round.number + self.generator.randint(0, 3))
+        except RefusedError as error:
+            # The node is lost, and must return without a command.
+            return error
+        self._wait_for_round(self.system.read_head().state.round.number + self.generator.randint(0, 3))
         self._run_as(member, storage_admin.set_node_state, f"{member}-storage-0", "active")
         return member

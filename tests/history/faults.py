@@ -11,6 +11,9 @@ import random
 import shutil
 import signal
 import time
+from contextlib import contextmanager
+
+from tests.cluster.harness import wait_until
 
 ROLES = ("validator", "storage", "aggregator")
 FAULT_WEIGHTS = {
@@ -85,15 +88,49 @@ class FaultInjector:
             "aggregator": math.inf,
         }
         self.active_faults, self.snapshots, self.lost_nodes = [], {}, set()
+        self.reserved_names = set()
         self.reset_damage()
 
     def reset_damage(self):
         """Call this once every damaged process has recovered."""
         self.damage_budgets = dict(self.damage_limits)
 
+    def _list_faulty_names(self):
+        return {name for _, names, _ in self.active_faults for name in names}
+
+    @contextmanager
+    def reserve_processes(self, is_selected):
+        """Yield the names of the selected processes once they have no fault. They get none in the context."""
+
+        def try_reservation():
+            with self.system.lock:
+                names = {name for name, item in self.processes.items() if is_selected(item)} - self.lost_nodes
+                if names & self.reserved_names:
+                    return None
+                self.reserved_names |= names
+                return names
+
+        def have_faults_ended():
+            with self.system.lock:
+                return not names & self._list_faulty_names()
+
+        names = wait_until(try_reservation, math.inf)
+        try:
+            wait_until(have_faults_ended)
+            yield sorted(names)
+        finally:
+            with self.system.lock:
+                self.reserved_names -= names
+
+    def replace_process(self, name, successor):
+        with self.system.lock:
+            del self.processes[name]
+            self.snapshots.pop(name, None)
+            self.processes[successor.name] = successor
+
     def _list_names(self, role=None):
         """Return the processes that are under no fault."""
-        busy = self.lost_nodes.union(*(names for _, names, _ in self.active_faults))
+        busy = self.lost_nodes | self.reserved_names | self._list_faulty_names()
         return [
             name for name, item in self.processes.items() if role in (None, item.role) and name not in busy
         ]
@@ -101,8 +138,8 @@ class FaultInjector:
     def _choose_names(self, role, candidates=None, max_count=math.inf):
         """Return some processes of `role`, which keeps its outages within the tolerance."""
         available = self._list_names(role)
-        total_count = sum(item.role == role for item in self.processes.values())
-        down_count = total_count - len(available) - (len(self.lost_nodes) if role == "storage" else 0)
+        down = {name for name, item in self.processes.items() if item.role == role}.difference(available)
+        down_count = len(down - self.lost_nodes - self.reserved_names if role == "storage" else down)
         candidates = [name for name in available if candidates is None or name in candidates]
         limit = min(self.tolerances[role] - down_count, len(candidates), max_count)
         if limit < 1:
@@ -219,9 +256,9 @@ class FaultInjector:
     def _cut_members(self, members, mode):
         if any("network" in names for _, names, _ in self.active_faults):
             return [], None
-        self.system.set_partition(members, mode)
+        self.system.proxies.set_partition(members, mode)
         names = [name for name in self._list_names() if self.processes[name].member in members]
-        return ["network", *names], lambda: self.system.set_partition([])
+        return ["network", *names], lambda: self.system.proxies.set_partition([])
 
     def _inject_partition(self):
         members = self.cluster.genesis.config.members
@@ -260,22 +297,25 @@ class FaultInjector:
         return self._mark_no_quorum(*self._inject_kill(self._list_names()))
 
     def inject_fault(self, kind):
-        names, undo = getattr(self, f"_inject_{kind}")()
-        duration = self.generator.uniform(0, self.max_fault_seconds)
-        if names:
-            event_id = self.writer.begin_event("fault", {"kind": kind, "names": names})
-            end_fault = lambda: (undo(), self.writer.end_event(event_id))  # noqa: E731
-            self.active_faults.append((time.monotonic() + duration, names, end_fault))
+        with self.system.lock:
+            names, undo = getattr(self, f"_inject_{kind}")()
+            duration = self.generator.uniform(0, self.max_fault_seconds)
+            if names:
+                event_id = self.writer.begin_event("fault", {"kind": kind, "names": names})
+                end_fault = lambda: (undo(), self.writer.end_event(event_id))  # noqa: E731
+                self.active_faults.append((time.monotonic() + duration, names, end_fault))
 
     def end_faults(self, until=math.inf):
-        for fault in sorted(self.active_faults, key=lambda fault: fault[0]):
-            if fault[0] <= until:
-                fault[2]()
-                self.active_faults.remove(fault)
+        with self.system.lock:
+            for fault in sorted(self.active_faults, key=lambda fault: fault[0]):
+                if fault[0] <= until:
+                    fault[2]()
+                    self.active_faults.remove(fault)
 
     def run_phase(self, seconds, mean_gap_seconds, required_kinds=()):
         """Inject overlapping faults, `required_kinds` first, for `seconds`; then end them all."""
-        self.create_snapshots()
+        with self.system.lock:
+            self.create_snapshots()
         end_time, required_kinds = time.monotonic() + seconds, list(required_kinds)
         while required_kinds or time.monotonic() < end_time:
             next_time = time.monotonic() + self.generator.expovariate(1 / mean_gap_seconds)

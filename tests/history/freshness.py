@@ -7,6 +7,8 @@ another. An answer must not deny a record that any call had shown before this ca
 import bisect
 import itertools
 import math
+from functools import partial
+from operator import itemgetter
 
 
 def _split_round_facts(reference, shown):
@@ -34,9 +36,11 @@ def _split_refusal_facts(reference, event):
         case "submit", "round_closed":
             return [min(reference.get_index(kind, number) for kind in ("close", "model"))], []
         case "submit", "conflict" if event.arguments["skip_checks"]:
-            # `conflicts` reports missing evidence. The refusal then still shows the certified update.
-            kind = "evidence" if reference.get_index("evidence", number, member) < math.inf else "update"
-            return [reference.get_index(kind, number, member)], []
+            return [reference.get_index("evidence", number, member)], []
+        case "submit", "invalid_input":
+            return [reference.first_rollback_index], []
+        case _, "task_finished":
+            return [reference.finish_index], []
         case ("submit", "round_not_open") | ("get_round", "not_found") if number:
             return [], [reference.get_index("model", number - 1)]
         case "revoke" | "get_update", "not_found":
@@ -60,9 +64,11 @@ def split_facts(reference, event):
             return [result["ledger_index"]], []
         case "get_update":
             return [result["ledger_index"]], [reference.get_erasure_index(result["round"], result["member"])]
+        case "get_model" | "wait_for_model" if result["is_final"]:
+            return [reference.finish_index], []
         case "get_model" if arguments["round"] is None:
             ends = [reference.get_index("model", result["next_round"] + offset) for offset in (-1, 0)]
-            return ends[:1], ends[1:]
+            return ends[:1], [ends[1], reference.finish_index]
         case "get_model" | "wait_for_model":
             return [reference.get_index("model", result["round"])], []
         case "get_round":
@@ -77,23 +83,55 @@ def split_facts(reference, event):
     return [], []
 
 
-def check_freshness(reference, clock_skew):
+class Timeline:
+    """What the answers prove about the time at which each record committed.
+
+    `bounds` has each event with the last index that it shows, and the first that it denies.
+    """
+
+    def __init__(self, reference, clock_skew=0.0):
+        self._reference, self._clock_skew = reference, clock_skew
+        self.bounds = [(event, *self._compute_bounds(event)) for event in reference.events]
+        self._consistent = sorted(
+            (item for item in self.bounds if item[1] < item[2]), key=lambda item: item[0].end
+        )
+        self._witnesses = list(itertools.accumulate(self._consistent, partial(max, key=itemgetter(1))))
+        latest_first = sorted(self._consistent, key=lambda item: item[0].start, reverse=True)
+        self._start_times = [event.start for event, _, _ in reversed(latest_first)]
+        denied = itertools.accumulate(map(itemgetter(2), latest_first), min, initial=math.inf)
+        self._later_denials = list(denied)[::-1]
+
+    def _compute_bounds(self, event):
+        shown, absent = split_facts(self._reference, event)
+        return max(shown, default=-1), min(absent, default=math.inf)
+
+    def get_index_interval(self, event):
+        """Return the lowest and the highest index of the last record that a fresh answer can reflect."""
+        count = bisect.bisect_right(self._start_times, event.end + self._clock_skew)
+        min_index = max(self.find_witness(event)[1], self._compute_bounds(event)[0])
+        return min_index, self._later_denials[count] - 1
+
+    def find_witness(self, event):
+        """Return the event that showed the highest index before `event` started, and that index."""
+        count = bisect.bisect_left(
+            self._consistent, event.start - self._clock_skew, key=lambda item: item[0].end
+        )
+        return self._witnesses[count - 1][:2] if count else (None, -1)
+
+    def get_commit_interval(self, ledger_index):
+        """Return the earliest and the latest time at which the record can have committed."""
+        starts = (event.start for event, _, first_absent in self._consistent if first_absent <= ledger_index)
+        ends = (event.end for event, last_shown, _ in self._consistent if last_shown >= ledger_index)
+        return max(starts, default=-math.inf) - self._clock_skew, next(ends, math.inf) + self._clock_skew
+
+
+def check_freshness(reference, timeline):
     """No "latest", "not found" or refusal is stale, and a validator that reports `ready` has caught up."""
-    bounds = []
-    for event in reference.events:
-        shown, absent = split_facts(reference, event)
-        last_shown, first_absent = max(shown, default=-1), min(absent, default=math.inf)
+    for event, last_shown, first_absent in timeline.bounds:
+        witness, witnessed_index = timeline.find_witness(event)
         if last_shown >= len(reference.log):
             yield f"the answer needs a record that the final ledger lacks: {event}"
         elif last_shown >= first_absent:
             yield f"the answer shows record {last_shown} but not record {first_absent}: {event}"
-        else:
-            bounds.append((event, last_shown, first_absent))
-    bounds.sort(key=lambda item: item[0].end)
-    end_times = [event.end for event, _, _ in bounds]
-    witnesses = list(itertools.accumulate(bounds, lambda best, item: max(best, item, key=lambda x: x[1])))
-    for event, _, first_absent in bounds:
-        if earlier_count := bisect.bisect_left(end_times, event.start - clock_skew):
-            witness, last_shown, _ = witnesses[earlier_count - 1]
-            if first_absent <= last_shown:
-                yield f"record {first_absent} is absent from {event}\n    although it precedes {witness}"
+        elif witnessed_index >= first_absent:
+            yield f"record {first_absent} is absent from {event}\n    although it precedes {witness}"

@@ -1,4 +1,4 @@
-"""Observations for runs with lying members. None trusts a single validator or a lying member's node."""
+"""Observations of a running cluster. None trusts a single validator or a lying member's node."""
 
 import asyncio
 
@@ -7,6 +7,7 @@ from fedvault.errors import FedvaultError
 from fedvault.formats import requests
 from fedvault.formats.config import DEFAULT_TASK, KeyId
 from fedvault.formats.encoding import decode
+from fedvault.formats.repair import NodeLossRecord
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.chain import put_opening_rows
@@ -66,19 +67,51 @@ async def _has_shard(session, node, entry, shard_index):
     return table[shard_index * HASH_BYTES :][:HASH_BYTES] == hash_chunk(chunk)
 
 
+async def _replay_blocks(ledger, head, rows):
+    """Execute the blocks up to `head` into the table `rows`, and yield each with the config after it."""
+    chain_head, tables = create_genesis_head(ledger.genesis), Tables(lambda key: None)
+    put_opening_rows(tables, chain_head)
+    rows |= tables.writes
+    async for block in ledger.iterate_blocks(1, head.header.height):
+        transition = apply_block(ledger.genesis, chain_head, block, Tables(rows.get))
+        chain_head = Head(block.header, transition.state, transition.config, transition.round_configs)
+        rows |= transition.tables.writes
+        yield block, transition.config
+    assert chain_head.state.compute_digest() == head.header.state_digest, (
+        f"the replay has another state at height={head.header.height}"
+    )
+
+
+async def list_node_losses(ledger, head):
+    """Describe each change of a node's state to `lost`. An index is that of the block's first record."""
+    losses, lost_ids, reinstated_indexes = [], set(), {}
+    async for block, config in _replay_blocks(ledger, head, {}):
+        previous_ids = lost_ids
+        lost_ids = {node_id for node_id, node in config.nodes.items() if node.state == "lost"}
+        reinstated_indexes |= dict.fromkeys(previous_ids - lost_ids, block.header.first_index)
+        voted_ids = {item.claim.node_id for item in block.records if isinstance(item, NodeLossRecord)}
+        losses += [
+            {
+                "name": config.nodes[node_id].name,
+                "member": config.node_owners[node_id].name,
+                "ledger_index": block.header.first_index,
+                "reinstated_index": reinstated_indexes.get(node_id, -1),
+                "has_votes": node_id in voted_ids,
+                "lost_after_seconds": config.storage.lost_after_seconds,
+            }
+            for node_id in sorted(lost_ids - previous_ids)
+        ]
+    return losses
+
+
 async def list_stored_blobs(ledger, head):
     """Return the entries of the ended rounds at `head`, by executing the committed blocks.
 
     A query for each blob would go to every validator, which is 1,600 requests a round with 40 members.
     """
-    chain_head, tables = create_genesis_head(ledger.genesis), Tables(lambda key: None)
-    put_opening_rows(tables, chain_head)
-    rows = tables.writes
-    async for block in ledger.iterate_blocks(1, head.header.height):
-        transition = apply_block(ledger.genesis, chain_head, block, Tables(rows.get))
-        chain_head = Head(block.header, transition.state, transition.config, transition.round_configs)
-        rows |= transition.tables.writes
-    assert chain_head.state == head.state, f"the replay has another state at height={head.header.height}"
+    rows = {}
+    async for _ in _replay_blocks(ledger, head, rows):
+        pass
     open_rounds = {state.round_id for state in head.state.current_rounds.values()}
     entries = [decode(row, BlobEntry) for key, row in rows.items() if key.startswith(Table.BLOB.value)]
     return [item for item in entries if not item.is_erased and item.blob.header.round_id not in open_rounds]

@@ -1,75 +1,103 @@
-"""When `submit` may refuse an update as trained from an abandoned model (docs/cli.md)."""
+"""The checks that use each update's true parent, which the load records, and each model's ancestry."""
 
-import re
+import math
+from collections import defaultdict
 
-import numpy as np
-
-from tests.history.payloads import REFUSED_PREFIX, decode_elements
-
-# Besides the model that it has read, the client compares this many of the newest abandoned ones.
-COMPARED_MODEL_COUNT = 4
-# Unlike a timeout, these errors come only after the client has logged the attempt.
-FINAL_REFUSALS = ("round_closed", "conflict", "replay")
+UNKNOWN = "unknown"
 
 
-def _list_abandoned_rounds(reference, round_number):
-    """Return the rounds that are abandoned in `round_number`, in ascending order."""
-    abandoned, limit = [], round_number
-    for ended, restored in sorted(reference.restored_rounds.items(), reverse=True):
-        # A later rollback to a round before `ended` supersedes this one.
-        if ended < limit:
-            abandoned, limit = [*range(restored + 1, ended), *abandoned], restored
-    return abandoned
-
-
-def _list_candidate_rounds(reference, event):
-    """Return the rounds of the home's last read, and of its reads since its previous new update."""
-    submits = [item for item in reference.select("submit") if item.client == event.client]
-    first_starts = {item.arguments["fingerprint"]: item.start for item in reversed(submits)}
-    first_start = first_starts[event.arguments["fingerprint"]]
-    reads = [
-        read
-        for read in reference.select_succeeded("get_model", "wait_for_model")
-        if read.client == event.client and read.start < event.end
-    ]
-    last_read_start = max((read.start for read in reads if read.end < first_start), default=0)
-
-    def is_pending(read):
-        return not any(
-            item.error in (None, *FINAL_REFUSALS)
-            and item.arguments["round"] > read.result["round"]
-            and read.end < first_starts[item.arguments["fingerprint"]]
-            and item.end < first_start
-            for item in submits
-        )
-
-    return [read.result["round"] for read in reads if read.end > last_read_start or is_pending(read)]
-
-
-def _is_nearer_than_parent(reference, model_round, event):
-    manifests = reference.get_manifest(model_round), reference.get_parent(event.arguments["round"])
-    stored = [
-        reference.payloads.get(REFUSED_PREFIX + event.arguments["fingerprint"]),
-        *(item and reference.payloads.get(item["fingerprint"]) for item in manifests),
-    ]
-    if None in stored:
-        return False
-    update, model, parent = (decode_elements(payload).astype(np.float64) for payload in stored)
-    return np.linalg.norm(update - model) < np.linalg.norm(update - parent)
-
-
-def is_suspect_update(reference, event):
-    """Return whether the update follows a read of an abandoned model, and the distances justify its refusal.
-
-    The load reads a round's parent before it submits, so no refusal may rest on a read alone (journal/424).
-    """
-    match = re.search(r"than from model (\d+)", event.message)
-    if match is None or event.arguments["skip_checks"]:
-        return False
-    abandoned = _list_abandoned_rounds(reference, event.arguments["round"])
-    candidates = set(abandoned).intersection(_list_candidate_rounds(reference, event))
-    return (
-        bool(candidates)
-        and int(match[1]) in (*candidates, *abandoned[-COMPARED_MODEL_COUNT:])
-        and _is_nearer_than_parent(reference, int(match[1]), event)
+def _is_used_update(reference, event):
+    """Return whether the update was revoked, or had become an input, in a round before that of the call."""
+    member, fingerprint = event.arguments["member"], event.arguments["fingerprint"]
+    is_revoked = reference.get_revocation_index(member, fingerprint) < math.inf
+    return any(
+        is_revoked or reference.is_decided_input(number, member)
+        for number in reference.update_rounds.get((member, fingerprint), ())
+        if number < max(reference.list_target_rounds(event))
     )
+
+
+def _has_abandoned_parent(reference, event):
+    parents = map(reference.get_parent, range(event.arguments["round"], reference.get_last_round(event) + 1))
+    return any(
+        event.arguments["true_parent"] not in reference.list_ancestors(manifest["round"])
+        for manifest in parents
+    )
+
+
+def check_lineage(reference):
+    """A saved update starts from its round's parent. A new one that does is never refused as a replay.
+
+    A submission must name its parent exactly if its task has had a rollback.
+    """
+    attempts_by_update = defaultdict(list)
+    for event in reference.select("submit"):
+        attempts_by_update[event.arguments["member"], event.arguments["fingerprint"]].append(event.arguments)
+    for (number, member), update in reference.updates.items():
+        attempts = attempts_by_update[member, update["fingerprint"]]
+        parent_round = reference.get_parent(number)["round"]
+        if other_parents := {item["true_parent"] for item in attempts} - {parent_round}:
+            yield f"round {number} starts from model {parent_round}, and {update} from {other_parents}"
+        if update["ledger_index"] > reference.first_rollback_index and all(
+            item["parent"] is None and not item["skip_checks"] for item in attempts
+        ):
+            yield f"round {number} follows a rollback, and {update} never named its parent"
+    for event in reference.select("submit"):
+        if event.error == "replay" and not (
+            _is_used_update(reference, event) or _has_abandoned_parent(reference, event)
+        ):
+            yield f"a new update from the current parent is refused: {event}"
+        # `freshness` checks that the rollback preceded the refusal.
+        if event.error == "invalid_input" and (
+            event.arguments["parent"] is not None or reference.first_rollback_index == math.inf
+        ):
+            yield f"a submission that lacks no parent is refused: {event}"
+
+
+def _list_possible_indexes(event_indexes, min_index, max_index):
+    """Return one ledger index for each state, with respect to `event_indexes`, that a call can have seen."""
+    return [min_index, *(index for index in event_indexes if min_index < index <= max_index)]
+
+
+def _check_rollback_report(reference, event, min_index, max_index):
+    number, reported = event.result["round"], event.result["rolled_back_index"]
+    states = {
+        reference.is_abandoned(number, index)
+        for index in _list_possible_indexes(reference.rollback_indexes, min_index, max_index)
+    }
+    if (reported is not None) not in states:
+        yield f"is_abandoned={states.pop()}, but the read has rolled_back_index={reported}: {event}"
+    elif reported is not None and not (
+        reported in reference.rollback_indexes and reference.is_abandoned(number, reported)
+    ):
+        yield f"record {reported} is no rollback that abandons the model: {event}"
+
+
+def _check_revocation_report(reference, event, min_index, max_index):
+    indexes = reference.list_revoked_inputs(event.result["round"])
+    expected = [
+        {key for key, revoked_index in indexes.items() if revoked_index <= index}
+        for index in _list_possible_indexes(indexes.values(), min_index, max_index)
+    ]
+    if (reported := set(map(tuple, event.result["revoked_inputs"]))) not in expected:
+        yield f"the read is wrong about the revoked inputs {sorted(reported ^ expected[0])}: {event}"
+
+
+def check_ancestry(reference, timeline):
+    """A read reports the model's rollback and each revoked input of its ancestors, or else `unknown`."""
+    has_final_report = False
+    for event in reference.select_succeeded("get_model", "wait_for_model", "get_round"):
+        if event.operation == "get_round" and event.result["model"] is None:
+            continue
+        window = timeline.get_index_interval(event)
+        if event.result.get("is_final"):
+            indexes = _list_possible_indexes(reference.rollback_indexes, *window)
+            if event.result["round"] not in map(reference.get_latest_model, indexes):
+                yield f"the task has another final model: {event}"
+        if event.result["rolled_back_index"] != UNKNOWN:
+            yield from _check_rollback_report(reference, event, *window)
+        if event.result.get("revoked_inputs", UNKNOWN) != UNKNOWN:
+            has_final_report |= "is_final" in event.arguments
+            yield from _check_revocation_report(reference, event, *window)
+    if not has_final_report:
+        yield "the final reads had a quorum, but none reports a model's ancestry"

@@ -9,7 +9,6 @@ from itertools import groupby
 
 from tests.cluster.harness import wait_until
 from tests.history.changes import Changes
-from tests.history.inspection import count_degraded_blobs
 from tests.history.lying_keys import LyingKeys
 from tests.history.lying_servers import apply_behaviors, draw_behaviors
 from tests.history.proxy import create_environment
@@ -39,8 +38,8 @@ def choose_lying_members(config, count, generator):
 class LyingSystem(System):
     """The servers lie for the whole run, also during recovery and the final reads; the keys in each phase."""
 
-    def __init__(self, cluster, set_partition, history_directory, seed, lying_member_count, **options):
-        super().__init__(cluster, set_partition, history_directory, seed, **options)
+    def __init__(self, cluster, proxies, history_directory, seed, lying_member_count, **options):
+        super().__init__(cluster, proxies, history_directory, seed, **options)
         self.generator = random.Random(f"{seed}:lies")
         self.lying_members = choose_lying_members(cluster.genesis.config, lying_member_count, self.generator)
         honest_members = [name for name in cluster.members if name not in self.lying_members]
@@ -48,7 +47,7 @@ class LyingSystem(System):
             name: LyingKeys(cluster.get_client(name), self.writer, honest_members, seed)
             for name in self.lying_members
         }
-        self.changes = Changes(cluster, self.writer, self.lying_keys, seed)
+        self.changes = Changes(self, self.lying_keys)
 
     def start_servers(self):
         super().start_servers()
@@ -112,7 +111,3 @@ class LyingSystem(System):
             wait = partial(wait_until, lambda: not self._list_erased_files(), RECOVERY_TIMEOUT_SECONDS, 1)
             self.writer.record_call("await_erasure", {}, wait, str)
         return is_repaired
-
-    def count_degraded_blobs(self):
-        client = self.recorder.client
-        return client.run(count_degraded_blobs(client.session, self.lying_members), RECOVERY_TIMEOUT_SECONDS)

@@ -4,6 +4,7 @@ import json
 import math
 import struct
 from pathlib import Path
+from statistics import median_high, median_low
 
 import numpy as np
 from blake3 import blake3
@@ -12,6 +13,8 @@ from blake3 import blake3
 # elements of model 0 occur in every update and model, and a disk scan needs to search only for them.
 MARKER_STRIDE, MARKER_LENGTH, MARKER_COUNT = 64, 6, 8
 SEGMENT_BYTES = 4 * 32768
+# Real updates descend similar losses. So all share this direction, which has half of each one's variance.
+COMMON_DIRECTION = np.random.default_rng(0).standard_normal(4099, np.float32)
 
 
 def encode_payload(tensors):
@@ -54,14 +57,16 @@ def compute_json_digest(value):
 
 
 def create_update(parent_tensors, seed_text, scale=1e-3):
-    """Return the parent plus noise that depends only on `seed_text`, so a restarted client repeats it."""
+    """Return the parent plus a step that depends only on `seed_text`, so a restarted client repeats it."""
     generator = np.random.default_rng(list(blake3(seed_text.encode()).digest()))
     tensors = {}
     for name in sorted(parent_tensors):
         parent = parent_tensors[name]
-        noise = generator.standard_normal(parent.size, np.float32) * np.float32(scale)
-        noise[np.arange(parent.size) % MARKER_STRIDE < MARKER_LENGTH] = 0
-        tensors[name] = parent + noise.reshape(parent.shape)
+        step = generator.standard_normal(parent.size, np.float32)
+        step += np.resize(COMMON_DIRECTION, parent.size)
+        step *= np.float32(scale / math.sqrt(2))
+        step[np.arange(parent.size) % MARKER_STRIDE < MARKER_LENGTH] = 0
+        tensors[name] = parent + step.reshape(parent.shape)
     return tensors
 
 
@@ -82,29 +87,37 @@ def find_exclusion_reason(parent, update):
     return "out_of_range" if (np.abs(update - parent) >= 128).any() else None
 
 
+def compute_bounds(norms, sizes):
+    """Return each input's bound under `scaled_clipped_mean`."""
+    scales, bounds = [(size / min(sizes)) ** 0.75 for size in sizes], []
+    for index, scale in enumerate(scales):
+        if others := {other: norm for other, norm in enumerate(norms) if norm and other != index}:
+            unit_norm = median_high(norm / scales[other] for other, norm in others.items())
+            min_norm, max_norm = median_low(others.values()), 32 * median_high(others.values())
+            bounds.append(2 * min(max(scale * unit_norm, min_norm), max_norm))
+        else:
+            bounds.append(math.inf)
+    return bounds
+
+
 def compute_clipped_mean(parent, updates, weights):
-    """Return the float64 model and each update's clip factor."""
+    """Return the float64 model and each update's clip factor, for a plan without `steps`."""
     norms = [float(np.linalg.norm(update - parent)) for update in updates]
-    nonzero = sorted(norm for norm in norms if norm)
-    bound = 2 * nonzero[(len(nonzero) - 1) // 2] if nonzero else math.inf
-    factors = [bound / norm if norm > bound else 1.0 for norm in norms]
+    bounds = compute_bounds(norms, weights)
+    factors = [bound / norm if norm > bound else 1.0 for norm, bound in zip(norms, bounds, strict=True)]
     total = sum(w * c * (update - parent) for update, w, c in zip(updates, weights, factors, strict=True))
     return parent + total / sum(weights), factors
 
 
-# `check_durability` takes a payload under its plain fingerprint as returned by the final read.
-REFUSED_PREFIX = "refused-"
-
-
 class PayloadStore:
-    """The payloads that the final read returned or `submit` refused, by the hash of their bytes."""
+    """The payloads that the final read returned, by the hash of their bytes."""
 
     def __init__(self, history_directory):
         self.directory = Path(history_directory) / "payloads"
 
-    def save(self, payload, prefix=""):
+    def save(self, payload):
         self.directory.mkdir(parents=True, exist_ok=True)
-        (self.directory / (prefix + compute_fingerprint(payload))).write_bytes(payload)
+        (self.directory / compute_fingerprint(payload)).write_bytes(payload)
 
     def get(self, fingerprint):
         path = self.directory / fingerprint

@@ -21,7 +21,6 @@ from tests.history.acknowledgements import (
 from tests.history.faults import FaultInjector
 from tests.history.lying_system import LyingSystem
 from tests.history.proxy import create_environment
-from tests.history.recovery import wait_for_new_round
 from tests.history.system import System
 from tests.support.faulty_servers import spawn_faulty
 from tests.support.loop_volumes import LoopVolume, unshare_mounts
@@ -71,7 +70,7 @@ def mount_volumes(cluster, storage_directories=()):
     unshare_mounts()
     (image_directory := cluster.directory / "volumes").mkdir()
     parents = dict(zip(cluster.list_names("storage"), cycle(storage_directories)))
-    contents = {name: [cluster.get_data_directory(name)] for name in cluster.list_names()}
+    contents = {item.name: [cluster.get_data_directory(item.name)] for item in cluster.read_processes()}
     for member in cluster.members:
         contents[member] = [cluster.get_home(member) / name for name in CLIENT_DIRECTORY_NAMES]
     with ExitStack() as stack:
@@ -160,7 +159,7 @@ class PowerLossInjector(FaultInjector):
 
     def _inject_power_loss(self):
         """Cut the power of one or several members, among those that are under no other fault."""
-        busy = {name for _, names, _ in self.active_faults for name in names}
+        busy = self.reserved_names | self._list_faulty_names()
         busy |= {self.processes[name].member for name in busy & self.processes.keys()}
         if not (candidates := [member for member in self.cluster.members if member not in busy]):
             return [], None
@@ -174,11 +173,10 @@ class PowerLossInjector(FaultInjector):
 
     def run_phase(self, seconds, mean_gap_seconds, required_kinds=()):
         """Divide the phase into parts, each of which ends with a power loss of all members under load."""
-        wait = partial(wait_for_new_round, self.cluster.get_client(), self.system.observe_processes)
         for _ in range(MIN_TOTAL_LOSSES_PER_PHASE):
             super().run_phase(seconds / MIN_TOTAL_LOSSES_PER_PHASE, mean_gap_seconds, required_kinds)
             required_kinds = ()
-            if self.writer.record_call("await_progress", {}, wait, int)[1]:
+            if self.writer.record_call("await_progress", {}, self.system.wait_for_new_round, int)[1]:
                 return
             time.sleep(self.generator.uniform(0, self.cluster.genesis.config.rounds.deadline_seconds))
             self.inject_fault("power_loss_all")

@@ -1,26 +1,22 @@
 """One check for each promise of docs/promises.md. Each yields a description of every violation."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 
 from tests.history import payloads
-from tests.history.freshness import check_freshness
-from tests.history.lineage import is_suspect_update
+from tests.history.freshness import Timeline, check_freshness
+from tests.history.lineage import UNKNOWN, check_ancestry, check_lineage
+from tests.history.losses import check_losses, is_disk_damaged, list_outages
 from tests.history.recorder import RETRYABLE_CODES
 from tests.history.reference import Reference
 
 MAX_TIMEOUT_OVERRUN_SECONDS = 30.0
-# The time that a storage node may take to become ready after a fault.
-RESTART_SECONDS = 5.0
-# docs/storage.md: during a round, repair gets up to this part of the member's link.
-REPAIR_LINK_FRACTION = 0.1
-# The parts of that rate that one rebuilt blob and a whole restoration must reach (journal/423).
-MIN_REBUILD_EFFICIENCY, MIN_RESTORATION_EFFICIENCY = 0.64, 0.25
 CONTENT_REASONS = {"non_finite", "out_of_range"}
 EXPECTED_REFUSALS = {
-    "submit": {"conflict", "round_closed", "round_not_open"},
+    # `lineage` checks each `replay` and `invalid_input`.
+    "submit": {"conflict", "round_closed", "round_not_open", "task_finished", "replay", "invalid_input"},
     "revoke": {"not_found"},
     "get_model": {"not_found"},
     "wait_for_model": {"not_found"},
@@ -36,8 +32,9 @@ def check_durability(reference):
         yield "the history has no final ledger or no saved update"
     for event in reference.select_succeeded("submit", "revoke"):
         arguments = event.arguments
-        update = reference.updates.get((arguments["round"], arguments["member"]), {})
-        expected = {"round": arguments["round"], "member": arguments["member"]}
+        number = reference.list_target_rounds(event)[0] if event.operation == "submit" else arguments["round"]
+        update = reference.updates.get((number, arguments["member"]), {})
+        expected = {"task": reference.task, "round": number, "member": arguments["member"]}
         if event.operation == "revoke":
             expected |= {"ledger_index": update.get("revoked_index")}
         else:
@@ -60,6 +57,7 @@ def check_reads(reference):
         key = event.arguments["round"], event.arguments["member"]
         fingerprint = reference.get_fingerprint(*key)
         expected = {
+            "task": reference.task,
             "round": key[0],
             "member": key[1],
             "fingerprint": fingerprint,
@@ -70,6 +68,8 @@ def check_reads(reference):
             yield f"expected {expected}: {event}"
     for event in reference.select_succeeded("get_model", "wait_for_model"):
         number, result = event.arguments["round"], event.result
+        if number is None and result["is_final"]:
+            number = result["round"]  # `ancestry` checks which model is the final one.
         manifest = (
             reference.get_parent(result["next_round"]) if number is None else reference.get_manifest(number)
         ) or {}
@@ -104,18 +104,18 @@ def check_conflicts(reference):
     for (kind, number, member), indexes in reference.indexes.items():
         if kind in ("update", "evidence", "close", "decision", "model") and len(indexes) > 1:
             yield f"records {indexes} are all of kind {kind} for round {number} and member {member}"
-    for (number, member), events in reference.submissions.items():
-        certified = reference.get_fingerprint(number, member)
-        fingerprints = {event.arguments["fingerprint"] for event in events}
-        has_evidence = reference.get_index("evidence", number, member) < math.inf
-        for event in events:
-            arguments = event.arguments
-            if event.error in ("conflict", "round_closed") and arguments["fingerprint"] == certified:
-                yield f"the refused update is certified: {event}"
-            if event.error == "conflict" and len(fingerprints) < 2:
-                yield f"the member sent only one update: {event}"
-            if event.error == "conflict" and arguments["skip_checks"] and not has_evidence:
-                yield f"the conflict left no evidence: {event}"
+    for event in reference.select("submit"):
+        arguments = event.arguments
+        keys = [(number, arguments["member"]) for number in reference.list_target_rounds(event)]
+        sent = {item.arguments["fingerprint"] for key in keys for item in reference.submissions[key]}
+        is_certified = all(reference.get_fingerprint(*key) == arguments["fingerprint"] for key in keys)
+        has_evidence = any(reference.get_index("evidence", *key) < math.inf for key in keys)
+        if event.error in ("conflict", "round_closed", "task_finished") and is_certified:
+            yield f"the refused update is certified: {event}"
+        if event.error == "conflict" and len(sent) < 2:
+            yield f"the member sent only one update: {event}"
+        if event.error == "conflict" and arguments["skip_checks"] and not has_evidence:
+            yield f"the conflict left no evidence: {event}"
     for item in reference.evidence:
         events = reference.submissions.get((item["round"], item["member"]), [])
         is_deliberate = any(event.arguments["skip_checks"] for event in events)
@@ -137,7 +137,7 @@ def _check_model(reference, number, state, genesis):
     candidates = {
         update["member"]: update["fingerprint"]
         for update in state["updates"]
-        if reference.get_index("revocation", number, update["member"]) > close_index
+        if reference.get_revocation_index(update["member"], update["fingerprint"]) > close_index
     }
     manifest, parent_manifest = state["model"], reference.get_parent(number)
     excluded = {item["member"]: item["reason"] for item in state["excluded"]}
@@ -188,21 +188,45 @@ def _check_model(reference, number, state, genesis):
         yield f"the model differs from the float64 result by {np.abs(model - expected).max()}"
 
 
-def check_models(reference):
+def _check_unreadable_update(reference, timeline, number, member, genesis):
+    """An update is unreadable only if faults can have affected more than `parity_shards` of its shards."""
+    min_time = timeline.get_commit_interval(reference.get_index("update", number, member))[0]
+    max_time = timeline.get_commit_interval(reference.get_index("model", number))[1]
+    faulty_counts = Counter(
+        owner
+        for name, owner in genesis["node_owners"].items()
+        if owner in reference.lying_members
+        or is_disk_damaged(reference, name, min_time, max_time)
+        or any(start < max_time and end > min_time for start, end in list_outages(reference, name))
+    )
+    shard_count = sum(min(count, genesis["member_cap"]) for count in faulty_counts.values())
+    if shard_count <= genesis["parity_shards"]:
+        yield f"round {number} excludes {member} as unreadable, with at most {shard_count} faulty holders"
+
+
+def check_models(reference, timeline):
     """A model is the clipped mean of exactly the round's certified, unrevoked and valid updates."""
     genesis = reference.select("genesis")[-1].arguments
     for number, state in sorted(reference.rounds.items()):
-        is_rolled_back = number in reference.restored_rounds and state["model"] is None
-        if number and state["state"] == "ended" and not is_rolled_back:
+        is_aborted = number in reference.aborted_rounds and state["model"] is None
+        for item in state["excluded"] if reference.has_fault_events else ():
+            if item["reason"] == "unreadable":
+                yield from _check_unreadable_update(reference, timeline, number, item["member"], genesis)
+        if number and state["state"] == "ended" and not is_aborted:
             yield from (f"round {number}: {text}" for text in _check_model(reference, number, state, genesis))
     for event in reference.select("audit"):
         if not event.succeeded:
-            yield f"the bundle does not verify: {event}"
+            yield f"the replay or the bundle does not verify: {event}"
 
 
 def check_quorum(reference, clock_skew):
-    """While no quorum can communicate, no new update is reported as saved."""
+    """Without a quorum, no new update is reported as saved, and no model as not rolled back."""
+    reads = reference.select_succeeded("get_model", "wait_for_model")
     for outage in reference.select("no_quorum"):
+        for event in reads:
+            is_within = outage.start + clock_skew < event.start and event.end < outage.end - clock_skew
+            if is_within and event.result["rolled_back_index"] is None:
+                yield f"expected {UNKNOWN!r} between {outage.start:.3f} and {outage.end:.3f}: {event}"
         for events in reference.submissions.values():
             if events[0].start > outage.start + clock_skew:
                 for event in events:
@@ -242,14 +266,15 @@ def check_erasure(reference):
             yield f"shards of an erased update remain: {event}"
 
 
-def _is_earlier_input(reference, fingerprint, round_number):
-    return reference.input_rounds.get(fingerprint, math.inf) < round_number
-
-
 def check_authenticity(reference):
     """Every certified update and revocation was sent by that member for that round, and no input twice."""
+    input_rounds = {
+        item["fingerprint"]: number
+        for number in sorted(reference.rounds, reverse=True)
+        for item in (reference.get_manifest(number) or {}).get("inputs", [])
+    }
     for key, update in reference.updates.items():
-        if _is_earlier_input(reference, update["fingerprint"], key[0]):
+        if input_rounds.get(update["fingerprint"], math.inf) < key[0]:
             yield f"{key} has the certified update {update['fingerprint']}, an input of an earlier model"
         sent = {event.arguments["fingerprint"] for event in reference.submissions.get(key, [])}
         if update["fingerprint"] not in sent:
@@ -264,7 +289,10 @@ def check_authenticity(reference):
 
 
 def check_repair(reference):
-    """After each loss of shards, every blob gets all its shards back."""
+    """After each loss of shards, every blob gets all its shards back. A deleted one needs no command."""
+    for event in reference.select("await_restoration"):
+        if not event.succeeded or event.result:
+            yield f"shards are on no active node: {event}"
     for event in reference.select("await_repair"):
         if not event.succeeded or event.result["degraded_count"] or event.result["unreadable_count"]:
             yield f"the repair did not finish: {event}"
@@ -283,68 +311,6 @@ def check_confidentiality(reference):
     if not any(event.result["byte_count"] for event in scans):
         yield "the history has no scan of a disk"
     yield from (f"found plaintext: {event}" for event in scans if event.result["plaintext_files"])
-
-
-def _list_outages(reference, name):
-    """Return the (start, end) of each fault that may have kept the node from being ready."""
-    faults = [
-        event for event in reference.select("fault") if {name, "network"} & set(event.arguments["names"])
-    ]
-    return [(item.start, item.end + RESTART_SECONDS) for item in (*faults, *reference.select("no_quorum"))]
-
-
-def _measure_outages(outages, min_time=-math.inf, max_time=math.inf):
-    """Merge the overlapping `outages`, and return their durations between `min_time` and `max_time`."""
-    merged = []
-    for start, end in sorted(outages):
-        if not merged or start > merged[-1][1]:
-            merged.append([start, end])
-        merged[-1][1] = max(merged[-1][1], end)
-    return [max(0.0, min(end, max_time) - max(start, min_time)) for start, end in merged]
-
-
-def _measure_restoration_outage(event, outages, ledger_index):
-    """Return the longest outage before the declaration at `ledger_index`, with the `shard_damage` of `event`.
-
-    The damage counts for its time at the repair's share of the link (journal/419). Return 0 unless the node
-    was still restoring it at the declaration, and had made progress outside `outages`.
-    """
-    damage, progress = event.arguments, event.result
-    if not progress or ledger_index not in range(*progress["index_range"]):
-        return 0.0
-    bytes_per_second = REPAIR_LINK_FRACTION * damage["link_mbit"] * 10**6 / 8
-    # No shard arrives before its repairer has read a whole blob, at one node's part of the rate.
-    latency = damage["blob_bytes"] * damage["node_count"] / (MIN_REBUILD_EFFICIENCY * bytes_per_second)
-    seconds = progress["active_seconds"] - sum(
-        _measure_outages([(start, end + latency) for start, end in outages], event.start, event.end)
-    )
-    if progress["restored_bytes"] < MIN_RESTORATION_EFFICIENCY * bytes_per_second * seconds:
-        return 0.0
-    restoration = event.start, event.start + damage["byte_count"] / bytes_per_second
-    return max(_measure_outages([*outages, restoration], max_time=event.end))
-
-
-def check_losses(reference):
-    """The validators declare an honest member's node lost only after an outage of `lost_after_seconds`."""
-    for event in reference.select("node_loss"):
-        loss = event.arguments
-        outages = _list_outages(reference, loss["name"])
-        seconds = max(_measure_outages(outages), default=0.0)
-        damages = [
-            item for item in reference.select("shard_damage") if item.arguments["name"] == loss["name"]
-        ]
-        for damage in damages:
-            seconds = max(seconds, _measure_restoration_outage(damage, outages, loss["ledger_index"]))
-        for kill in reference.select("final_kill"):
-            if (
-                loss["name"] in kill.arguments["names"]
-                and loss["ledger_index"] >= kill.arguments["record_count"]
-            ):
-                # This outage has no end, and the declaration precedes the event that records it.
-                seconds = max(seconds, event.start - kill.start)
-        if loss["member"] not in reference.lying_members and seconds < loss["lost_after_seconds"]:
-            events = "; ".join(map(str, [event, *damages]))
-            yield f"the node's longest outage took {seconds:.1f} s: {events}"
 
 
 def check_former_readers(reference):
@@ -396,12 +362,10 @@ def _is_caused_by_lie(reference, event):
     return event.client in lying_members and event.error == "unauthorized"
 
 
-def _is_due_replay_refusal(reference, event):
-    """`submit` refuses an earlier input, and an update that may start from an abandoned model."""
-    return (event.operation, event.error) == ("submit", "replay") and (
-        _is_earlier_input(reference, event.arguments["fingerprint"], event.arguments["round"])
-        or is_suspect_update(reference, event)
-    )
+def _is_after_last_round(reference, event):
+    """Finishing a task ends only its training, so every call about one of its rounds still works."""
+    last_round = reference.finish["ended_round"] if reference.finish else math.inf
+    return event.error == "task_finished" and (event.arguments.get("round") or 0) > last_round
 
 
 def check_errors(reference):
@@ -416,7 +380,7 @@ def check_errors(reference):
         if not (
             event.error in expected
             or _is_caused_by_lie(reference, event)
-            or _is_due_replay_refusal(reference, event)
+            or _is_after_last_round(reference, event)
         ):
             yield f"unexpected error: {event}"
         # A call without an end lasted at least until its process began its last call.
@@ -429,20 +393,23 @@ def check_errors(reference):
 def check_history(events, payload_store, clock_skew=0.0):
     """Return the violations by check name. `clock_skew` bounds the difference of two clients' clocks."""
     reference = Reference(events, payload_store)
+    timeline = Timeline(reference, clock_skew)
     checks = {
         "durability": check_durability(reference),
         "reads": check_reads(reference),
         "conflicts": check_conflicts(reference),
-        "models": check_models(reference),
+        "models": check_models(reference, timeline),
+        "lineage": check_lineage(reference),
+        "ancestry": check_ancestry(reference, timeline),
         "quorum": check_quorum(reference, clock_skew),
         "authenticity": check_authenticity(reference),
         "repair": check_repair(reference),
         "confidentiality": check_confidentiality(reference),
-        "freshness": check_freshness(reference, clock_skew),
+        "freshness": check_freshness(reference, timeline),
         "agreement": check_agreement(reference),
         "progress": check_progress(reference),
         "errors": check_errors(reference),
-        "losses": check_losses(reference),
+        "losses": check_losses(reference, timeline),
         "former_readers": check_former_readers(reference),
         "changes": check_changes(reference),
         "deadlines": check_deadlines(reference, clock_skew),

@@ -10,10 +10,14 @@ import resource
 import socket
 import subprocess
 import sys
+import threading
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
+
+from fedvault.local_cluster.ports import reserve_ports
 
 SERVER_HOST = "127.0.0.2"
 # Limits a proxy's ports times the cluster's servers, to which its file descriptors are proportional.
@@ -125,35 +129,54 @@ def create_environment():
     return {"PYTHONPATH": os.pathsep.join(map(str, filter(None, paths))), "OPENBLAS_NUM_THREADS": "1"}
 
 
-@contextmanager
-def run_proxies(cluster):
-    """Put the servers of a stopped cluster behind proxies, and yield set_partition(members, mode).
+class Proxies:
+    """The proxy processes of a cluster, which end with `stack`. Threads may share them."""
 
-    The mode `stall` holds the bytes until the partition ends, `reset` closes the connections, and `inbound`
-    stalls only the connections that others open to `members`.
-    """
-    from msgspec.structs import replace
+    def __init__(self, cluster, stack):
+        self._cluster, self._stack, self._lock = cluster, stack, threading.RLock()
+        self._processes, self._partition = [], ([], "stall")
 
-    owners, processes = [], cluster.read_processes()
-    for process in processes:
-        port = int(process.address.rpartition(":")[2])
-        owners.append((port, cluster.members.index(process.member)))
-        cluster.add_processes(replace(process, address=f"{SERVER_HOST}:{port}"))
-    with ExitStack() as stack:
-        proxies, port_count = [], max(1, SERVER_PAIRS_PER_PROXY // len(owners))
-        for start in range(0, len(owners), port_count):
-            command = [sys.executable, __file__, json.dumps(owners[start : start + port_count])]
+    def add_servers(self, ports):
+        """Start one proxy for `ports`, by server name. Each server listens behind it from its next start."""
+        owners = []
+        for process in self._cluster.select_processes(list(ports)):
+            owners.append((ports[process.name], self._cluster.members.index(process.member)))
+            self._cluster.add_processes(replace(process, address=f"{SERVER_HOST}:{ports[process.name]}"))
+        command = [sys.executable, __file__, json.dumps(owners)]
+        with self._lock:
             proxy = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-            proxies.append(stack.enter_context(proxy))
+            self._processes.append(self._stack.enter_context(proxy))
             assert proxy.stdout.readline(), "a proxy exited at its start"
+            self.set_partition(*self._partition)
 
-        def set_partition(members, mode="stall"):
-            for proxy in proxies:
-                print(json.dumps([list(map(cluster.members.index, members)), mode]), file=proxy.stdin)
+    def assign_port(self, name):
+        """Give the server a new port, and return the address to advertise."""
+        self.add_servers({name: (port := self._stack.enter_context(reserve_ports(1)))})
+        return f"127.0.0.1:{port}"
+
+    def set_partition(self, members, mode="stall"):
+        """Isolate `members` from the others.
+
+        The mode `stall` holds the bytes until the partition ends, `reset` closes the connections, and
+        `inbound` stalls only the connections that others open to `members`.
+        """
+        with self._lock:
+            self._partition = members, mode
+            for proxy in self._processes:
+                print(json.dumps([list(map(self._cluster.members.index, members)), mode]), file=proxy.stdin)
                 proxy.stdin.flush()
                 assert proxy.stdout.readline(), "a proxy exited"
 
-        yield set_partition
+
+@contextmanager
+def run_proxies(cluster):
+    """Put the servers of a stopped cluster behind proxies, and yield their Proxies."""
+    ports = [(process.name, int(process.address.rpartition(":")[2])) for process in cluster.read_processes()]
+    with ExitStack() as stack:
+        proxies, port_count = Proxies(cluster, stack), max(1, SERVER_PAIRS_PER_PROXY // len(ports))
+        for start in range(0, len(ports), port_count):
+            proxies.add_servers(dict(ports[start : start + port_count]))
+        yield proxies
 
 
 if __name__ == "__main__":

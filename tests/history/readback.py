@@ -9,7 +9,9 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import asdict
 
 from fedvault import Client
+from fedvault.client.ledger_reads import get_round_state
 from tests.cluster.harness import run_cli
+from tests.history.inspection import list_node_losses
 from tests.history.payloads import PayloadStore, encode_payload, list_markers
 from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
@@ -40,19 +42,11 @@ def _read_round(recorder, store, round_number):
         store.save(encode_payload(model.tensors))
 
 
-def _record_losses(client, writer, log):
+def _record_losses(client, writer):
     ledger = client.session.ledger
-    for entry in log:
-        if entry.kind == "node_loss":
-            claim = client.run(ledger.get_record(entry.index), READ_TIMEOUT_SECONDS).record.claim
-            config = ledger.head.config
-            details = {
-                "name": config.nodes[claim.node_id].name,
-                "member": config.node_owners[claim.node_id].name,
-                "ledger_index": entry.index,
-                "lost_after_seconds": config.storage.lost_after_seconds,
-            }
-            writer.record_event("node_loss", details)
+    head = client.run(ledger.read_barrier(), READ_TIMEOUT_SECONDS)
+    for loss in client.run(list_node_losses(ledger, head), READ_TIMEOUT_SECONDS):
+        writer.record_event("node_loss", loss)
 
 
 def read_back(auditor_home, history_directory, lying_members=(), task="default"):
@@ -66,12 +60,19 @@ def read_back(auditor_home, history_directory, lying_members=(), task="default")
         final_config = head.config
         for rollback in head.state.rollbacks:
             writer.record_event("rollback", asdict(rollback))
+        if head.state.is_finished:
+            read_state = get_round_state(client.session.ledger, head, head.state.last_opened_round)
+            state = client.run(read_state, READ_TIMEOUT_SECONDS)
+            writer.record_event("finish", {"ended_round": state.number, "ledger_index": state.end_index})
         # The run may have added members, but has changed no weight.
         weights = {member.name: member.weight for member in (*final_config.members, *config.members)}
-        assert config.rule == "clipped_mean", f"rule={config.rule} has no reference computation"
+        assert config.rule == "scaled_clipped_mean", f"rule={config.rule} has no reference computation"
         parameters = {
             "task": task,
             "weights": weights,
+            "node_owners": {node.name: item.name for item in config.members for node in item.storage_nodes},
+            "member_cap": config.storage.member_cap,
+            "parity_shards": config.storage.code.parity_shards,
             "min_updates": config.rounds.min_updates,
             "deadline_seconds": config.rounds.deadline_seconds,
             "participants": sorted(set(config.trainers) & set(final_config.trainers)),
@@ -81,7 +82,6 @@ def read_back(auditor_home, history_directory, lying_members=(), task="default")
         list(executor.map(recorder.list_records, validators))
         read_count = 0
         while log := recorder.read_ledger()[0]:
-            _record_losses(client, writer, log[read_count:])
             numbers = {
                 entry.round_number
                 for entry in log[read_count:]
@@ -92,12 +92,25 @@ def read_back(auditor_home, history_directory, lying_members=(), task="default")
             read_count = len(log)
             recorder.list_evidence()
             list(executor.map(lambda number: _read_round(recorder, store, number), sorted(numbers)))
+        _record_losses(client, writer)
+
+
+def _read_state(home, task):
+    with Client(home, task=task) as client:
+        return client.run(client.session.ledger.read_barrier(), READ_TIMEOUT_SECONDS).state
+
+
+def replay_rounds(auditor_home, history_directory, task):
+    """Replay all ended rounds from the cluster."""
+    last_round = _read_state(auditor_home, task).round.number - 1
+    options = ("--round", 0, "--last-round", last_round, "--home", auditor_home, "--task", task)
+    replay = partial(run_cli, "audit", "replay", *options)
+    HistoryWriter(history_directory, "audit").record_call("audit", {"rounds": (0, last_round)}, replay, bool)
 
 
 def audit_rounds(auditor_home, history_directory, task="default"):
     """Export and verify all ended rounds in one bundle, and alone each round that follows a rollback."""
-    with Client(auditor_home, task=task) as client:
-        state = client.run(client.session.ledger.read_barrier(), READ_TIMEOUT_SECONDS).state
+    state = _read_state(auditor_home, task)
     last_round, writer = state.round.number - 1, HistoryWriter(history_directory, "audit")
     following = [item.ended_round + 1 for item in state.rollbacks if item.ended_round < last_round]
 

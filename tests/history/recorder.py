@@ -1,12 +1,9 @@
 """The public client's calls, each appended to the history. Every method returns (value, error code)."""
 
-from tests.history.payloads import (
-    REFUSED_PREFIX,
-    PayloadStore,
-    compute_fingerprint,
-    compute_json_digest,
-    encode_payload,
-)
+from functools import partial
+
+from tests.history.lineage import UNKNOWN
+from tests.history.payloads import compute_fingerprint, compute_json_digest, encode_payload
 
 RETRYABLE_CODES = {"timeout", "no_quorum", "no_capacity", "unavailable"}
 
@@ -16,12 +13,16 @@ def _convert_to_json(value):
 
 
 def _describe_model(model):
+    revoked = model.revoked_inputs
     return {
         "round": model.round_number,
         "next_round": model.next_round,
         "fingerprint": model.fingerprint,
         "content_hash": compute_fingerprint(encode_payload(model.tensors)),
         "manifest_digest": compute_json_digest(model.manifest.to_json()),
+        "is_final": model.is_final,
+        "rolled_back_index": model.rolled_back_index,
+        "revoked_inputs": UNKNOWN if revoked == UNKNOWN else [(x.round_number, x.member) for x in revoked],
     }
 
 
@@ -45,25 +46,26 @@ class Recorder:
             operation, arguments, lambda: function(timeout=arguments["timeout"]), describe, start
         )
 
-    def submit_update(self, tensors, round_number, skip_checks=False, timeout=None):
+    def submit_update(self, tensors, round_number, true_parent, skip_checks=False, timeout=None, parent=None):
+        """Name the Model `parent` if it is given, and otherwise `round_number`.
+
+        `true_parent`, which only the checker gets, is the round of the model that `tensors` start from.
+        """
         arguments = {
             "round": round_number,
             "member": self.writer.client,
             "fingerprint": compute_fingerprint(encode_payload(tensors)),
+            "true_parent": true_parent,
+            "parent": parent.round_number if parent else None,
             "skip_checks": skip_checks,
             "timeout": timeout or self.timeout,
         }
-        certificate, error = self._call(
+        target = {"parent": parent} if parent else {"round_number": round_number}
+        return self._call(
             "submit",
             arguments,
-            lambda timeout: self.client.submit_update(
-                tensors, round_number=round_number, timeout=timeout, skip_checks=skip_checks
-            ),
+            partial(self.client.submit_update, tensors, skip_checks=skip_checks, **target),
         )
-        if error == "replay" and not skip_checks:
-            # The checker recomputes the distances on which the client may have based the refusal.
-            PayloadStore(self.writer.directory).save(encode_payload(tensors), REFUSED_PREFIX)
-        return certificate, error
 
     def revoke_update(self, round_number):
         return self._call(

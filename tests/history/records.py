@@ -36,6 +36,8 @@ class Event:
 
     def __str__(self):
         outcome = f"{self.error}: {self.message}" if self.error else json.dumps(self.result)
+        if self.error == "exception":
+            outcome = outcome[-600:]  # A traceback ends with the error.
         return (
             f"{self.client} {self.operation}({json.dumps(self.arguments)[:300]}) "
             f"from {self.start:.3f} to {self.end:.3f} -> {outcome[:600]}"

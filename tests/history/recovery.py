@@ -13,14 +13,14 @@ def run_command(home, *arguments):
     return run_cli(*arguments, *options, expected_status=None)
 
 
-def wait_for_new_round(client, on_poll=lambda: None):
+def wait_for_new_round(get_client, on_poll=lambda: None):
     """Wait until a round that opens after this call ends. Return the round number at the call."""
-    number = client.get_round(timeout=RECOVERY_TIMEOUT_SECONDS).round_number
+    number = get_client().get_round(timeout=RECOVERY_TIMEOUT_SECONDS).round_number
 
     def is_round_ended():
         on_poll()
         try:
-            return client.get_round(timeout=5).round_number > number + 1
+            return get_client().get_round(timeout=5).round_number > number + 1
         except FedvaultError:
             return False
 
@@ -32,12 +32,16 @@ def read_storage_status(home):
     return run_command(home, "storage", "status").json
 
 
-def wait_for_redundancy(count_degraded_blobs, on_poll=lambda: None):
-    """Return the store's counts once no blob is degraded, or at the timeout."""
+def poll_while(read_value, is_pending=bool, on_poll=lambda: None):
+    """Return the first result of `read_value` that is not pending, or the last one before the timeout."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-    while (status := count_degraded_blobs()).get("degraded_count", 1):
-        if time.monotonic() > deadline:
-            break
+    while is_pending(value := read_value()) and time.monotonic() < deadline:
         on_poll()
         time.sleep(1)
+    return value
+
+
+def wait_for_redundancy(count_degraded_blobs, on_poll=lambda: None):
+    """Return the store's counts once no blob is degraded, or at the timeout."""
+    status = poll_while(count_degraded_blobs, lambda status: status.get("degraded_count", 1), on_poll)
     return {key: status[key] for key in ("blob_count", "degraded_count", "unreadable_count")}

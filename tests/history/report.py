@@ -10,7 +10,7 @@ REQUIRED_OPERATIONS = {
     "quorum": "no_quorum",
     "repair": "await_repair",
     "progress": "await_progress",
-    "losses": "lie",
+    "losses": "await_active_nodes",
     "former_readers": "open_rounds",
     "changes": "change",
     "audits": "audit_watch",
@@ -35,12 +35,19 @@ def format_report(events, violations):
         for (kind, number, _), indexes in reference.indexes.items()
         if kind == "revocation"
     ]
+    declarers = [
+        "by the validators" if event.arguments["has_votes"] else "by the node or its owner"
+        for event in reference.select("node_loss")
+        if event.arguments["member"] not in reference.lying_members
+    ]
     lines += [
+        f"honest nodes declared lost: {_format_counts(declarers)}",
         f"rounds: {_format_counts('with a model' if state['model'] else 'without' for state in ended)}",
         f"exclusions: {_format_counts(item['reason'] for state in ended for item in state['excluded'])}",
         f"audit results: {_format_counts(item['result'] for state in ended for item in state['audits'])}",
         f"revocations: {_format_counts(revocation_order)}",
         f"faults: {_format_counts(event.arguments['kind'] for event in reference.select('fault'))}",
+        f"changes: {_format_counts(event.arguments['kind'] for event in reference.select('change'))}",
     ]
     if reference.lying_members:
         generations = [event.result for event in reference.select("lie") if event.result]
@@ -50,12 +57,11 @@ def format_report(events, violations):
             f"lying servers: {_format_counts(behaviors)}",
             f"lies: {_format_counts(event.arguments['kind'] for event in reference.select('lie'))}",
             f"generations of lying members: {_format_counts(generations)}",
-            f"changes: {_format_counts(event.arguments['kind'] for event in reference.select('change'))}",
         ]
     if verified := reference.select_succeeded("verify_acknowledgements"):
         counts = sum((Counter(event.result["counts"]) for event in verified), Counter())
         lines.append(f"verified after a power loss: {_format_counts(counts)}")
-    for operation in ("await_progress", "await_repair"):
+    for operation in ("await_progress", "await_restoration", "await_active_nodes", "await_repair"):
         durations = [f"{event.end - event.start:.1f}" for event in reference.select(operation)]
         lines.append(f"{operation} seconds: {' '.join(durations)}")
     for name, texts in violations.items():

@@ -1,58 +1,31 @@
-"""Observes on a damaged node's disk how its shards return, and in the ledger whether it is declared lost."""
+"""Observes on the disks whether deleted shards return.
 
-import time
-from contextlib import suppress
+A request for such a shard would tell its node of the damage, which the node must find by itself.
+"""
 
-from fedvault import FedvaultError
+from functools import cache
 
-POLL_SECONDS = 0.5
-
-
-def list_shard_files(data_directory):
-    """Return the (size, modification time) of each shard file, by path."""
-    files = {}
-    for path in data_directory.glob("shards/*/*.shard"):
-        with suppress(FileNotFoundError):
-            status = path.stat()
-            files[path] = status.st_size, status.st_mtime_ns
-    return files
+from fedvault.services.storage.shard_files import ShardKey
 
 
-class Restoration:
-    """The shard files that were deleted or modified between a node's kill and its start."""
+def list_shard_keys(data_directory):
+    return {ShardKey.from_file_name(path.name) for path in data_directory.glob("shards/*/*.shard")}
 
-    def __init__(self, data_directory, files_at_kill):
-        self._directory, self._files_at_start = data_directory, list_shard_files(data_directory)
-        self.sizes = {path: size for path, (size, _) in files_at_kill.items() - self._files_at_start.items()}
 
-    def _list_rewritten(self):
-        changed = list_shard_files(self._directory).items() - self._files_at_start.items()
-        return {path for path, (size, _) in changed if size == self.sizes.get(path)}
+def list_unrestored_shards(cluster, config, entries, deleted_keys, lying_members=(), stopped_name=None):
+    """Describe each of `deleted_keys` that belongs to `entries`, and is not on an active holder's disk.
 
-    def wait_for_declaration(self, read_node_state, is_running, stopped):
-        """Return the progress at the node's declaration; None once all files are back or `stopped` is set.
-
-        `read_node_state` returns the node's state and the ledger's record count, or raises FedvaultError.
-        """
-        restored, active_seconds, first_index = set(), 0.0, None
-        while not stopped.is_set():
-            poll_time, state = time.monotonic(), None
-            # A power loss can unmount the directory during the listing.
-            with suppress(OSError):
-                rewritten = self._list_rewritten() if is_running() else set()
-                if rewritten == self.sizes.keys():
-                    break
-                restored |= rewritten
-            with suppress(FedvaultError):
-                state, record_count = read_node_state()
-                if state == "lost":
-                    return {
-                        "index_range": [record_count if first_index is None else first_index, record_count],
-                        "restored_bytes": sum(map(self.sizes.get, restored)),
-                        "active_seconds": active_seconds,
-                    }
-                first_index = record_count
-            stopped.wait(POLL_SECONDS)
-            if state == "active":
-                active_seconds += time.monotonic() - poll_time
-        return None
+    The disk of the node `stopped_name` does not count.
+    """
+    deleted, descriptions = {key._replace(generation=0) for key in deleted_keys}, []
+    list_stored_keys = cache(lambda name: list_shard_keys(cluster.get_data_directory(name)))
+    for entry in entries:
+        for index, node_id in enumerate(entry.holders):
+            node, key = config.nodes[node_id], ShardKey.from_blob(entry.blob, index, entry.generations[index])
+            if key._replace(generation=0) not in deleted:
+                continue
+            is_lying = config.node_owners[node_id].name in lying_members
+            is_active = node.state == "active" and node.name != stopped_name
+            if not is_active or not (is_lying or key in list_stored_keys(node.name)):
+                descriptions.append(f"{node.name} ({node.state}): {key.file_name}")
+    return descriptions

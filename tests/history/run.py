@@ -14,7 +14,7 @@ import math
 import random
 import shutil
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from itertools import cycle
 from pathlib import Path
@@ -22,10 +22,11 @@ from pathlib import Path
 from fedvault.local_cluster.temporary import create_guarded_directory
 from tests.cluster.harness import run_cluster
 from tests.history.faults import FaultInjector
+from tests.history.lifecycle import FINISHING_TASK, Lifecycle
 from tests.history.lying_system import LyingSystem
 from tests.history.power_loss import LyingPowerLossSystem, PowerLossInjector, PowerLossSystem, mount_volumes
 from tests.history.proxy import run_proxies
-from tests.history.readback import audit_rounds, read_back, scan_disks
+from tests.history.readback import audit_rounds, read_back, replay_rounds, scan_disks
 from tests.history.system import System
 
 # Five slices, of which the last is shorter.
@@ -42,7 +43,8 @@ class Scenario:
     Every `loss_phase_interval`-th phase begins with a loss of storage nodes; 0 disables that. The loss needs
     a phase's whole damage budget, so a random draw rarely permits it.
 
-    `has_power_loss` leaves the calling thread in a new mount namespace. `unsynced_roles` plants a bug for it.
+    `has_lifecycle` adds the events of lifecycle.py to the first phase. Like `has_power_loss`, it leaves the
+    calling thread in a new mount namespace. `unsynced_roles` plants a bug for the latter.
     """
 
     seed: int
@@ -65,10 +67,17 @@ class Scenario:
     storage_directories: tuple[Path, ...] = ()
     has_power_loss: bool = False
     unsynced_roles: tuple[str, ...] = ()
+    has_lifecycle: bool = False
+
+    @property
+    def needs_volumes(self):
+        return self.has_power_loss or self.has_lifecycle
 
     def create_settings(self):
         rounds = {"deadline_seconds": self.deadline_seconds, "grace_seconds": 1.0}
+        storage = {"lost_after_seconds": 2 * self.max_fault_seconds + 15}
         settings = {
+            "storage": storage,
             "rounds": rounds,
             "allow_erasure": self.allows_erasure,
             "aggregation": {"aggregators": "members"} if self.members_aggregate else {},
@@ -79,12 +88,12 @@ class Scenario:
         data_shards = min(max(2, self.member_count - 7), 10)
         return settings | {
             "rounds": rounds | {"key_rotation_rounds": 5},
-            "storage": {"data_shards": data_shards, "lost_after_seconds": 2 * self.max_fault_seconds + 15},
+            "storage": storage | {"data_shards": data_shards},
         }
 
     def create_system(self, *arguments, power_supply=None):
         honest_class, lying_class, options = System, LyingSystem, {}
-        if power_supply:
+        if self.has_power_loss:
             honest_class, lying_class = PowerLossSystem, LyingPowerLossSystem
             options = {"power_supply": power_supply, "unsynced_roles": self.unsynced_roles}
         if self.lying_member_count:
@@ -104,14 +113,14 @@ def write_layout(path, update_megabytes=DEFAULT_UPDATE_MEGABYTES):
 
 
 @contextmanager
-def _distribute_storage(cluster, directories, has_power_loss):
+def _distribute_storage(cluster, directories, needs_volumes):
     """Move the stopped storage nodes' data to the new `directories`, round-robin, and delete it on exit.
 
-    With `has_power_loss`, move every server's data to a volume, and yield their PowerSupply.
+    With `needs_volumes`, move every server's data to a volume, and yield their PowerSupply.
     """
     with ExitStack() as stack:
         parents = [stack.enter_context(create_guarded_directory(path.absolute())) for path in directories]
-        if has_power_loss:
+        if needs_volumes:
             yield stack.enter_context(mount_volumes(cluster, parents))
             return
         for name, parent in zip(cluster.list_names("storage"), cycle(parents)):
@@ -120,27 +129,33 @@ def _distribute_storage(cluster, directories, has_power_loss):
         yield None
 
 
-def _run_phases(system, scenario, report_progress):
-    injector_class = PowerLossInjector if scenario.has_power_loss else FaultInjector
-    injector = injector_class(system, scenario.seed, scenario.max_fault_seconds)
+def _run_phases(system, injector, lifecycle, scenario, report_progress):
+    """Return whether the cluster has recovered from every phase."""
     remaining_seconds, required_kinds = scenario.seconds, scenario.required_kinds
     phase_number = 0
-    while system.await_progress() and system.await_repair() and remaining_seconds > 0:
+    while system.await_progress() and system.await_repair():
+        if remaining_seconds <= 0:
+            return True
         report_progress(f"{time.strftime('%X')} recovered; {remaining_seconds:.0f} s of faults remain")
         injector.reset_damage()
         phase_number += 1
         if scenario.loss_phase_interval and phase_number % scenario.loss_phase_interval == 0:
             required_kinds = ("lose_nodes", *required_kinds)
         seconds = min(remaining_seconds, scenario.phase_seconds)
-        with system.run_changes():
+        with (
+            system.run_changes(),
+            lifecycle.run_events() if lifecycle and phase_number == 1 else nullcontext(),
+        ):
             injector.run_phase(seconds, scenario.mean_gap_seconds, required_kinds)
         remaining_seconds, required_kinds = remaining_seconds - seconds, ()
-    return injector
+    return False
 
 
-def _read_tasks(system):
+def _read_tasks(system, replays_rounds):
     home, shared_events = system.cluster.auditor_home, system.writer.directory / "injector.jsonl"
     for task, directory in system.history_directories.items():
+        if replays_rounds:
+            replay_rounds(home, directory, task)
         # In this order, the bundle and the payloads never use the disk at the same time.
         audit_rounds(home, directory, task)
         read_back(home, directory, system.lying_members, task)
@@ -167,31 +182,33 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
             start=False,
             **scenario.create_settings(),
         ) as cluster,
-        _distribute_storage(cluster, scenario.storage_directories, scenario.has_power_loss) as power_supply,
-        run_proxies(cluster) as set_partition,
-        scenario.create_system(
-            cluster, set_partition, history_directory, power_supply=power_supply
-        ) as system,
+        _distribute_storage(cluster, scenario.storage_directories, scenario.needs_volumes) as power_supply,
+        run_proxies(cluster) as proxies,
+        scenario.create_system(cluster, proxies, history_directory, power_supply=power_supply) as system,
     ):
         try:
             system.start_servers()
-            if scenario.has_second_task:
-                layout = write_layout(directory / "second.json", scenario.update_megabytes / 2)
-                system.create_task("second", layout)
+            layout = write_layout(directory / "second.json", scenario.update_megabytes / 2)
+            for task in ["second"] * scenario.has_second_task + [FINISHING_TASK] * scenario.has_lifecycle:
+                system.create_task(task, layout)
             system.start_load(scenario.burst_interval)
             if scenario.has_audit_watch:
                 system.start_audit_watch()
-            injector = _run_phases(system, scenario, report_progress)
+            injector_class = PowerLossInjector if scenario.has_power_loss else FaultInjector
+            injector = injector_class(system, scenario.seed, scenario.max_fault_seconds)
+            lifecycle = Lifecycle(system, injector, power_supply.volumes) if scenario.has_lifecycle else None
+            if _run_phases(system, injector, lifecycle, scenario, report_progress) and lifecycle:
+                lifecycle.end_training()
             system.stop_load()
             report_progress(f"{time.strftime('%X')} reading everything back")
             # The final reads must succeed with as many further nodes down as the code tolerates.
             nodes = sorted(name for name in system.running if system.processes[name].role == "storage")
             nodes = [name for name in nodes if not system.is_lying(name)]
-            killed, client = generator.sample(nodes, injector.damage_limits["storage"]), cluster.get_client()
-            record_count = len(client.list_records())
+            killed = generator.sample(nodes, injector.damage_limits["storage"])
+            record_count = system.read_head().state.record_count
             system.writer.record_event("final_kill", {"names": killed, "record_count": record_count})
             system.kill_processes(killed)
-            _read_tasks(system)
+            _read_tasks(system, scenario.has_lifecycle)
         finally:
             cluster.kill()
             shutil.move(cluster.directory / "logs", directory / "logs")

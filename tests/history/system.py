@@ -9,28 +9,28 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from functools import partial
-from itertools import chain
+from itertools import chain, filterfalse
 from pathlib import Path
 
-from fedvault.client.storage_admin import find_node
 from fedvault.local_cluster.control import fetch_statuses
 from fedvault.local_cluster.directory import AUDITOR_NAME
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import wait_until
+from tests.history.inspection import count_degraded_blobs, list_stored_blobs
 from tests.history.proxy import create_environment
 from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
 from tests.history.recovery import (
     RECOVERY_TIMEOUT_SECONDS,
+    poll_while,
     read_storage_status,
     run_command,
     wait_for_new_round,
     wait_for_redundancy,
 )
-from tests.history.restoration import Restoration, list_shard_files
+from tests.history.restoration import list_shard_keys, list_unrestored_shards
 
 OBSERVATION_INTERVAL_SECONDS = 0.5
-NODE_STATE_TIMEOUT_SECONDS = 2.0
 
 
 class System:
@@ -39,16 +39,18 @@ class System:
     Each task has its own history. `writer` records what they share, such as the faults.
     """
 
-    def __init__(self, cluster, set_partition, history_directory, seed):
-        self.cluster, self.set_partition, self.seed = cluster, set_partition, seed
+    def __init__(self, cluster, proxies, history_directory, seed):
+        self.cluster, self.proxies, self.seed = cluster, proxies, seed
         self.writer = HistoryWriter(history_directory, "injector")
-        self.recorder = Recorder(cluster.get_client(), self.writer, RECOVERY_TIMEOUT_SECONDS)
+        self.auditor_name = AUDITOR_NAME
+        # `lock` guards which processes run. `governance_lock` is held during each change of the consortium.
+        self.lock, self.governance_lock = threading.RLock(), threading.Lock()
         self.history_directories, self.audit_watch = {"default": history_directory}, None
         self.processes = {process.name: process for process in cluster.select_processes()}
         self.clients, self.running, self.restart_times = {}, set(), {}
         self.damaged_nodes, self.lying_members, self._shards_at_kill = set(), [], {}
         self.executor, self.pending = ThreadPoolExecutor(8), []
-        self._observers, self._observers_stopped = [], threading.Event()
+        self.deleted_shards = set()
         self._observed_at, self._burst_interval = 0.0, None
 
     def __enter__(self):
@@ -58,7 +60,6 @@ class System:
         for name in list(self.clients):
             self.kill_client(name)
         self._stop_audit_watch()
-        self._stop_observers()
         self.executor.shutdown(cancel_futures=True)
 
     def _spawn_module(self, log_name, *arguments):
@@ -92,7 +93,7 @@ class System:
 
     def start_load(self, burst_interval=None):
         self._burst_interval = burst_interval
-        for name in (*self.cluster.members, AUDITOR_NAME):
+        for name in (*self.cluster.members, self.auditor_name):
             self.start_client(name)
 
     def start_audit_watch(self):
@@ -107,6 +108,18 @@ class System:
                 self._record_exit("audit-watch")
             watch.kill()
             watch.communicate()
+
+    def get_auditor(self, task="default"):
+        return self.cluster.get_client(self.auditor_name, task)
+
+    def switch_auditor(self, name):
+        """Move the auditor's load, its audit watch and all observations to the auditor `name`."""
+        self.kill_client(self.auditor_name)
+        self.auditor_name, self.cluster.auditor_home = name, self.cluster.get_home(name)
+        self.start_client(name)
+        if self.audit_watch:
+            self._stop_audit_watch()
+            self.start_audit_watch()
 
     def stop_load(self):
         self._stop_audit_watch()
@@ -127,57 +140,34 @@ class System:
     def spawn_processes(self, names):
         self.cluster.start(*names, wait=False, environment=create_environment())
 
-    def _read_node_state(self, name, timeout=NODE_STATE_TIMEOUT_SECONDS):
-        """Return the storage node's state and the ledger's record count."""
-        client = self.recorder.client
-        head = client.run(client.session.ledger.read_barrier(), timeout)
-        return find_node(head.config, name).state, head.state.record_count
-
-    def _record_shard_damage(self, name):
-        """Record the damage since the node was killed, and observe its restoration in a thread."""
-        self.damaged_nodes.add(name)
-        config, member = self.cluster.genesis.config, self.processes[name].member
-        restoration = Restoration(self.cluster.get_data_directory(name), self._shards_at_kill[name])
-        damage = {
-            "name": name,
-            "byte_count": sum(restoration.sizes.values()),
-            "blob_bytes": max(restoration.sizes.values(), default=0) * config.storage.code.data_shards,
-            "link_mbit": config.link_rates[member],
-            "node_count": sum(owner.name == member for owner in config.node_owners.values()),
-        }
-        wait = partial(
-            restoration.wait_for_declaration,
-            partial(self._read_node_state, name),
-            lambda: name in self.running,
-            self._observers_stopped,
-        )
-        arguments = ("shard_damage", damage, wait, lambda value: value)
-        self._observers.append(threading.Thread(target=self.writer.record_call, args=arguments))
-        self._observers[-1].start()
-
-    def _stop_observers(self):
-        self._observers_stopped.set()
-        while self._observers:
-            self._observers.pop().join()
-        self._observers_stopped.clear()
+    def _note_damage(self, name):
+        if self.processes[name].role == "validator":
+            self.restart_times[name] = time.time()
+        elif self.processes[name].role == "storage":
+            self.damaged_nodes.add(name)
+            remaining = list_shard_keys(self.cluster.get_data_directory(name))
+            self.deleted_shards |= self._shards_at_kill[name] - remaining
 
     def start_processes(self, names, is_damaged=False):
-        if is_damaged:
-            roles = {name: self.processes[name].role for name in names if not self.is_lying(name)}
-            self.restart_times |= {name: time.time() for name in roles if roles[name] == "validator"}
-            for name in roles:
-                if roles[name] == "storage":
-                    self._record_shard_damage(name)
+        for name in filterfalse(self.is_lying, names) if is_damaged else ():
+            self._note_damage(name)
         self.spawn_processes(names)
         self.running.update(names)
 
+    def add_process(self, name):
+        """Start and return a process that the genesis did not need."""
+        self.processes = self.processes | {name: self.cluster.select_processes([name])[0]}
+        self.start_processes([name])
+        return self.processes[name]
+
     def kill_processes(self, names, is_graceful=False):
-        self._restart_exited(names)
-        self.running.difference_update(names)
+        with self.lock:
+            self._restart_exited(names)
+            self.running.difference_update(names)
         if names:
             (self.cluster.stop if is_graceful else self.cluster.kill)(*names)
         for name in names:
-            self._shards_at_kill[name] = list_shard_files(self.cluster.get_data_directory(name))
+            self._shards_at_kill[name] = list_shard_keys(self.cluster.get_data_directory(name))
 
     def restart_after_exit(self, name):
         def restart_process():
@@ -201,9 +191,6 @@ class System:
         shutil.copytree(self.cluster.get_data_directory(name), target)
         self.cluster.resume(name)
 
-    def _is_declared_lost(self, name):
-        return self._read_node_state(name, RECOVERY_TIMEOUT_SECONDS)[0] == "lost"
-
     def _run_as_owner(self, node, *arguments):
         home = self.cluster.get_home(self.processes[node].member)
 
@@ -212,9 +199,6 @@ class System:
             while (result := run_command(home, *arguments)).exit_status == 4:
                 if time.monotonic() > deadline:
                     break
-            # A lost node restores nothing. `losses` checks its declaration, and its shards must still move.
-            if "damaged shards remain" in result.stdout and self._is_declared_lost(node):
-                return
             assert result.exit_status == 0, f"{arguments}: {result}"
 
         self.pending.append(self.executor.submit(retry_command))
@@ -223,7 +207,9 @@ class System:
         self.kill_processes(names)
         self.cluster.wipe(*names)
         for name in names:
+            self.writer.record_event("damage_disk", {"name": name})
             self.damaged_nodes.discard(name)
+            self.deleted_shards |= self._shards_at_kill[name]
             self._run_as_owner(name, "node", "declare-lost", name)
 
     def _record_exit(self, name):
@@ -235,41 +221,83 @@ class System:
                 self._record_exit(name)
                 self.start_processes([name])
 
-    def observe_processes(self):
-        """Record processes that exited, and the log of each damaged validator as soon as it is `ready`."""
-        if time.monotonic() < self._observed_at + OBSERVATION_INTERVAL_SECONDS:
+    def _record_recovered_logs(self):
+        if not (names := [name for name in self.restart_times if name in self.running]):
             return
-        self._restart_exited(list(self.running))
-        names = [name for name in self.restart_times if name in self.running]
-        statuses = (
-            fetch_statuses(self.cluster, [self.processes[name] for name in names], 0.3) if names else []
-        )
+        statuses = fetch_statuses(self.cluster, self.cluster.select_processes(names), 0.3)
         for name, status in zip(names, statuses, strict=True):
             if status and status.state == "ready":
                 member, restarted_at = self.processes[name].member, self.restart_times.pop(name)
-                recorder = Recorder(self.recorder.client, self.writer, 10.0)
-                recorder.list_records(member, restarted_at=restarted_at)
-        self._observed_at = time.monotonic()
+                Recorder(self.get_auditor(), self.writer, 10.0).list_records(
+                    member, restarted_at=restarted_at
+                )
+
+    def observe_processes(self):
+        """Record processes that exited, and the log of each damaged validator as soon as it is `ready`."""
+        with self.lock:
+            if time.monotonic() >= self._observed_at + OBSERVATION_INTERVAL_SECONDS:
+                self._restart_exited(list(self.running))
+                self._record_recovered_logs()
+                self._observed_at = time.monotonic()
+
+    def wait_for_new_round(self, task="default"):
+        return wait_for_new_round(partial(self.get_auditor, task), self.observe_processes)
 
     def await_progress(self):
-        """Return whether every process becomes ready and, in each task, a later round ends."""
+        """Return whether every process becomes ready and, in each unfinished task, a later round ends."""
 
         def wait_for_round():
-            numbers = [
-                wait_for_new_round(self.cluster.get_client(task=task), self.observe_processes)
-                for task in self.history_directories
-            ]
+            numbers = list(map(self.wait_for_new_round, self.read_head().config.task_names))
             honest_names = [name for name in self.running if not self.is_lying(name)]
             self.cluster.start(*honest_names, timeout=RECOVERY_TIMEOUT_SECONDS)
             return numbers
 
         return self.writer.record_call("await_progress", {}, wait_for_round, lambda value: value)[1] is None
 
+    def _run_as_auditor(self, function, *arguments):
+        client = self.get_auditor()
+        return client.run(function(client.session, *arguments), RECOVERY_TIMEOUT_SECONDS)
+
+    def read_head(self):
+        return self._run_as_auditor(lambda session: session.ledger.read_barrier())
+
     def count_degraded_blobs(self):
-        return read_storage_status(self.cluster.auditor_home)
+        """`storage status` repeats the servers' claims, so it counts only if none of them lies."""
+        if not self.lying_members:
+            status = read_storage_status(self.cluster.auditor_home)
+            if status.get("degraded_count", 1) or status["unreadable_count"]:
+                return status
+        return self._run_as_auditor(count_degraded_blobs, self.lying_members)
+
+    def _await_empty_list(self, operation, list_pending):
+        wait = partial(poll_while, list_pending, on_poll=self.observe_processes)
+        return self.writer.record_call(operation, {}, wait, list)[0] == []
+
+    def await_restoration(self, shard_keys, stopped_name=None):
+        """Return whether each of `shard_keys` gets to an active node other than `stopped_name`."""
+
+        def list_pending():
+            head = self.read_head()
+            entries = self._run_as_auditor(lambda session: list_stored_blobs(session.ledger, head))
+            return list_unrestored_shards(
+                self.cluster, head.config, entries, shard_keys, self.lying_members, stopped_name
+            )
+
+        return not shard_keys or self._await_empty_list("await_restoration", list_pending)
+
+    def _await_active_nodes(self):
+        def list_pending():
+            names = {node.name for node in self.read_head().config.nodes.values() if node.state != "active"}
+            return sorted(filterfalse(self.is_lying, names & self.running))
+
+        return self._await_empty_list("await_active_nodes", list_pending)
 
     def await_repair(self):
-        """Scrub the nodes with damaged disks; return whether every blob then gets all its shards."""
+        """Return whether every blob gets all its shards, and every honest node that runs becomes active.
+
+        Deleted shards and lost nodes must return without a command. Only then are the damaged nodes scrubbed,
+        because their own scrub may take days to find a modified file.
+        """
 
         def scrub_and_wait():
             while self.damaged_nodes:
@@ -279,6 +307,8 @@ class System:
                 self.pending.pop().result()
             return wait_for_redundancy(self.count_degraded_blobs, self.observe_processes)
 
+        deleted_shards, self.deleted_shards = self.deleted_shards, set()
+        if not (self.await_restoration(deleted_shards) and self._await_active_nodes()):
+            return False
         status, _ = self.writer.record_call("await_repair", {}, scrub_and_wait, lambda value: value)
-        self._stop_observers()
-        return status is not None and not status["degraded_count"]
+        return status is not None and not status["degraded_count"] and self._await_active_nodes()

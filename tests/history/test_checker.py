@@ -12,12 +12,19 @@ import pytest
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import BlobQuery
 from fedvault.formats.state import BlobEntry
+from tests.cluster.governance_support import execute_proposal
 from tests.history import payloads
-from tests.history.inspection import count_degraded_blobs, list_opened_rounds, list_stored_blobs
+from tests.history.inspection import (
+    count_degraded_blobs,
+    list_node_losses,
+    list_opened_rounds,
+    list_stored_blobs,
+)
 from tests.history.promises import check_history
 from tests.history.readback import read_back, scan_disks
 from tests.history.recorder import Recorder
 from tests.history.records import Event, HistoryWriter, read_history
+from tests.history.restoration import list_shard_keys, list_unrestored_shards
 from tests.history.run import write_layout
 from tests.support.storage import get_owner, locate_shards
 
@@ -26,7 +33,11 @@ OTHER_FINGERPRINT = "ab" * 32
 
 
 def record_session(cluster, directory):
-    """Round 1 has a conflict, a revoked update, a NaN and a clipped update. Round 3 gets only a replay."""
+    """Round 1 has a conflict, a revoked update, a NaN and a clipped update.
+
+    Round 3 gets only a replay, and ends with a rollback to model 1. Round 4 gets one update before the task
+    finishes, and a second rollback then makes model 0 the final one.
+    """
     auditor, *members = (
         Recorder(cluster.get_client(name), HistoryWriter(directory, name), 120)
         for name in ("auditor-0", *cluster.members)
@@ -41,19 +52,33 @@ def record_session(cluster, directory):
         if round_number == 1:
             updates[2][min(updates[2])][-1, -1] = np.nan
         for index, member in enumerate(members):
-            member.submit_update(updates[index], round_number, skip_checks=round_number == 1 and index == 2)
+            member.submit_update(
+                updates[index], round_number, parent.round_number, (round_number, index) == (1, 2)
+            )
             if (round_number, index) == (1, 1):
-                member.submit_update(updates[index], round_number)
-                member.submit_update(updates[-1], round_number, skip_checks=True)
+                member.submit_update(updates[index], 1, 0)
+                member.submit_update(updates[-1], 1, 0, skip_checks=True)
                 member.revoke_update(round_number)
                 auditor.get_round()
         auditor.wait_for_model(round_number)
         auditor.list_evidence()
         auditor.list_records("member-01")
     # A conflict after the end of its round is evidence too.
-    members[3].submit_update(updates[-1], 2, skip_checks=True)
-    members[3].submit_update(updates[3], 3, skip_checks=True)
+    members[3].submit_update(updates[-1], 2, 1, skip_checks=True)
+    members[3].submit_update(updates[3], 3, 1, skip_checks=True)
     cluster.run_cli("audit", "watch", "--once")
+    members[4].revoke_update(1)
+    execute_proposal(cluster, "--rollback", 1)
+    (abandoned, _), (restored, _) = members[0].get_model(2), members[0].get_model()
+    for model in (abandoned, restored):
+        update = payloads.create_update(model.tensors, "after the rollback")
+        for named_parent in (None, model, restored):
+            members[0].submit_update(
+                update, (named_parent or restored).next_round, model.round_number, parent=named_parent
+            )
+    execute_proposal(cluster, "--finish-task", "default")
+    members[1].submit_update(update, 5, 1, parent=members[1].get_model()[0])
+    execute_proposal(cluster, "--rollback", 0)
     read_back(cluster.auditor_home, directory)
     scan_disks(cluster.auditor_home, directory, [cluster.get_data_directory("member-00-storage-0")])
 
@@ -166,7 +191,7 @@ def leave_blob_degraded(history):
 
 
 def answer_stale_latest(history):
-    history.repeat_at_end(history.find("get_model", round=None))
+    history.repeat_at_end(next(event for event in history.events if event.operation == "get_model"))
 
 
 def answer_stale_not_found(history):
@@ -194,11 +219,83 @@ def halt_rounds(history):
 
 
 def raise_unexpected_error(history):
-    history.repeat_at_end(history.find("submit")).error = "invalid_input"
+    history.repeat_at_end(history.find("submit")).error = "integrity"
 
 
 def refuse_as_replay(history):
     history.repeat_at_end(history.find("submit", round=2)).error = "replay"
+
+
+def refuse_update_from_restored_model(history):
+    history.repeat_at_end(history.find("submit", parent=1)).error = "replay"
+
+
+def refuse_named_parent_as_missing(history):
+    history.repeat_at_end(history.find("submit", parent=1)).error = "invalid_input"
+
+
+def demand_parent_before_rollback(history):
+    history.find("submit", round=1, member="member-01").error = "invalid_input"
+
+
+def save_update_from_abandoned_model(history):
+    refused, saved = history.find("submit", "round_closed", parent=2), history.find("submit", parent=1)
+    refused.arguments["fingerprint"] = saved.arguments["fingerprint"]
+
+
+def guess_parent(history):
+    for event in history.events:
+        if event.operation == "submit":
+            event.arguments["parent"] = None
+
+
+def hide_rollback(history):
+    history.find("get_model", round=2).result["rolled_back_index"] = None
+
+
+def hide_rollback_from_round(history):
+    history.get_final_round(2)["rolled_back_index"] = None
+
+
+def report_rollback_too_early(history):
+    index = history.get_final_round(2)["rolled_back_index"]
+    history.find("wait_for_model", round=2).result["rolled_back_index"] = index
+
+
+def hide_revoked_ancestor(history):
+    history.find("get_model", round=2).result["revoked_inputs"].remove([1, "member-04"])
+
+
+def report_unused_update_as_revoked_input(history):
+    history.find("get_model", round=2).result["revoked_inputs"].append([1, "member-01"])
+
+
+def report_every_ancestry_as_unknown(history):
+    for event in history.events:
+        if event.operation == "get_model":
+            event.result["revoked_inputs"] = "unknown"
+
+
+def return_withdrawn_final_model(history):
+    history.repeat_at_end(history.find("get_model", round=None)).result["rolled_back_index"] = "unknown"
+
+
+def deny_rollback_without_quorum(history):
+    read = history.find("wait_for_model", round=2)
+    history.events.append(Event("injector", "no_quorum", {}, read.start - 1e-6, read.end + 1e-6))
+
+
+def refuse_read_of_finished_task(history):
+    history.repeat_at_end(history.find("get_update", round=2)).error = "task_finished"
+
+
+def report_finish_too_early(history):
+    history.find("submit", "replay", round=3).error = "task_finished"
+
+
+def exclude_readable_update(history):
+    history.events.append(Event("injector", "fault", {"names": ["member-00-storage-0"]}, 0, math.inf))
+    history.get_final_round(1)["excluded"][0]["reason"] = "unreadable"
 
 
 def hang_past_timeout(history):
@@ -223,27 +320,12 @@ def lock_out_honest_member(history):
     call.error, call.arguments["is_required"] = "unauthorized", True
 
 
-def declare_honest_node_lost(history):
-    name = "member-01-storage-0"
-    loss = {"name": name, "member": "member-01", "lost_after_seconds": 30}
-    history.events.append(Event("readback", "node_loss", loss, 0, 0))
-    for start in (0, 40):
-        history.events.append(Event("injector", "fault", {"names": [name]}, start, start + 20))
+def keep_running_node_lost(history):
+    history.events.append(Event("injector", "await_active_nodes", {}, 0, 240, ["member-01-storage-0"]))
 
 
-def declare_killed_node_lost(history, ledger_index, seconds):
-    name = "member-01-storage-0"
-    loss = {"name": name, "member": "member-01", "lost_after_seconds": 30, "ledger_index": ledger_index}
-    history.events.append(Event("injector", "final_kill", {"names": [name], "record_count": 5}, 0, 0))
-    history.events.append(Event("readback", "node_loss", loss, seconds, seconds))
-
-
-def declare_node_lost_before_its_final_kill(history):
-    declare_killed_node_lost(history, 4, 60)
-
-
-def declare_node_lost_too_soon_after_its_final_kill(history):
-    declare_killed_node_lost(history, 5, 20)
+def leave_deleted_shard_missing(history):
+    history.events.append(Event("injector", "await_restoration", {}, 0, 240, ["member-01-storage-0"]))
 
 
 def block_proposal(history):
@@ -299,11 +381,28 @@ CORRUPTIONS = {
         skip_clipping,
         exclude_for_wrong_reason,
         exclude_well_formed_payload,
+        exclude_readable_update,
         fail_audit,
     ],
-    "quorum": [save_without_quorum],
+    "lineage": [
+        refuse_as_replay,
+        refuse_update_from_restored_model,
+        refuse_named_parent_as_missing,
+        save_update_from_abandoned_model,
+        guess_parent,
+    ],
+    "ancestry": [
+        hide_rollback,
+        hide_rollback_from_round,
+        report_rollback_too_early,
+        hide_revoked_ancestor,
+        report_unused_update_as_revoked_input,
+        report_every_ancestry_as_unknown,
+        return_withdrawn_final_model,
+    ],
+    "quorum": [save_without_quorum, deny_rollback_without_quorum],
     "authenticity": [forge_update, forge_revocation, certify_input_again],
-    "repair": [leave_blob_degraded],
+    "repair": [leave_blob_degraded, leave_deleted_shard_missing],
     "freshness": [
         answer_stale_latest,
         answer_stale_not_found,
@@ -311,21 +410,19 @@ CORRUPTIONS = {
         report_ready_before_catching_up,
         return_erased_update,
         report_kept_update_as_erased,
+        demand_parent_before_rollback,
+        report_finish_too_early,
     ],
     "agreement": [fork_log],
     "progress": [halt_rounds, lock_out_honest_member],
     "errors": [
         raise_unexpected_error,
-        refuse_as_replay,
+        refuse_read_of_finished_task,
         hang_past_timeout,
         hang_until_killed,
         lock_out_honest_member,
     ],
-    "losses": [
-        declare_honest_node_lost,
-        declare_node_lost_before_its_final_kill,
-        declare_node_lost_too_soon_after_its_final_kill,
-    ],
+    "losses": [keep_running_node_lost],
     "changes": [block_proposal],
     "deadlines": [lose_saved_update, close_below_min_updates, close_before_previous_round],
     "audits": [dispute_correct_round],
@@ -355,9 +452,6 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
             history = History(copy.deepcopy(events), dict(store))
             corrupt(history)
             assert check_history(history.events, history.payloads)[check_name], corrupt.__name__
-    history = History(list(events), store)
-    declare_killed_node_lost(history, 5, 60)
-    assert not check_history(history.events, store)["losses"]
 
     # The scan must find even one data shard of an unencrypted update.
     payload = store[History(events, store).find("submit", round=2).result["fingerprint"]]
@@ -390,6 +484,23 @@ def test_each_corruption_fails_its_check(small_cluster, tmp_path):
     small_cluster.kill(holder := locate_shards(small_cluster, 2)[0])
     assert auditor.run(count_degraded_blobs(auditor.session, []))["degraded_count"]
     assert not auditor.run(count_degraded_blobs(auditor.session, [get_owner(holder)]))["degraded_count"]
+
+    # A deleted shard is unrestored until it is on the disk of an active holder.
+    keys = list_shard_keys(small_cluster.get_data_directory(holder))
+    entries = expected_entries - {None}
+    assert not list_unrestored_shards(small_cluster, head.config, entries, keys)
+    assert list_unrestored_shards(small_cluster, head.config, entries, keys, stopped_name=holder)
+    small_cluster.run_cli("node", "declare-lost", holder, home=get_owner(holder))
+    later_head = auditor.run(ledger.read_barrier())
+    assert list_unrestored_shards(small_cluster, later_head.config, entries, keys)
+    small_cluster.wipe(holder)
+    assert list_unrestored_shards(small_cluster, head.config, entries, keys)
+    losses = auditor.run(list_node_losses(ledger, later_head))
+    assert [(loss["name"], loss["has_votes"]) for loss in losses] == [(holder, False)]
+
+
+def test_reference_bounds_equal_the_documented_example():
+    assert payloads.compute_bounds([100, 4, 1], [81, 16, 1]) == pytest.approx([54, 59.26, 8], abs=0.005)
 
 
 def test_index_of_tests_names_every_check():

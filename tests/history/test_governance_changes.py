@@ -83,18 +83,15 @@ def replace_aggregator_in_mid_round(cluster):
 
 
 def rotate_every_key(cluster):
-    """Return the last round that can have an update under the added member's old submit key."""
     before = get_public_keys(read_head(cluster).config.members_by_name[ADDED])
     for key_name in before:
         cluster.run_cli("keys", "rotate", key_name, home=ADDED)
-    head = read_head(cluster)
-    after = get_public_keys(head.config.members_by_name[ADDED])
+    after = get_public_keys(read_head(cluster).config.members_by_name[ADDED])
     assert set(before.values()).isdisjoint(after.values())
     cluster.run_cli("keys", "rotate", "admin", "client", "decryption")
     complete_key_rotation(cluster)
     execute_proposal(cluster, "--rotate-group-key", "updates", "--rotate-group-key", "models")
     complete_key_rotation(cluster)
-    return head.state.round.number
 
 
 def check_removed_member(events, removal_start, removal_end, certified):
@@ -145,8 +142,7 @@ def test_promises_hold_while_the_consortium_changes(create_cluster, tmp_path):
         )
         cluster.stop(*cluster.list_names(member=REMOVED))
         replace_aggregator_in_mid_round(cluster)
-        rotation_start = time.time()
-        rotation_round = rotate_every_key(cluster)
+        rotate_every_key(cluster)
         wait_for_input(cluster, ADDED)
     cluster.kill(*cluster.list_names("storage", "member-00"), *cluster.list_names("storage", ADDED))
     read_back(cluster.auditor_home, history_directory)
@@ -167,13 +163,5 @@ def test_promises_hold_while_the_consortium_changes(create_cluster, tmp_path):
         for event in events
     ]
     violations = check_history(events, PayloadStore(history_directory))
-    # A certificate under a replaced submit key yields no evidence.
-    permitted = {
-        f"the conflict left no evidence: {event}"
-        for event in events
-        if (event.client, event.error) == (ADDED, "conflict")
-        and event.end > rotation_start
-        and event.arguments["round"] <= rotation_round
-    }
-    assert all(map(permitted.issuperset, violations.values())), format_report(events, violations)
+    assert not any(violations.values()), format_report(events, violations)
     assert cluster.run_cli("audit", "replay", "--round", 0, "--last-round", last_round)["matches"]

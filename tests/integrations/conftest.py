@@ -1,5 +1,13 @@
 import pytest
 
+from tests.integrations.tasks import create_task_factory
+
+
+@pytest.fixture
+def create_task(cluster):
+    with create_task_factory(cluster) as factory:
+        yield factory
+
 
 @pytest.fixture
 def pretrained_cluster(create_cluster, tmp_path):

@@ -37,6 +37,9 @@ class Task:
     def change_plan(self, hyperparameters, **plan):
         execute_proposal(self.cluster, "--task", self.name, *_format_settings(hyperparameters, plan, {}))
 
+    def roll_back(self, round_number):
+        execute_proposal(self.cluster, "--task", self.name, "--rollback", round_number)
+
     def get_models(self, expected_member):
         """Return all models of the finished task, each of which has an update of `expected_member`."""
         last_model = self.client.wait_for_parent(10**6, TIMEOUT)
@@ -58,14 +61,14 @@ class Task:
     def submit_peer_updates(self):
         """Submit for all peers one update that is much farther from the parent than training moves."""
         parent = self.client.get_model()
-        generator = np.random.default_rng(parent.next_round)
+        generator = np.random.default_rng([parent.next_round, *self.name.encode()])
         update = {
             name: values + 0.03 * generator.standard_normal(values.shape, np.float32)
             for name, values in parent.tensors.items()
         }
         for peer in self._peers:
             try:
-                peer.submit_update(update, parent.next_round, timeout=TIMEOUT)
+                peer.submit_update(update, parent=parent, max_round=parent.next_round, timeout=TIMEOUT)
             except RefusedError as error:
                 # A short deadline can pass once the first member and two peers have submitted.
                 if error.code not in ("round_closed", "task_finished"):
@@ -106,7 +109,7 @@ def create_task_factory(cluster):
     """Yield a function that creates a task with a pinned base model. Other keywords are the plan's."""
     with ExitStack() as stack:
 
-        def create_task(hyperparameters=None, settings=None, **plan):
+        def create_task(hyperparameters=None, settings=None, model_of=None, **plan):
             number = next(_task_numbers)
             name = f"task-{number}"
             # With equal models 0, two tests could sign the same update, which the ledger refuses.
@@ -115,7 +118,7 @@ def create_task_factory(cluster):
             save_adapter(cluster.directory / name, payload, spec)
             model_options = (
                 "--model",
-                cluster.directory / name,
+                cluster.directory / (model_of.name if model_of else name),
                 "--base-model",
                 SMALL_MODEL.parent / "base_model",
             )

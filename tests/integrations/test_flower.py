@@ -1,3 +1,5 @@
+import json
+
 import pytest
 
 pytest.importorskip("flwr")
@@ -90,8 +92,10 @@ def cluster(create_module_cluster):
 
 def run_one_round(cluster, flower_client, tensor_names):
     round_number = cluster.get_client().get_model().next_round
-    options = {"last_round": round_number, "run_config": {"step": 0.01}, "timeout": TIMEOUT}
-    return run_flower_client(flower_client, cluster.get_home(MEMBER), tensor_names=tensor_names, **options)
+    options = {"last_round": round_number, "run_config": {"step": 0.01}, "allow_unchecked_model": True}
+    return run_flower_client(
+        flower_client, cluster.get_home(MEMBER), tensor_names=tensor_names, timeout=TIMEOUT, **options
+    )
 
 
 @pytest.mark.parametrize(
@@ -121,6 +125,7 @@ def test_each_client_kind_keeps_the_order_of_tensor_names(cluster, flower_client
         (OffsetClient(0.01), 27, "tensor_names differs"),
         (OffsetClient(0.01, array_count=27), 28, "returned 27 arrays, expected 28"),
         (OffsetClient(0.01, array_count=0), 28, "returned 0 arrays, expected 28"),
+        (OffsetClient(10), 28, "out_of_range"),
         (NumPyClient(), 28, "does not implement"),
         (
             ClientApp(lambda context: OffsetClient(0.01).to_client(), [secaggplus_mod]),
@@ -133,3 +138,13 @@ def test_mistake_is_refused_before_anything_is_signed(cluster, flower_client, na
     with pytest.raises(InvalidInputError, match=message):
         run_one_round(cluster, flower_client, list(cluster.get_client().get_model().tensors)[:name_count])
     assert cluster.get_client().get_round().updates == []
+
+
+def test_layers_that_are_sorted_as_text_are_refused(create_cluster, tmp_path):
+    shapes = [[f"layers.{index}.q.lora_{factor}.weight", [8, 8]] for index in range(11) for factor in "AB"]
+    (tmp_path / "layout.json").write_text(json.dumps({"dtype": "float32", "tensors": shapes}))
+    cluster = create_cluster(layout=tmp_path / "layout.json")
+    with pytest.raises(InvalidInputError, match="layer 10 before layer 2"):
+        run_one_round(cluster, OffsetClient(0.01), list(cluster.get_client().get_model().tensors))
+    with training.run_peers(cluster, [1]):
+        assert len(run_one_round(cluster, OffsetClient(0.01), list(dict(shapes))).manifest.inputs) == 4

@@ -27,16 +27,16 @@ def cluster(create_module_cluster):
         yield cluster
 
 
-def run_rounds(cluster, flower_client, round_count):
+def run_rounds(cluster, flower_client, round_count, **options):
     parent = cluster.get_client().get_model()
-    options = {"tensor_names": sorted(parent.tensors), "last_round": parent.next_round + round_count - 1}
+    options |= {"tensor_names": sorted(parent.tensors), "last_round": parent.next_round + round_count - 1}
     return run_flower_client(flower_client, cluster.get_home(MEMBER), timeout=TIMEOUT, **options)
 
 
-def assert_refused(cluster, flower_client, message, accepted_round_count=0):
+def assert_refused(cluster, flower_client, message, accepted_round_count=0, **options):
     expected_round = cluster.get_client().get_model().next_round + accepted_round_count
     with pytest.raises(InvalidInputError, match=message):
-        run_rounds(cluster, flower_client, accepted_round_count + 1)
+        run_rounds(cluster, flower_client, accepted_round_count + 1, **options)
     current = cluster.get_client().get_round()
     assert (current.round_number, current.updates) == (expected_round, [])
 
@@ -79,7 +79,7 @@ class ElementwiseClient(NumPyClient):
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float16, torch.bfloat16])
 def test_unchanged_parameters_are_refused(cluster, dtype):
     flower_client = ElementwiseClient(lambda array: torch.tensor(array).to(dtype).float().numpy())
-    assert_refused(cluster, flower_client, "equals the global model")
+    assert_refused(cluster, flower_client, "equals the global model", allow_unchecked_model=True)
 
 
 @pytest.mark.parametrize("local_weights", ["model_0", "random", "own_update"])
@@ -94,25 +94,31 @@ def test_client_that_ignores_the_parameters_is_refused(cluster, local_weights):
         load_adapter_tensors(
             flower_client.model, cluster.get_client().get_update(round_number, MEMBER).tensors
         )
-    assert_refused(cluster, flower_client, "does not depend on the parameters")
+    assert_refused(cluster, flower_client, "differs from the received one")
 
 
 def test_client_that_loads_only_the_first_parameters_is_refused(cluster):
-    assert_refused(cluster, TrainingClient(load_count=1), "does not depend", accepted_round_count=1)
+    assert_refused(
+        cluster, TrainingClient(load_count=1), "differs from the received one", accepted_round_count=1
+    )
 
 
-def test_client_whose_updates_are_nearest_to_the_parent_is_called_once_per_round(cluster):
+def test_client_is_called_once_per_round(cluster):
     flower_client = TrainingClient()
     run_rounds(cluster, flower_client, 3)
     assert flower_client.call_count == 3
 
 
 @pytest.mark.parametrize("noise_scale", [0.0, 0.05])
-def test_client_that_repeats_its_direction_is_probed_once_and_accepted(cluster, noise_scale):
+def test_client_that_repeats_its_direction_is_accepted(cluster, noise_scale):
     generator = np.random.default_rng(0)
     flower_client = ElementwiseClient(lambda array: array + generator.normal(0.2, noise_scale, array.shape))
-    run_rounds(cluster, flower_client, 3)
-    assert flower_client.call_count == 4
+    run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
+    assert flower_client.call_count == 3
+
+
+def test_client_without_a_peft_model_is_refused_by_default(cluster):
+    assert_refused(cluster, ElementwiseClient(lambda array: array + 0.01), "allow_unchecked_model=True")
 
 
 class ReorderingClient(TrainingClient):
@@ -135,11 +141,18 @@ def test_other_order_of_equal_shapes_is_refused(cluster, reorders_input):
     assert_refused(cluster, ReorderingClient(reorders_input), "in the order of tensor_names")
 
 
-@pytest.mark.parametrize("is_compiled", [False, True])
-def test_client_is_refused_once_its_base_model_differs(cluster, is_compiled):
+@pytest.mark.parametrize(
+    "get_forward",
+    [
+        pytest.param(lambda model: model, id="call"),
+        pytest.param(lambda model: torch.compile(model, backend="eager"), id="compiled"),
+        pytest.param(lambda model: model.forward, id="forward"),
+        pytest.param(lambda model: model.model, id="inner_model"),
+    ],
+)
+def test_client_is_refused_once_its_base_model_differs(cluster, get_forward):
     flower_client = TrainingClient()
-    if is_compiled:
-        flower_client.forward = torch.compile(flower_client.model, backend="eager")
+    flower_client.forward = get_forward(flower_client.model)
     run_rounds(cluster, flower_client, 1)
     flower_client.model.get_base_model().model.norm.weight.data *= 2
     assert_refused(cluster, flower_client, "model.norm.weight differs")

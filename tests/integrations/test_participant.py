@@ -10,6 +10,7 @@ import pytest
 
 from fedvault import InvalidInputError, UnavailableError
 from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
+from fedvault.integrations.updates import RepeatedUpdateError
 from fedvault.remote.certification import UPLOAD_STAGE
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
@@ -33,7 +34,7 @@ def participant(cluster):
 def submit_other_updates(cluster, parent):
     for member in cluster.members[1:]:
         update = cluster.create_update(member, parent.next_round, parent)
-        cluster.get_client(member).submit_update(update, parent.next_round)
+        cluster.get_client(member).submit_update(update, parent=parent)
 
 
 @pytest.mark.parametrize("is_saved_before_crash", [False, True])
@@ -44,8 +45,8 @@ def test_restart_submits_the_signed_bytes(cluster, participant, is_saved_before_
     before_attempt = mock.Mock()
 
     def is_blocked(stages):
-        """The third request waits for the round to end, after those that join and submit."""
-        return before_attempt.call_count >= 3 if is_saved_before_crash else UPLOAD_STAGE in stages
+        """The fourth request waits for the round, after those that check the task, join and submit."""
+        return before_attempt.call_count >= 4 if is_saved_before_crash else UPLOAD_STAGE in stages
 
     earlier = Participant(cluster.get_home(MEMBER), timeout=3, before_attempt=before_attempt)
     with closing(earlier), defer_timeouts(is_blocked):
@@ -139,11 +140,9 @@ def test_restart_trains_again_after_a_refused_replay(create_cluster):
     cluster.run_round()
     repeated_update = cluster.get_client().get_update(1, MEMBER).tensors
     execute_proposal(cluster, "--rollback", 0)
-    before_attempt = mock.Mock(side_effect=[None, None, KeyboardInterrupt])
-    with closing(Participant(cluster.get_home(MEMBER), before_attempt=before_attempt)) as earlier:
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as earlier:
         round_number = earlier.join().next_round
-        # The third request waits for the round to end, after those that join and submit.
-        with pytest.raises(KeyboardInterrupt):
+        with pytest.raises(RepeatedUpdateError):
             earlier.complete_round(round_number, repeated_update)
     assert cluster.get_client().get_round(round_number).updates == []
 
@@ -204,6 +203,21 @@ def test_momentum_follows_the_lineage_through_restarts_empty_rounds_and_rollback
         submit_other_updates(cluster, cluster.get_client("member-01").get_model())
         update = {name: values + 1e-6 for name, values in second.tensors.items()}
         assert len(participant.complete_round(restored.next_round, update).manifest.inputs) == 4
+
+
+def test_round_starts_without_momentum_if_the_previous_model_is_lost(create_cluster, caplog, monkeypatch):
+    cluster = create_cluster(plan={"momentum": 0.5})
+    cluster.run_round()
+    latest, nodes = cluster.run_round(), cluster.list_names("storage")
+    cluster.kill(*nodes, *cluster.list_names("aggregator"))
+    for path in list((cluster.directory / "data").rglob("1-*.shard")):
+        path.unlink()
+    cluster.start(*nodes)
+    monkeypatch.setattr("fedvault.integrations.participant.MOMENTUM_TIMEOUT_SECONDS", 2)
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        participant.join()
+    assert all((participant.start_tensors[name] == values).all() for name, values in latest.tensors.items())
+    assert "round 3 starts without momentum" in caplog.text
 
 
 def test_joining_member_waits_for_its_first_round(create_cluster, caplog):

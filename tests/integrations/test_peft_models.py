@@ -56,7 +56,7 @@ def test_new_head_and_trained_biases_are_no_difference(tmp_path):
     ("fault", "message"),
     [
         ("random", "differs from the pinned checkpoint"),
-        ("merged", "q_proj.weight differs from the pinned checkpoint"),
+        ("merged", "down_proj.weight differs from the pinned checkpoint"),
         ("other_checkpoint", "has the digest"),
         ("unnamed", "pass its directory as base_model_directory"),
     ],
@@ -124,16 +124,16 @@ def test_tensor_that_the_model_lacks_is_refused():
         )
 
 
-def test_unpinned_spec_is_checked_by_the_name_of_its_base(tmp_path):
-    create_pinned_spec(tmp_path, load_base_model())
+def test_unpinned_spec_is_checked_by_the_hub_name_of_its_base(tmp_path):
+    model = training.create_pretrained_model()
+    model.save_pretrained(tmp_path)
     spec = create_spec(tmp_path)[0]
-    check_base_model(PeftModel.from_pretrained(load_base_model(), tmp_path), spec)
-    training.load_tiny_model("llama_f32/trained").merge_and_unload().save_pretrained(tmp_path / "other")
-    other = PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(tmp_path / "other"), tmp_path)
+    check_base_model(model, spec)
+    with pytest.raises(InvalidInputError, match=r"cache lacks .*example-org/tiny-llama"):
+        check_base_model(model, create_spec(SMALL_MODEL)[0])
+    model.get_base_model().transformer.ln_f.weight.data = torch.zeros(768)
     with pytest.raises(InvalidInputError, match="differs from the named checkpoint"):
-        check_base_model(other, spec)
-    with pytest.raises(InvalidInputError, match="expected 'example-org/tiny-llama'"):
-        check_base_model(training.create_pretrained_model(), create_spec(SMALL_MODEL)[0])
+        check_base_model(model, spec)
 
 
 def test_client_checks_a_submitted_model(cluster):

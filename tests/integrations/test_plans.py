@@ -12,69 +12,19 @@ from flwr.app import ArrayRecord, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
 from flwr.client.mod import fixedclipping_mod
 from flwr.clientapp import ClientApp
-from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault import Client, InvalidInputError
-from fedvault.adapters.peft_models import get_adapter_tensors, load_adapter_tensors
+from fedvault.adapters.peft_models import load_adapter_tensors
 from fedvault.integrations.flower import run_flower_client
-from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training
-from tests.integrations.tasks import MEMBER, create_task_factory
+from tests.integrations.tasks import MEMBER
+from tests.integrations.trainers import StepActions, assert_equal_tensors, copy_adapter, create_trainer
 
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster):
     return create_module_cluster()
-
-
-@pytest.fixture
-def create_task(cluster):
-    with create_task_factory(cluster) as factory:
-        yield factory
-
-
-class StepRecorder(TrainerCallback):
-    """A callback that records the optimizer's first group before each step, and the adapter before each
-    forward pass.
-    """
-
-    def __init__(self, spec, delay_seconds=0):
-        self.spec, self.delay_seconds, self.groups, self.adapters = spec, delay_seconds, [], []
-
-    def on_step_begin(self, args, state, control, model, optimizer, **options):
-        self.groups.append(dict(optimizer.param_groups[0]))
-        self.adapters.append(copy_adapter(model, self.spec))
-        time.sleep(self.delay_seconds)
-
-
-def copy_adapter(model, spec):
-    return {name: tensor.float().numpy().copy() for name, tensor in get_adapter_tensors(model, spec).items()}
-
-
-def create_trainer(
-    task, directory, *, model=None, is_added_later=False, delay_seconds=0, callback=None, **arguments
-):
-    """Return a Trainer whose own length is 4 steps, and its recorder."""
-    defaults = {"per_device_train_batch_size": 2, "num_train_epochs": 1, "save_strategy": "no"}
-    callbacks = [
-        FedvaultCallback(task.home, task=task.name, timeout=TIMEOUT, **(callback or {})),
-        StepRecorder(task.spec, delay_seconds),
-    ]
-    trainer = Trainer(
-        model or training.load_tiny_model(),
-        TrainingArguments(directory, use_cpu=True, disable_tqdm=True, **(defaults | arguments)),
-        train_dataset=training.create_tiny_dataset(),
-        eval_dataset=training.create_tiny_dataset()[:6],
-        callbacks=[] if is_added_later else callbacks,
-    )
-    for item in callbacks if is_added_later else ():
-        trainer.add_callback(item)
-    return trainer, callbacks[1]
-
-
-def assert_equal_tensors(actual, expected):
-    assert all(np.array_equal(actual[name], values) for name, values in expected.items())
 
 
 def test_callback_applies_the_plan_and_reports_each_global_model(create_task, tmp_path):
@@ -87,7 +37,7 @@ def test_callback_applies_the_plan_and_reports_each_global_model(create_task, tm
         trainer.train()
 
     assert [group["lr"] for group in recorder.groups] == pytest.approx(
-        [0.004 * (1 - i / 12) for i in range(9)]
+        [0.004 * (1 - i / 9) for i in range(9)]
     )
     assert {(group["weight_decay"], group["betas"]) for group in recorder.groups} == {(0.25, (0.9, 0.5))}
     models = task.get_models(MEMBER)
@@ -130,12 +80,9 @@ def test_added_callback_applies_a_changed_plan_and_ends_with_the_task(create_tas
         task, tmp_path, is_added_later=True, max_steps=1000, lr_scheduler_type="constant"
     )
 
-    class ChangeCallback(TrainerCallback):
-        def on_step_begin(self, args, state, control, **options):
-            if state.global_step == 0:
-                task.change_plan({"learning_rate": 0.001}, steps=3, last_round=3)
-
-    trainer.add_callback(ChangeCallback())
+    trainer.add_callback(
+        StepActions({0: lambda: task.change_plan({"learning_rate": 0.001}, steps=3, last_round=3)})
+    )
     with task.run_responding_peers():
         trainer.train()
     assert [group["lr"] for group in recorder.groups] == pytest.approx([0.004] * 2 + [0.001] * 6)
@@ -255,6 +202,7 @@ def test_flower_applies_the_plan_and_reports_each_global_model(create_task, tmp_
             fit_config=lambda round_number: {"steps": 99},
             app_directory=tmp_path,
             run_config={"epochs": 2},
+            allow_unchecked_model=True,
             timeout=TIMEOUT,
         )
     models = task.get_models(MEMBER)
@@ -272,7 +220,14 @@ def test_clipping_mod_reads_its_norm_from_the_plan(create_task):
     app = ClientApp(lambda context: PlanClient().to_client(), [fixedclipping_mod])
     parent = task.client.get_model().tensors
     with task.run_responding_peers():
-        run_flower_client(app, task.home, tensor_names=list(parent), task=task.name, timeout=TIMEOUT)
+        run_flower_client(
+            app,
+            task.home,
+            tensor_names=list(parent),
+            task=task.name,
+            allow_unchecked_model=True,
+            timeout=TIMEOUT,
+        )
     update = task.client.get_update(1, MEMBER).tensors
     squared_norm = sum(np.square(update[name] - values).sum() for name, values in parent.items())
     assert squared_norm == pytest.approx(0.01**2, rel=1e-3)
@@ -282,7 +237,9 @@ def test_slow_flower_client_gets_the_steps_that_fit_the_deadline(create_task):
     task = create_task(steps=10, last_round=2, settings={"deadline_seconds": 2, "min_updates": 4})
     client, names = PlanClient(step_seconds=0.2), [tensor.name for tensor in task.spec.tensors]
     with task.run_responding_peers():
-        run_flower_client(client, task.home, tensor_names=names, task=task.name, timeout=TIMEOUT)
+        run_flower_client(
+            client, task.home, tensor_names=names, task=task.name, allow_unchecked_model=True, timeout=TIMEOUT
+        )
     first_config, second_config = (config for _, config in client.calls)
     assert first_config["steps"] == 10
     assert 1 <= second_config["steps"] <= max(1, second_config["max-seconds"] / 0.2) <= 5

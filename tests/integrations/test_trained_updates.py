@@ -12,6 +12,7 @@ from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault import InvalidInputError
 from fedvault.adapters.peft_models import get_adapter_tensors, load_adapter_tensors
+from fedvault.integrations.optimizers import check_optimizer, restore_training_weights
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training
@@ -141,14 +142,55 @@ class AttributeLookaheadAdam(LookaheadAdam):
         self.get_slow_weights = {parameter: parameter.detach().clone() for parameter in parameters}.get
 
 
+class LazyLookaheadAdam(LookaheadAdam):
+    """A LookaheadAdam that creates its slow weights outside `state` in its third step."""
+
+    def get_slow_weights(self, parameter):
+        return vars(self).setdefault("slow_weights", {}).setdefault(parameter, parameter.detach().clone())
+
+
 @pytest.mark.parametrize(
     ("create_optimizer", "message"),
-    [(MasterWeightAdam, "other tensors than the adapter"), (AttributeLookaheadAdam, "step 3 moved")],
+    [
+        (MasterWeightAdam, "other tensors than the adapter"),
+        (AttributeLookaheadAdam, "Adam.get_slow_weights has tensors"),
+        (LazyLookaheadAdam, "Adam.slow_weights has tensors"),
+    ],
 )
 def test_inaccessible_copy_of_the_weights_is_refused(member, create_optimizer, message):
     with pytest.raises(InvalidInputError, match=message):
         member.create_trainer(create_optimizer=create_optimizer).train()
     member.assert_trained_rounds(0)
+
+
+@pytest.mark.parametrize("crash_step", [2, 3])
+def test_overwrite_before_or_after_a_resume_is_refused(member, crash_step):
+    member.train_until_crash(crash_step, create_optimizer=LazyLookaheadAdam)
+    with pytest.raises(InvalidInputError, match=r"outside optimizer\.state"):
+        member.create_trainer(create_optimizer=AttributeLookaheadAdam).train(resume_from_checkpoint=True)
+    member.assert_trained_rounds(0)
+
+
+@pytest.mark.parametrize("module_name", ["torch.optim", "schedulefree", "transformers.optimization"])
+def test_every_optimizer_of_a_library_is_accepted(module_name):
+    module = pytest.importorskip(module_name)
+    classes = [item for item in vars(module).values() if isinstance(item, type)]
+    classes = [item for item in classes if torch.optim.Optimizer in item.__mro__[1:]]
+    assert classes
+    for create_optimizer in classes:
+        layer = torch.nn.Embedding(8, 8, sparse=create_optimizer is torch.optim.SparseAdam)
+        optimizer = create_optimizer([layer.weight])
+        restore_training_weights(optimizer)
+
+        def compute_loss(layer=layer):
+            layer.zero_grad()
+            with torch.enable_grad():
+                (loss := layer(torch.arange(8)).square().sum()).backward()
+            return loss.detach()
+
+        for _ in range(3):
+            check_optimizer(optimizer, [layer.weight])
+            optimizer.step(compute_loss)
 
 
 def test_lookahead_trains_from_each_parent(member):
@@ -170,7 +212,7 @@ def test_schedule_free_optimizer_trains_from_each_parent(cluster, member, eval_s
     assert compute_distance(member.copy_adapter(trainer.model), member.client.get_model().tensors) == 0
 
 
-@pytest.mark.parametrize(("step", "message"), [(0, "before its first step"), (2, "step 3 moved")])
+@pytest.mark.parametrize(("step", "message"), [(0, "before its first step"), (2, "after its step 2")])
 def test_callback_that_restores_local_weights_is_refused(member, step, message):
     local_tensors = member.copy_adapter(training.load_tiny_model())
 
@@ -318,13 +360,13 @@ def test_checkpoint_without_a_parent_counts_as_outdated(member):
     member.assert_trained_rounds(1)
 
 
-@pytest.mark.parametrize("crash_step", [2, 3])
-def test_overwrite_before_or_after_a_resume_is_refused(member, crash_step):
-    arguments = {"create_optimizer": AttributeLookaheadAdam}
-    member.train_until_crash(crash_step, **arguments)
-    with pytest.raises(InvalidInputError, match="step 3 moved"):
-        member.create_trainer(**arguments).train(resume_from_checkpoint=True)
-    member.assert_trained_rounds(0)
+def test_step_that_is_far_longer_than_all_others_is_accepted(member):
+    trainer = member.create_trainer(num_train_epochs=1)
+    trainer.lr_scheduler = torch.optim.lr_scheduler.LambdaLR(
+        trainer.create_optimizer(), lambda step: 1000 if step == 2 else 1
+    )
+    trainer.train()
+    assert len(member.compute_distances()) == 1
 
 
 @pytest.mark.parametrize(("load_best_model_at_end", "expected_round_count"), [(False, 2), (True, 1)])

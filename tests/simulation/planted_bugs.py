@@ -83,7 +83,7 @@ def replace_rule(record_type, rule):
     return (
         rules,
         "RULES_BY_VERSION",
-        rules.RULES_BY_VERSION | {2: rules.RULES_BY_VERSION[2] | {record_type: rule}},
+        rules.RULES_BY_VERSION | {3: rules.RULES_BY_VERSION[3] | {record_type: rule}},
     )
 
 

@@ -125,7 +125,7 @@ class Scenario:
     deadline_ms: int = 1000
     tick_ms: int = 10
     progress_timeout_ms: int = 60_000
-    version: int = 2
+    version: int = 3
     has_second_task: bool = False
 
 
@@ -211,7 +211,7 @@ def _add_maintenance(scenario, generator):
         faults=tuple(sorted(faults, key=lambda fault: fault.time_ms)),
         behaviors=behaviors,
         limits=scenario.limits | (SMALL_EPOCH_PAGES if generator.random() < 0.6 else {}),
-        version=1 if generator.random() < 0.3 else 2,
+        version=generator.choices((1, 2, 3), (0.3, 0.2, 0.5))[0],
     )
 
 

@@ -56,7 +56,7 @@ class SecondTask:
             if key.needs_rotation:
                 self._submit(consortium.create_key_generation(head, key.group))
         if round_state.phase == "closed":
-            self._submit(consortium.create_model(head))
+            self._submit(consortium.create_ending_records(head)[0])
             return
         # Odd rounds lack a member, and so end at their deadline.
         for member in list(head.round_config.trainers)[round_state.number % 2 :]:
@@ -74,7 +74,7 @@ class SecondTask:
             return
         self._simulation.schedule_call(self._simulation.now_ms + POLL_MS, self._poll)
         if head is None:
-            if self._checker.head.config.version > 1:
+            if self._checker.head.config.version == 3:
                 self._propose(build_task_creation(self._checker.head, TASK))
             return
         if head.config.task.state == "paused":

@@ -3,7 +3,7 @@
 Faults last 1.5 to 8 simulated seconds, and each seed enables a random subset of them. Then the network heals
 and every correct validator runs. Byzantine validators go on, unless damaged disks leave no quorum without
 them. At most f disks are damaged at once, and Byzantine validators and undetected old disks together number
-at most f. Maintenance tasks and version 1 ledgers occur in every second block of 10,000 seeds, from 10,000
+at most f. Maintenance tasks and earlier versions occur in every second block of 10,000 seeds, from 10,000
 on.
 
 The simulation differs from a real validator in these ways:
@@ -78,7 +78,7 @@ class Simulation:
         self.now_ms = self.step_count = self.recovery_time_ms = 0
         self._queue, self._sequence = [], count()
         self.consortium = _get_consortium(scenario.validator_count, scenario.deadline_ms, scenario.version)
-        self.has_validator_changes = scenario.version == 1 or any(
+        self.has_validator_changes = scenario.version < 3 or any(
             isinstance(item, faults.ValidatorChange) for item in scenario.faults
         )
         self.checker = Checker(self, Ledger(self.consortium.genesis, MemoryStore()).head)
@@ -211,6 +211,7 @@ class Simulation:
         self.wait_until(lambda: checker.head.header.height > height, "no block commits")
         self.recovery_time_ms = self.now_ms - start_ms
         self.wait_until(lambda: checker.head.state.round.number > round_number, "the round does not end")
+        self.wait_until(lambda: checker.head.config.version == 3, "the ledger is not upgraded")
         self.wait_until(
             lambda: not self._maintainer.task_count, "a key rotation, proposal or repair does not finish"
         )

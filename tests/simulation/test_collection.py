@@ -96,7 +96,9 @@ class Simulation:
             record = consortium.create_update(head, member, variant=self.random.randrange(2))
             blob = record.signed.statement.blob
         else:
-            record = consortium.create_model(head)
+            *decisions, record = consortium.create_ending_records(head)
+            for decision in decisions:
+                self.commit(decision)
             if record.attested.manifest.model is None:
                 return self.commit(record)
             blob = record.attested.manifest.model.blob

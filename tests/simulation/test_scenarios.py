@@ -171,7 +171,7 @@ def test_key_rotation_completes_if_only_one_side_sees_the_finalization(lagging_i
 
 def run_hoarded_epoch_end():
     """Only validator 0 can prove the epoch's end. It sends that proof in an invalid batch, then stops."""
-    faults = (Partition(0, (1,)), ValidatorChange(1000, "add"))
+    faults = (Partition(0, (1,)), ValidatorChange(1500, "add"))
     simulation = Simulation(Scenario(4, 20_000, faults, {0: "hoarding"}), 0)
     simulation.advance_time(20_000)
     faulty, lagging, correct = simulation.nodes[:3]

@@ -12,7 +12,7 @@ class ValidatorChanger:
     """A new member starts with an empty ledger and its first vote log."""
 
     def __init__(self, simulation):
-        self.simulation, self._target_epoch = simulation, int(simulation.scenario.version == 1)
+        self.simulation, self._target_epoch = simulation, 3 - simulation.scenario.version
 
     def begin_change(self, change):
         simulation, head = self.simulation, self.simulation.checker.head

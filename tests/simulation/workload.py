@@ -49,10 +49,13 @@ class Workload:
         if state.phase == "open" and (is_new_round or snapshot.config.digest != parent.config.digest):
             self._plan_round(snapshot, is_new_round)
         if state.phase == "closed" and (
-            is_new_round or previous.phase == "open" or snapshot.config != parent.config
+            is_new_round
+            or previous.phase == "open"
+            or snapshot.config != parent.config
+            or snapshot.state.decision != parent.state.decision
         ):
             self._schedule_call(100, self._submit_model, snapshot)
-        if snapshot.config.version > 1 and (not parent or snapshot.config.digest != parent.config.digest):
+        if snapshot.config.version == 3 and (not parent or snapshot.config.digest != parent.config.digest):
             for key in snapshot.config.group_keys:
                 if key.needs_rotation:
                     self._schedule_call(100, self._submit_generation, snapshot, key.group)
@@ -126,11 +129,13 @@ class Workload:
             updates = tuple(replace(entry, revoked_index=None) for entry in round_state.updates)
             state = replace(snapshot.state, round=replace(round_state, updates=updates))
             fields = {"state": state, "config": snapshot.config, "round_config": snapshot.round_config}
-            self.submit_record(self.consortium.create_model(SimpleNamespace(**fields)))
+            manifest = self.consortium.create_manifest(SimpleNamespace(**fields))
+            self.submit_record(self.consortium.create_ending_records(snapshot, manifest)[0])
         self.submit_until(
-            self.consortium.create_model(snapshot),
+            self.consortium.create_ending_records(snapshot)[0],
             lambda: (
                 self.checker.head.state.round.number != round_state.number
+                or self.checker.head.state.decision != snapshot.state.decision
                 or self.checker.head.config.digest != snapshot.config.digest
             ),
         )

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation import kernels, rules
+from fedvault.aggregation.outcome import list_sizes
 from fedvault.audit import bundle, writer
 from fedvault.audit.anchors import create_canonical_anchor
 from fedvault.audit.chain import create_genesis_opening
@@ -16,15 +17,15 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.round_records import ExclusionRecord
 from fedvault.formats.spec import AdapterSpec, TensorSpec
-from fedvault.formats.state import State
+from fedvault.formats.state import BlobEntry, State
 from fedvault.formats.statements import Exclusion, ManifestInput, StoredModel
 from fedvault.home.directory import write_json_file
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_key
-from fedvault.ledger.transition import find_config
-from fedvault.ledger.v1.upgrade import derive_upgrade_record
+from fedvault.ledger.upgrades import find_next_upgrade
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.support.blocks import build_unchecked_block
 from tests.support.consortium import Consortium
@@ -66,16 +67,18 @@ class AuditedConsortium(Consortium):
         return self.certify(self.set_model(self.create_manifest(self.head), self.add_payload(payload)))
 
     def commit(self, ledger, *records):
-        """Validators build no version 1 block any more, so such a block skips their checks."""
+        """Validators build no block of an earlier version, so such a block skips their checks."""
         head = ledger.head
-        if head.config.version > 1:
+        if head.config.version == 3:
             return super().commit(ledger, *records)
-        snapshot = build_unchecked_block(ledger, head, head.state.epoch, head.header.view + 1, *records)
-        ledger.commit(snapshot, self.create_commit_proof(snapshot.header))
-        return snapshot
+        for record in records:
+            head = build_unchecked_block(ledger, head, head.state.epoch, head.header.view + 1, record)
+            ledger.commit(head, self.create_commit_proof(head.header))
+        return head
 
     def upgrade_ledger(self):
-        self.commit(self.ledger, derive_upgrade_record(self.ledger.tables, self.head.state.round))
+        while record := find_next_upgrade(self.head, self.ledger.tables):
+            self.commit(self.ledger, record)
         self.rotate_due_keys(self.ledger)
 
     @property
@@ -150,7 +153,8 @@ class AuditedConsortium(Consortium):
             else:
                 entries.append(entry)
                 norms.append(norm)
-        factors = forced_factors or rules.compute_clip_factors(config.rule, norms)
+        sizes = list_sizes(config, [entry.member for entry in entries])
+        factors = forced_factors or rules.compute_clip_factors(config.rule, norms, sizes)
         inputs = tuple(
             ManifestInput(
                 entry.member, entry.fingerprint, config.members_by_name[entry.member].weight, factor
@@ -203,9 +207,13 @@ class AuditedConsortium(Consortium):
 
     def create_retractions(self, first_index):
         state = self.head.state
-        return bundle.Retractions(
-            state, tuple(iterate_revocations(self.ledger.tables, state.last_revocation, first_index))
+        revocations = tuple(iterate_revocations(self.ledger.tables, state.last_revocation, first_index))
+        keys = {build_key(Table.BLOB, item.round_id, "") for item in revocations}
+        models = filter(None, (self.ledger.tables.get(key, BlobEntry) for key in sorted(keys)))
+        proofs = tuple(
+            prover.create_record_proof(self.ledger, item.ledger_index, state.epoch) for item in models
         )
+        return bundle.Retractions(state, revocations, proofs) if self.head.config.version > 1 else None
 
     def create_proof(self, kind, first_round, last_height):
         """Return the bundle's proof and its blocks."""
@@ -218,7 +226,7 @@ class AuditedConsortium(Consortium):
             opening = writer.create_opening(batch, state, [find_config(ledger.tables, d) for d in digests])
         batch = prover.create_batch(ledger, opening.header.height + 1, 0, 2**40, last_height)
         anchor = create_canonical_anchor(self.genesis, ledger.verifier.epoch_proofs, batch.anchor.commit)
-        retractions = self.create_retractions(opening.state.record_count) if kind == "rounds" else None
+        retractions = self.create_retractions(0) if kind == "rounds" else None
         proof = bundle.BundleProof(self.consortium_id, kind, opening, batch.history_path, anchor, retractions)
         return proof, batch.blocks
 
@@ -243,7 +251,7 @@ class AuditedConsortium(Consortium):
         proof = prover.create_record_proof(self.ledger, ledger_index, 0)
         epoch_proofs, retractions = (
             self.ledger.verifier.epoch_proofs,
-            self.create_retractions(ledger_index + 1),
+            self.create_retractions(0),
         )
         writer.write_record_file(output_file, self.genesis, epoch_proofs, proof, retractions)
         return output_file

@@ -28,6 +28,7 @@ from fedvault.formats.round_records import (
     CloseRecord,
     DecisionRecord,
     ModelRecord,
+    OverdueRecord,
     Revocation,
     RevocationRecord,
     TimedCloseRecord,
@@ -36,6 +37,7 @@ from fedvault.formats.round_records import (
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.formats.statements import (
+    ApprovedManifest,
     AttestedManifest,
     Exclusion,
     Manifest,
@@ -49,8 +51,11 @@ from fedvault.formats.statements import (
 )
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.group_keys import build_confirmation
+from fedvault.ledger.model_holders import ModelHolders, rank_model_nodes
 from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.tables import Tables
+from fedvault.ledger.upgrades import find_next_upgrade
 from fedvault.shards.keys import derive_encryption_public_key
 from tests.support.memory_store import MemoryStore
 
@@ -110,7 +115,7 @@ def create_genesis(
     name="test",
     deadline_seconds=600.0,
     min_updates=None,
-    version=2,
+    version=3,
     aggregator_count=3,
     slice_count=1,
 ):
@@ -134,8 +139,8 @@ def create_genesis(
                 0,
                 create_encryption_key(group),
                 (),
-                version=version,
-                round_keys=create_round_keys(group, version),
+                version=min(version, 2),
+                round_keys=create_round_keys(group, min(version, 2)),
             )
             for group in formats.GROUPS
         ),
@@ -185,6 +190,8 @@ class Consortium:
         config, header = snapshot.config, blob.header
         if holders is None:
             ranking = rank_nodes(config, self.consortium_id, header.round_id, header.member)
+            if header.is_model and config.version > 2:
+                ranking = rank_model_nodes(config, self.consortium_id, header.round_id)
             holders = select_nodes(
                 config, snapshot.round_config.storage, (), ranking, header.code.shard_count
             )
@@ -198,14 +205,26 @@ class Consortium:
         key = _keys_by_public_key[snapshot.config.members_by_name[statement.member].submit_key]
         return sign_statement(key, self.consortium_id, statement, holders)
 
-    def sign_holders(self, snapshot, record, publisher=None):
-        """Return the update or model `record` with a signature of the holders in its receipts."""
+    def sign_holders(self, snapshot, record, publisher=None, approvers=None):
+        """Return the update or model `record` with a signature of the holders in its receipts.
+
+        If a model's holders need approvals, it gets those of `approvers`, by default of the threshold.
+        """
         holders = list_holders(record.receipts)
         if isinstance(record, UpdateRecord):
             return replace(record, signed=self.sign_statement(snapshot, record.signed.statement, holders))
         manifest, attestations = record.attested.manifest, record.attested.attestations
         value, names = (manifest.model.blob, holders), [publisher or attestations[0].member]
         (signature,) = self.sign_as_aggregators(snapshot, Tag.MODEL_HOLDERS, value, names)
+        config, storage = snapshot.config, snapshot.round_config.storage
+        count = ModelHolders(config, storage, self.consortium_id, manifest.round_id).count_substitutes(
+            holders
+        )
+        if count and config.version > 2:
+            approvals = self.sign_as_aggregators(
+                snapshot, Tag.SUBSTITUTE_HOLDERS, (manifest.round_id, count), approvers
+            )
+            return replace(record, attested=ApprovedManifest(manifest, attestations, signature, approvals))
         return replace(record, attested=PublishedManifest(manifest, attestations, signature))
 
     def create_update_record(self, snapshot, statement):
@@ -279,6 +298,11 @@ class Consortium:
         keys, value = snapshot.config.validator_keys, (epoch, round_id, member)
         return AbsenceRecord(round_id, member, self.sign_quorum(keys, Tag.ABSENCE, value, signers))
 
+    def create_overdue(self, snapshot, count=None, signers=None):
+        state, keys = snapshot.state, snapshot.config.validator_keys
+        fields = state.round.round_id, count or state.overdue_count + 1
+        return OverdueRecord(*fields, self.sign_quorum(keys, Tag.OVERDUE, (state.epoch, *fields), signers))
+
     def create_model(self, snapshot, manifest=None):
         manifest = manifest or self.create_manifest(snapshot)
         attested = AttestedManifest(manifest, self.sign_as_aggregators(snapshot, Tag.ATTESTATION, manifest))
@@ -287,9 +311,25 @@ class Consortium:
         receipts = self.create_receipts(snapshot, manifest.model.blob)
         return self.sign_holders(snapshot, ModelRecord(attested, receipts))
 
+    def create_ending_records(self, snapshot, manifest=None):
+        """Return the records that the closed round still needs, in order."""
+        return list(self.add_decisions(snapshot, self.create_model(snapshot, manifest)))
+
+    def add_decisions(self, snapshot, *records):
+        """Yield `records`, and before each model the decision that its round lacks. Version 3 requires it."""
+        decided = {record.round_id for record in records if isinstance(record, DecisionRecord)}
+        for record in records:
+            if isinstance(record, ModelRecord) and snapshot.config.version > 2:
+                manifest = record.attested.manifest
+                head = snapshot.for_task(manifest.task)
+                if manifest.round_id not in decided and not head.state.is_decided(manifest.round_number):
+                    yield self.create_decision(head, manifest)
+            yield record
+
     def commit(self, ledger, *records):
-        """Commit one block with exactly `records`, and return its snapshot."""
+        """Commit one block with `records` and their missing decisions, and return its snapshot."""
         head = ledger.head
+        records = tuple(self.add_decisions(head, *records))
         epoch = head.state.epoch
         view = head.header.view + 1 if head.header.epoch == epoch else 1
         snapshot = ledger.build_block(head, epoch, view, records)
@@ -328,6 +368,10 @@ class Consortium:
         return KeyGenerationRecord(
             key, self.sign_as_aggregators(snapshot, Tag.KEY_GENERATION, value, signers)
         )
+
+    def commit_upgrades(self, ledger):
+        while record := find_next_upgrade(ledger.head, Tables(ledger.tables.read_value)):
+            self.commit(ledger, record)
 
     def rotate_due_keys(self, ledger, task="default"):
         """Commit the generations that are due, as running aggregators do."""

@@ -9,22 +9,24 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedvault.aggregation import partitions
+from fedvault.aggregation.outcome import Assessment, decide_outcome
 from fedvault.coordination import inputs, jobs
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import UnavailableError
-from fedvault.formats.aggregator_requests import InputMeasurement, SignedManifest
+from fedvault.formats.aggregator_requests import InputMeasurement, PartitionAttestation, SignedManifest
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import PullModelShard
 from fedvault.formats.state import RoundState
 from fedvault.formats.statements import MemberSignature
-from fedvault.remote.shard_reader import ShardReader
-from fedvault.services.aggregator import absences, round_runner, slice_store
+from fedvault.services.aggregator import absences, round_workers, service, slice_store, workers
 from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.input_reader import InputReader
+from fedvault.services.aggregator.publication import ModelPublisher
+from fedvault.services.aggregator.readers import AttemptReader
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.workspace import ModelSlice, Workspace
-from fedvault.services.validator import absences as validator_absences
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 
@@ -86,9 +88,16 @@ def attest_wrong_manifest():
 
 
 def _attest_own_decision(coordinator, report, sign):
-    if not coordinator.view.is_closed or (decision := coordinator.board.derive_decision()) is None:
+    """No correct aggregator measures this input set, so the norms are invented."""
+    if not (view := coordinator.view).is_closed:
         return report
-    return replace(report, signed_manifest=SignedManifest(decision, sign(Tag.ATTESTATION, decision)))
+    assessments = dict.fromkeys(view.members, Assessment(1.0))
+    decision = decide_outcome(view.round, view.round_config, assessments).create_manifest(None)
+    return replace(
+        report,
+        decision_signature=sign(Tag.DECISION, decision),
+        signed_manifest=SignedManifest(decision, sign(Tag.ATTESTATION, decision)),
+    )
 
 
 def omit_input():
@@ -130,7 +139,14 @@ def report_wrong_measurements():
             member: InputMeasurement(None, (10.0**index,)) if index else InputMeasurement("non_finite")
             for index, member in enumerate(coordinator.view.members)
         }
-        return _replace_in_partitions(report, measurements=measurements)
+        view, partitions = coordinator.view, []
+        rows = view.encode_measurements(measurements)
+        for item in report.partitions:
+            claim = view.create_measurement_claim(range(item.first_slice, item.end_slice), rows)
+            partitions.append(
+                replace(item, measurements=PartitionAttestation(rows, sign(Tag.MEASUREMENTS, claim)))
+            )
+        return replace(report, partitions=tuple(partitions))
 
 
 def exclude_valid_input(member, reason):
@@ -138,9 +154,9 @@ def exclude_valid_input(member, reason):
     inputs.UNREADABLE_SECONDS = 0.0 if reason == "unreadable" else inputs.UNREADABLE_SECONDS
 
     @wrap_method(InputReader, "measure_input")
-    async def measure_input(original, reader, job):
+    async def measure_input(original, reader, job, view):
         if job.statement.member != member:
-            return await original(reader, job)
+            return await original(reader, job, view)
         record_fault()
         if reason == "unreadable":
             raise UnavailableError("the aggregator claims that no holder answers")
@@ -169,8 +185,24 @@ def stay_silent():
 
 def shorten_absence_delays():
     """For a correct aggregator or validator."""
-    absences.START_DELAY_SECONDS, absences.IDLE_CHECK_COUNT = 0.0, 1
-    validator_absences.IDLE_TIMEOUT_SECONDS = 1.0
+    absences.START_DELAY_SECONDS = 0.0
+
+
+def shorten_overdue_timeout():
+    """For a correct aggregator or validator."""
+    partitions.OVERDUE_SECONDS = 2.0
+
+
+def report_measurements_only(*receivers):
+    """Send the right measurements to the organizations `receivers` alone, and sign nothing."""
+    stop_after_measuring()
+
+    @wrap_method(Coordinator, "poll")
+    def poll(original, *arguments):
+        effects = original(*arguments)
+        return effects._replace(
+            reports=[item for item in effects.reports if item[0].organization in receivers]
+        )
 
 
 def stop_computing():
@@ -200,7 +232,7 @@ def corrupt_chunks():
         wrap_method(ModelServer, name)(lambda original, *arguments: record_fault() or original(*arguments))
 
 
-async def _stall(*arguments):
+async def stall_call(*arguments):
     record_fault()
     await asyncio.Event().wait()
 
@@ -208,12 +240,12 @@ async def _stall(*arguments):
 def stall_chunks():
     """Attest the right model, and answer no request for it."""
     _skip_jobs(jobs.CertifyModel)
-    ModelServer.read_table = ModelServer.read_slice = ModelServer.read_shard = _stall
+    ModelServer.read_table = ModelServer.read_slice = ModelServer.read_shard = stall_call
 
 
 def stall_publication():
     """Attest the right model, and ask no holder to store it."""
-    round_runner.certify_model = _stall
+    ModelPublisher.certify_model = stall_call
 
 
 def abuse_permits():
@@ -224,9 +256,11 @@ def abuse_permits():
         permit = MemberSignature(context.home.name, context.sign(Tag.SHARD_PERMIT, value))
         await context.pool.call(endpoint, PullModelShard(table, shard_index, permit), Receipt)
 
-    async def certify_model(context, storage, table):
+    async def certify_model(publisher, table):
         record_fault()
-        shard_count, nodes = storage.code.shard_count, context.ledger.head.config.nodes.values()
+        context = publisher.context
+        config = context.ledger.head.config
+        shard_count, nodes = config.storage.code.shard_count, config.nodes.values()
         for offset in (shard_count, 0):
             calls = [
                 request_pull(context, table, node.endpoint, index, index + offset)
@@ -234,13 +268,13 @@ def abuse_permits():
             ]
             await asyncio.gather(*calls, return_exceptions=True)
 
-    round_runner.certify_model = certify_model
+    ModelPublisher.certify_model = certify_model
 
 
 def lose_storage_links(closed_address):
     """Reads reach no storage node directly. Nothing listens at `closed_address`."""
 
-    @wrap_method(ShardReader, "list_sources")
+    @wrap_method(AttemptReader, "list_sources")
     def list_sources(original, *arguments):
         record_fault()
         sources = original(*arguments)
@@ -271,6 +305,28 @@ def hold_jobs(directory):
             await asyncio.sleep(0.05)
         await original(runner, job)
         logging.getLogger("fedvault.faults").info("finished job %s", path.name)
+
+
+def use_every_worker():
+    """For a correct aggregator: split even a small update among three workers."""
+    service.compute_worker_count, round_workers.TARGET_REQUEST_BYTES = lambda process_count: 3, 1
+
+    @wrap_method(Workspace, "add_update")
+    def add_update(original, *arguments):
+        record_fault()
+        logging.getLogger("fedvault.faults").info("measured in pid=%s", os.getpid())
+        return original(*arguments)
+
+
+def shorten_hung_timeout():
+    """For a correct aggregator."""
+    workers.HUNG_SECONDS = 2.0
+
+
+def withhold_stripes(directory):
+    """Like `hold_jobs`, and serve no other aggregator what this one has read."""
+    hold_jobs(directory)
+    RoundRunner.find_table = lambda *arguments: None
 
 
 def exclude_at_once(directory):

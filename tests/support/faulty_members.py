@@ -4,6 +4,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.adapters.reader import build_payload
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
@@ -73,16 +74,23 @@ class CraftedUpdate:
         return sign_statement(key, consortium_id or self.consortium_id, self.statement, holders)
 
     def upload_shards(self, signed=None):
-        """Return the receipts."""
-        session, signed = self.client.session, signed or self.sign_statement()
+        """Return the receipts. If too few nodes take a shard, raise the first refusal of a node."""
+        session, signed, refusals = self.client.session, signed or self.sign_statement(), []
 
         async def send(node, index):
             request = requests.StoreShard(signed, index, self.table)
-            return await session.pool.call(node.endpoint, request, Receipt, body=self.shards[index])
+            try:
+                return await session.pool.call(node.endpoint, request, Receipt, body=self.shards[index])
+            except (RefusedError, InvalidInputError) as error:
+                refusals.append(error)
+                raise
 
         storage = self.config.storage
         upload = Upload(self.consortium_id, self.statement.blob, storage, session.uploads, send)
-        return self.client.run(upload.complete(self.config), TIMEOUT)
+        try:
+            return self.client.run(upload.complete(self.config), TIMEOUT)
+        except UnavailableError as error:
+            raise next(iter(refusals), error) from None
 
     def announce(self, holders):
         """Return once every aggregator has handled the announcement."""

@@ -23,7 +23,7 @@ def compute_expected_model(rule, parent, updates):
     """The rule for equal weights in plain float64, without the product's kernels."""
     parent = flatten_tensors(parent)
     deltas = np.array([flatten_tensors(update) - parent for update in updates])
-    if rule == "clipped_mean":
+    if rule in ("scaled_clipped_mean", "clipped_mean"):
         norms = np.linalg.norm(deltas, axis=1)
         deltas *= np.minimum(1, 2 * np.sort(norms)[(len(norms) - 1) // 2] / norms)[:, None]
     if rule == "trimmed_mean":
@@ -47,7 +47,7 @@ class ControlledRound:
         options.setdefault("timeout", TIMEOUT)
         return [
             self.cluster.get_client(member, self.task).submit_update(
-                self.updates[member], self.number, **options
+                self.updates[member], parent=self.parent, max_round=self.number, **options
             )
             for member in members or self.cluster.members
         ]

@@ -5,12 +5,13 @@ import itertools
 import random
 import secrets
 from functools import partial
+from pathlib import Path
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from fedvault.consensus.effects import Send
-from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, PendingRecords, Vote, VoteKind
+from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, Envelope, PendingRecords, Vote, VoteKind
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.errors import RefusedError
@@ -27,18 +28,19 @@ def _replace_answers(create_answer):
     replica_arguments = capture_arguments(Replica, "__init__")
 
     async def answer_call(handler, call):
+        async def answer_correctly(request):
+            result = handler(Call(call.peer_key, request))
+            return await result if asyncio.iscoroutine(result) else result
+
         record_fault()
-        ledger = replica_arguments["ledger"]
-        return await create_answer(
-            ledger, call.request, lambda request: handler(Call(call.peer_key, request))
-        )
+        return await create_answer(replica_arguments["ledger"], call.request, answer_correctly)
 
     def handle_call(handler, call):
         result = handler(call)
-        # Only a client's request has a deferred result. Consensus messages and GetStatus are unchanged.
-        if not asyncio.iscoroutine(result):
+        if isinstance(call.request, Envelope | requests.GetStatus):
             return result
-        result.close()
+        if asyncio.iscoroutine(result):
+            result.close()
         return answer_call(handler, call)
 
     @wrap_method(Server, "start")
@@ -60,7 +62,7 @@ def refuse_everything():
 
 
 def refuse_records():
-    """Answer everything else correctly, so that a client still asks this validator first."""
+    """Answer everything else correctly."""
 
     @_replace_answers
     async def refuse(ledger, request, answer):
@@ -78,13 +80,26 @@ def report_not_found():
 
 
 def hide_fingerprints():
-    """Answer everything else correctly, so that a client still asks this validator first."""
+    """Answer everything else correctly."""
 
     @_replace_answers
     async def find_no_fingerprint(ledger, request, answer):
         if isinstance(request, requests.RunQuery) and isinstance(request.query, requests.FingerprintQuery):
             return None
         return await answer(request)
+
+
+def repeat_earlier_proofs(trigger_path):
+    """Once `trigger_path` exists, answer with the last head and the last record's proof from before."""
+    replies = {}
+
+    @_replace_answers
+    async def repeat_reply(ledger, request, answer):
+        if not isinstance(request, requests.GetHead | requests.FindRecord):
+            return await answer(request)
+        if not Path(trigger_path).exists():
+            replies[type(request)] = await answer(request)
+        return replies[type(request)]
 
 
 def serve_stale_head():
@@ -94,7 +109,9 @@ def serve_stale_head():
     @_replace_answers
     async def repeat_head(ledger, request, answer):
         heads[:] = heads or [prover.create_head_proof(ledger, 0)]
-        return heads[0] if isinstance(request, requests.GetHead | requests.ReadBarrier) else None
+        if isinstance(request, requests.ReadBarrier):
+            return heads[0].anchor.commit.header
+        return heads[0] if isinstance(request, requests.GetHead) else None
 
 
 def prove_another_record():
@@ -125,6 +142,8 @@ def forge_state():
     @_replace_answers
     async def forge(ledger, request, answer):
         reply = await answer(request)
+        if isinstance(request, requests.ReadBarrier):
+            return replace(reply, height=reply.height + 1)
         if isinstance(reply, requests.HeadProof):
             return replace(reply, state=replace(reply.state, round=replace(reply.state.round, round_id=999)))
         return reply

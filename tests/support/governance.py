@@ -6,7 +6,7 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import Auditor, Endpoint, Task, TaskConfig, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Tag
-from fedvault.formats.key_records import SecretSharesRecord
+from fedvault.formats.key_records import KeyConfirmation, KeyConfirmationRecord, SecretSharesRecord
 from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.round_records import TickRecord
 from fedvault.formats.spec import AdapterSpec, TensorSpec
@@ -110,6 +110,14 @@ def create_key_rotation(consortium, snapshot, name, key_name):
     else:
         edit = build_key_edit(name, key_name, get_key(*parts))
     return create_edit(consortium, snapshot, name, edit)
+
+
+def create_key_confirmation(consortium, snapshot, name):
+    auditor = get_organization(snapshot.config, name)
+    confirmation = KeyConfirmation(name, auditor.sequence, snapshot.state.record_count)
+    return KeyConfirmationRecord(
+        confirmation, consortium.sign(auditor.client_key, Tag.KEY_CONFIRMATION, confirmation)
+    )
 
 
 def create_shares(consortium, snapshot, signer, *shares):

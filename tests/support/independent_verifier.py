@@ -16,6 +16,7 @@ import zlib
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
+from statistics import median_high, median_low
 
 import numpy as np
 from blake3 import blake3
@@ -25,7 +26,7 @@ from nacl.signing import VerifyKey
 EPOCH, VIEW, HEIGHT, PARENT = range(4)
 RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = range(6, 11)
 FIRST_INDEX = 4
-STATE_FIELD_COUNT = 15
+STATE_FIELD_COUNTS = 6, 15, 16
 SEGMENT_ELEMENTS = 32768
 DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2)}
 # The types of changes that affect no weight, committee or aggregator key.
@@ -47,7 +48,7 @@ def require(condition, subject):
 
 
 def get_tag(name):
-    return f"fedvault/{name if name.startswith('2/') else '1/' + name}\0".encode()
+    return f"fedvault/{name if '/' in name else '1/' + name}\0".encode()
 
 
 def compute_digest(name, value):
@@ -142,13 +143,15 @@ def read_committed_records(directory, header, history_path, committed):
 def verify_state(state, header, subject):
     """Return all fields of the state: an export has only six while the others are empty."""
     require(compute_digest("state", state) == header[STATE_DIGEST], subject)
-    require(len(state) == (STATE_FIELD_COUNT if any(state[6:]) else 6), subject)
+    require(
+        len(state) == next((count for count in STATE_FIELD_COUNTS if not any(state[count:])), None), subject
+    )
     return state if len(state) > 6 else [*state, None, [], None, [], [], 0, [], [], None]
 
 
 def report_retractions(retractions, committed, first_index):
     """Print every rollback and the revocations from `first_index` on, and return the latter."""
-    state, revocations = retractions
+    state, revocations, *_ = retractions
     link, rollbacks = verify_state(state, committed, "anchor state")[6:8]
     for entry in revocations:
         require(link == [entry[0], compute_digest("2/revocation-entry", entry)], "revocation")
@@ -242,13 +245,13 @@ def get_round_id(record):
             ["update", [_, [[[round_id, *_], _], *_], *_], _]
             | ["decision", [round_id, *_], _]
             | ["model", [_, [round_id, *_], *_], _]
-            | ["close" | "timed_close" | "absence" | "exclusion", round_id, *_]
+            | ["close" | "timed_close" | "absence" | "overdue" | "exclusion", round_id, *_]
         ):
             return round_id
     return None
 
 
-def list_committees(config, slice_count, absent_aggregators):
+def list_committees(config, slice_count, absent_aggregators, overdue_count):
     """Return the set of aggregator names for each slice."""
     regions = {member["name"]: member["region"] for member in config["members"]}
     counts = Counter(regions[name] for name in config["aggregators"])
@@ -259,7 +262,10 @@ def list_committees(config, slice_count, absent_aggregators):
     for index in range(slice_count):
         start, committee = index * len(ring) // slice_count, set()
         for name in ring[start:] + ring[:start]:
-            if len(committee - absent_aggregators) < 2 * config["aggregator_threshold"] - 1:
+            if (
+                len(committee - absent_aggregators)
+                < (2**overdue_count + 1) * config["aggregator_threshold"] - 1
+            ):
                 committee.add(name)
         committees.append(committee)
     return committees
@@ -273,6 +279,7 @@ class Round:
     updates: dict = field(default_factory=dict)
     close_index: int = 0
     absent_aggregators: set = field(default_factory=set)
+    overdue_count: int = 0
     unreadable_members: set = field(default_factory=set)
     decision: list | None = None
     manifest: list | None = None
@@ -309,6 +316,10 @@ class RecordReader:
                 message = self.build_message("2/absence", [epoch, round_id, member])
                 verify_quorum(votes, self.epoch_keys[epoch], message)
                 self.rounds[number].absent_aggregators.add(member)
+            case ["overdue", _, count, votes]:
+                message = self.build_message("3/overdue", [epoch, round_id, count])
+                verify_quorum(votes, self.epoch_keys[epoch], message)
+                self.rounds[number].overdue_count = count
             case ["exclusion", _, member, signatures]:
                 self.verify_signers(number, signatures, "exclusion", [round_id, member], self.slice_count)
                 self.rounds[number].unreadable_members.add(member)
@@ -321,6 +332,8 @@ class RecordReader:
                 self.verify_manifest(self.rounds[number])
             case ["upgrade", version, *_]:
                 self.version = version
+            case ["upgrade_3"]:
+                self.version = 3
             case ["proposal" | "approval", [*_, changes], *_] | ["edit", _, _, changes, _]:
                 if self.config and not {change["type"] for change in changes} <= NEUTRAL_CHANGES:
                     print(f"aggregator signatures after record {ledger_index} are unchecked", file=sys.stderr)
@@ -338,7 +351,10 @@ class RecordReader:
         require(len(names) >= self.config["aggregator_threshold"], "signer count")
         if self.version > 1:
             groups = list_committees(
-                self.config, self.slice_count, self.rounds[round_number].absent_aggregators
+                self.config,
+                self.slice_count,
+                self.rounds[round_number].absent_aggregators,
+                self.rounds[round_number].overdue_count,
             )
         require(any(set(names) <= group for group in groups[:committee_count]), "committee")
         members = {member["name"]: member for member in self.config["members"]}
@@ -374,20 +390,37 @@ def compute_norm(delta):
     return math.sqrt(math.fsum(math.fsum(row) for row in squares))
 
 
-def compute_model(rule, parent, updates, weights, total_weight):
+def compute_expected_factors(rule, norms, sizes):
+    roots = [math.sqrt(size / min(sizes)) for size in sizes]
+    scales = [root * math.sqrt(root) for root in roots]
+
+    def compute_bound(index):
+        others = [other for other, norm in enumerate(norms) if norm and other != index]
+        if not others or rule in ("mean", "trimmed_mean"):
+            return math.inf
+        if rule == "clipped_mean":
+            return 2 * median_low(filter(None, norms))
+        other_norms = [norms[other] for other in others]
+        predicted = scales[index] * median_high(norms[other] / scales[other] for other in others)
+        return 2 * min(max(predicted, median_low(other_norms)), 32 * median_high(other_norms))
+
+    return [
+        bound / norm if norm > (bound := compute_bound(index)) else 1.0 for index, norm in enumerate(norms)
+    ]
+
+
+def compute_model(rule, parent, updates, weights, config):
     if rule == "trimmed_mean":
         trim_count = len(updates) // 3
         rows = np.sort(updates, axis=0)[trim_count : len(updates) - trim_count]
         return sum(rows, np.zeros_like(parent)) / len(rows)
     norms = [compute_norm(update - parent) for update in updates]
-    nonzero = sorted(norm for norm in norms if norm > 0)
-    bound = 2 * nonzero[(len(nonzero) - 1) // 2] if nonzero and rule == "clipped_mean" else math.inf
+    sizes = [1] * len(weights) if "steps" in dict(config["task"].get("plan", ())) else weights
+    factors, total_weight = compute_expected_factors(rule, norms, sizes), sum(config["weights"].values())
     multipliers = [weight / total_weight * 2.0**55 for weight in weights]
     total = np.zeros(len(parent), np.int64)
-    for update, multiplier, norm in zip(updates, multipliers, norms, strict=True):
-        total += np.rint((update - parent) * (multiplier * (bound / norm if norm > bound else 1))).astype(
-            np.int64
-        )
+    for update, multiplier, factor in zip(updates, multipliers, factors, strict=True):
+        total += np.rint((update - parent) * (multiplier * factor)).astype(np.int64)
     return parent + total.astype(np.float64) / math.fsum(multipliers)
 
 
@@ -395,7 +428,7 @@ def reproduce_models(directory, genesis, rounds, opening_parent, erased):
     dtype, tensors, _ = genesis["spec"]
     layout, model_layout = Layout(tensors, dtype), Layout(tensors, "float32")
     # A parent from before the bundle has any version since that of the genesis.
-    versions, fingerprints = defaultdict(lambda: range(genesis["version"], 3)), {}
+    versions, fingerprints = defaultdict(lambda: range(min(genesis["version"], 2), 3)), {}
 
     def read_model(fingerprint):
         return model_layout.read_payload(directory, fingerprint, versions[fingerprint])
@@ -423,10 +456,9 @@ def reproduce_models(directory, genesis, rounds, opening_parent, erased):
         if any([round_id, item[0]] in erased for item in inputs):
             print(f"round {round_number} is not reproduced: an input is erased", file=sys.stderr)
             continue
-        total_weight = sum(ended.config["weights"].values())
         payloads = (layout.read_payload(directory, item[1], [ended.version]) for item in inputs)
         updates, weights = list(map(layout.decode_elements, payloads)), [item[2] for item in inputs]
-        elements = compute_model(rule, model_layout.decode_elements(parent), updates, weights, total_weight)
+        elements = compute_model(rule, model_layout.decode_elements(parent), updates, weights, ended.config)
         require(model == model_layout.header + elements.astype("<f4").tobytes(), "model fingerprint")
         fingerprints[round_number] = fingerprint.hex()
     return fingerprints

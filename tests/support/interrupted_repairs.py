@@ -36,17 +36,17 @@ def kill_in_first_transfer(victim_role, report_path):
             requests[connection, call_id] = decode_typed(payload, StorageRequest)
         return original(connection, kind, call_id, payload, body_length)
 
-    @wrap_method(ServerConnection, "handle_body_progress")
+    @wrap_method(ServerConnection, "handle_session_body_progress")
     def handle_body_progress(original, connection, body, length):
-        request = requests[connection, body.call_id]
-        if not isinstance(request, StoreRepairedShard) or not 0 < body.offset < body.length:
+        request = requests.get((connection, body.call_id))
+        if not isinstance(request, StoreRepairedShard) or not 0 < body.received_bytes < body.length:
             return original(connection, body, length)
         report = {
             "repairer": next(item.name for item in nodes if item.endpoint.public_key == connection.peer_key),
             "new_holder": next(
                 item.name for item in nodes if item.endpoint.address == start_arguments["address"]
             ),
-            "received_bytes": body.offset,
+            "received_bytes": body.received_bytes,
             "shard_bytes": body.length,
         }
         try:

@@ -44,7 +44,7 @@ class Scenario:
             parent.round_configs,
             PartialTables(lambda key: None),
         )
-        for record in records:
+        for record in snapshot.block.records:
             apply_record(transition, record)
         assert transition.state == snapshot.state
 

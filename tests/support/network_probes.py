@@ -4,9 +4,13 @@ Each probe needs a process of its own, because a process never returns from a te
 """
 
 import json
+import random
 import socket
+import struct
 import sys
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from fedvault.local_cluster.emulation import counters
 from fedvault.local_cluster.emulation.network import start_network
@@ -65,6 +69,21 @@ def probe_loss():
         return {"lost": 5000 - delivered_count, "reported": hosts.network.read_relay_counters()[1]}
 
 
+def probe_segment_loss():
+    data = random.Random(0).randbytes(2**24)
+    with start_hosts(loss_percent=1, mtu=1500) as hosts, ThreadPoolExecutor(1) as executor:
+        with hosts.network.enter_host("distant"):
+            listener = socket.create_server((hosts.network.addresses["distant"], PORT))
+        with hosts.network.enter_host("sender"):
+            sender = socket.create_connection(listener.getsockname())
+        executor.submit(sender.sendall, data)
+        is_intact = listener.accept()[0].recv(len(data), socket.MSG_WAITALL) == data
+        # `tcpi_total_retrans` of `struct tcp_info`.
+        (resent_count,) = struct.unpack("=100xI", sender.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104))
+        packet_count, lost_count, _ = hosts.network.read_relay_counters()
+        return {"intact": is_intact, "resent": resent_count, "packets": packet_count, "lost": lost_count}
+
+
 def probe_delay():
     with start_hosts(round_trip_ms=(6000, 6000)) as hosts:
         for source in ("distant", "sender"):
@@ -94,6 +113,33 @@ def probe_partition():
         across_count = hosts.count_delivered("sender", "distant", b"data")
         across_count += hosts.count_delivered("distant", "sender", b"data")
         return {"within": within_count, "across": across_count}
+
+
+def create_bbr_socket(network, host):
+    with network.enter_host(host):
+        stream = socket.socket()
+    with suppress(OSError):
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    return stream
+
+
+def probe_stock_host():
+    with start_network(draw_topology(load_profile("stock"), REGIONS)) as network:
+        listener, streams = create_bbr_socket(network, "distant"), []
+        listener.bind((network.addresses["distant"], PORT))
+        listener.listen()
+        for host in ("sender", "distant"):
+            streams.append(create_bbr_socket(network, host))
+            streams[-1].connect(listener.getsockname())
+            streams.append(listener.accept()[0])
+        names = [stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16) for stream in streams]
+        with network.enter_host("sender"):
+            settings = Path("/proc/sys/net/ipv4")
+            return {
+                "algorithms": [name.rstrip(b"\0").decode() for name in names],
+                "tcp_rmem": " ".join((settings / "tcp_rmem").read_text().split()),
+                "slow_start_after_idle": (settings / "tcp_slow_start_after_idle").read_text().strip(),
+            }
 
 
 if __name__ == "__main__":

@@ -10,10 +10,13 @@ from fedvault.formats.repair import (
     NodeLossRecord,
     NodeStateChange,
     NodeStateRecord,
+    OwnNodeStateRecord,
     Relocation,
     RelocationRecord,
+    TimedNodeLossRecord,
 )
 from fedvault.formats.state import BlobEntry
+from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
 from fedvault.ledger.repairers import select_repairers
 from fedvault.ledger.tables import Table, build_key
@@ -35,10 +38,32 @@ def create_state_record(consortium, snapshot, node_id, state):
     return NodeStateRecord(change, consortium.sign(owner.admin_key, Tag.NODE_STATE, change))
 
 
-def create_loss_record(consortium, snapshot, node_id, signers=None):
+def sign_timed_votes(consortium, config, tag, value, times_ms):
+    """`times_ms` has the time of each signing validator index. Return a record's `votes` and `times_ms`."""
+    keys = config.validator_keys
+    signatures = {index: consortium.sign(keys[index], tag, (value, item)) for index, item in times_ms.items()}
+    return ValidatorSignatures.from_mapping(signatures), tuple(map(times_ms.get, sorted(times_ms)))
+
+
+def create_loss_record(consortium, snapshot, node_id, signers=None, time_ms=0):
     config = snapshot.config
     claim = LossClaim(node_id, snapshot.state.epoch, config.nodes[node_id].reinstatement_count)
-    return NodeLossRecord(claim, consortium.sign_quorum(config.validator_keys, Tag.NODE_LOSS, claim, signers))
+    if config.version < 3:
+        return NodeLossRecord(
+            claim, consortium.sign_quorum(config.validator_keys, Tag.NODE_LOSS, claim, signers)
+        )
+    times_ms = dict.fromkeys(signers or range(len(config.validators)), time_ms)
+    return TimedNodeLossRecord(claim, *sign_timed_votes(consortium, config, Tag.NODE_LOSS, claim, times_ms))
+
+
+def create_own_state_record(consortium, snapshot, node_id, state, time_ms=0):
+    config, node = snapshot.config, snapshot.config.nodes[node_id]
+    change = NodeStateChange(node_id, state, node.reinstatement_count)
+    times_ms = dict.fromkeys(range(len(config.validators)), time_ms)
+    votes = sign_timed_votes(consortium, config, Tag.NODE_CHANGE_TIME, change, times_ms)
+    return OwnNodeStateRecord(
+        change, consortium.sign(node.endpoint.public_key, Tag.OWN_NODE_STATE, change), *votes
+    )
 
 
 def create_move(consortium, snapshot, entry, shard_index, node_id):

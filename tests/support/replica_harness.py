@@ -120,7 +120,7 @@ class ReplicaHarness:
         """Commit a block of `records` on both ledgers, in the next view that the replica does not lead."""
         if self.get_leader(self.replica.view) == 0:
             self.receive(1, self.create_certificate(VoteKind.NULLIFY, self.replica.view))
-        snapshot = self.propose(*records)
+        snapshot = self.propose(*self.consortium.add_decisions(self.ledger.head, *records))
         self.certify(VoteKind.FINALIZE, snapshot)
         self.ledger.commit(snapshot, self.own_ledger.head_commit)
         return snapshot

@@ -1,6 +1,7 @@
 """One shard on the disk of a storage node in the test's process."""
 
 import asyncio
+from unittest import mock
 
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.requests import ReadShard
@@ -24,6 +25,7 @@ class StoredShard:
         image = node.files.create_image(verify_table(node.consortium_id, self.blob, self.table), 0)
         image.data[:] = self.data
         self.shard, self.reads = node.files.write(image, 0), Reads(node)
+        self.reads.freshness.wait_until_recent = mock.AsyncMock(return_value=True)
         assignment = Assignment(BlobEntry(0, bytes(32), self.blob, (0, 2, 4), (0,) * 3), 0, False, None)
         node.database.put_assignment(assignment)
         self.path = node.files.get_path(assignment.key)
@@ -33,9 +35,9 @@ class StoredShard:
         contents[offset] ^= 1
         self.path.write_bytes(contents)
 
-    def read(self, role="auditor", is_forwarded=False):
+    def read(self, role="auditor"):
         peer = next(peer for peer in self.node.genesis.config.identities.values() if peer.role == role)
-        reply = asyncio.run(self.reads.read_shard(peer, ReadShard(self.blob, 0, 0, 2, False, is_forwarded)))
+        reply = asyncio.run(self.reads.read_shard(peer, ReadShard(self.blob, 0, 0, 2, False)))
         if reply.on_sent:
             reply.on_sent()
         assert reply.body == self.data

@@ -65,6 +65,10 @@ class ValidatorClient:
         assert proof.record in self.ledger.read_block(proof.header.height).records
         return proof
 
+    async def end_round(self, index):
+        for record in self.consortium.create_ending_records(self.ledger.head):
+            await self.submit_record(index, record)
+
     async def wait_for_close(self, index):
         while self.ledger.head.state.round.phase == "open":
             await self.fetch_blocks(index, 1000)

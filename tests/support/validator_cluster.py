@@ -40,7 +40,7 @@ class Cluster(ValidatorClient):
         await asyncio.gather(*map(self.request_commit, cycle(indexes), updates))
         await self.wait_for_close(indexes[0])
         assert len(self.ledger.head.state.round.get_input_set()) == len(updates)
-        await self.submit_record(indexes[-1], self.consortium.create_model(self.ledger.head))
+        await self.end_round(indexes[-1])
         assert self.ledger.head.state.round.number == head.state.round.number + 1
 
 
@@ -50,7 +50,7 @@ def run_scenario(directory, scenario, settings=None):
             async with asyncio.timeout(240):
                 cluster.start(0, 1, 2, 3)
                 await cluster.wait_until_ready(0, 1, 2, 3)
-                await cluster.submit_record(0, cluster.consortium.create_model(cluster.ledger.head))
+                await cluster.end_round(0)
                 await scenario(cluster)
         finally:
             await cluster.pool.close()

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.aggregator_requests import ForwardShard
+from fedvault.formats.aggregator_requests import ReadRetainedStripe
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.model_requests import ReadModelSlice
 from fedvault.formats.requests import ReadShard
@@ -68,7 +68,11 @@ async def test_repeated_read_has_one_line_for_each_address_and_period(server):
 async def test_every_form_of_read_names_its_task_and_blob(server):
     round_id, report = build_round_id("notes", 7), DamageReport(0, bytes(64))
     read = create_read(round_id)
-    wrapped = [ReadForRebuild(read, report), RebuildShard(read.blob, report), ForwardShard(bytes(32), read)]
+    wrapped = [
+        ReadForRebuild(read, report),
+        RebuildShard(read.blob, report),
+        ReadRetainedStripe(round_id, read.blob, 0),
+    ]
     for request in (create_read(7), read, *wrapped, ReadModelSlice(round_id, 0)):
         await server.read(FIRST.client_key, request)
     assert [(event.task, event.round, event.member) for event in server.list_events("read")] == [

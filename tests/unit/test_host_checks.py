@@ -7,8 +7,6 @@ import sys
 from importlib.util import find_spec
 from pathlib import Path
 
-import pytest
-
 from fedvault.doctor.host_checks import check_own_addresses
 from fedvault.network.resolver import Resolver
 from fedvault.runtime.loop import run_event_loop
@@ -27,19 +25,9 @@ def run_doctor(directory, setup=""):
     )
 
 
-@pytest.mark.parametrize(
-    ("setup", "expected"),
-    [
-        ("import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (512, 1024))", "open files is 1024"),
-        (
-            "import socket\ndef refuse(*arguments): raise PermissionError\nsocket.socket.setsockopt = refuse",
-            "does not allow BBR",
-        ),
-    ],
-    ids=["descriptors", "bbr"],
-)
-def test_doctor_warns_about_a_restricted_host(tmp_path, setup, expected):
-    assert expected in run_doctor(tmp_path, setup)
+def test_doctor_warns_about_a_low_descriptor_limit(tmp_path):
+    setup = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (512, 1024))"
+    assert "open files is 1024" in run_doctor(tmp_path, setup)
 
 
 def test_pyeclib_without_isal_gives_a_warning_unless_the_system_has_it(tmp_path):

@@ -15,12 +15,13 @@ ALLOWED_READS = {
     "benchmarks/tls_options.py": {"_ffi", "_lib", "_load_certificate", "_load_private_key", "_ssl"},
     "tests/unit/network/test_authentication.py": {
         *("_contexts", "_ffi", "_lib", "_load_certificate", "_load_private_key"),
-        *("_handshaking", "_session"),
+        *("_handshaking", "_tls"),
     },
+    # No call sends half a frame.
+    "tests/unit/network/test_lying_sessions.py": {"_queue"},
     # The others set up no fault.
     "benchmarks/synthetic_history.py": {"_run_query"},
     "tests/cluster/test_first_submission.py": {"_connector", "_idle"},
-    "tests/unit/network/test_bodies.py": {"_window_bytes"},
     "tests/unit/network/test_frames.py": {"_admitted"},
 }
 

@@ -45,19 +45,26 @@ class CheckpointTensor:
         return hasher.digest()
 
 
-def find_checkpoint(name: str | os.PathLike[str], revision: str | None = None) -> Path | None:
-    """Return the directory of a base model's safetensors files: `name`, or its Hugging Face cache entry."""
-    directory = Path(name).expanduser()
-    for file_name in (_WEIGHTS_FILE, _INDEX_FILE) if os.fspath(name) else ():
-        if os.path.isfile(directory / file_name):
-            return directory
+def find_cached_checkpoint(name: str, revision: str | None) -> Path | None:
+    """Return the directory of a hub model's safetensors files in the Hugging Face cache."""
+    for file_name in (_WEIGHTS_FILE, _INDEX_FILE):
         # ValueError means that `name` is not a repository id.
         with suppress(ImportError, ValueError):
             from huggingface_hub import try_to_load_from_cache
 
-            if isinstance(path := try_to_load_from_cache(os.fspath(name), file_name, revision=revision), str):
+            if isinstance(path := try_to_load_from_cache(name, file_name, revision=revision), str):
                 return Path(path).parent
     return None
+
+
+def find_checkpoint(name: str | os.PathLike[str], revision: str | None = None) -> Path | None:
+    """Return the directory of a base model's safetensors files: `name`, or its Hugging Face cache entry."""
+    if not os.fspath(name):
+        return None
+    directory = Path(name).expanduser()
+    if any(os.path.isfile(directory / file_name) for file_name in (_WEIGHTS_FILE, _INDEX_FILE)):
+        return directory
+    return find_cached_checkpoint(os.fspath(name), revision)
 
 
 def describe_missing_checkpoint(name: object) -> str:

@@ -2,14 +2,18 @@
 
 import json
 import os
+import re
 from collections.abc import Iterator
+from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain, groupby
 from pathlib import Path
 from typing import Any
 
 import torch
 from safetensors import safe_open
 from torch.distributed.tensor import DTensor
+from transformers.core_model_loading import revert_weight_conversion
 
 from fedvault.adapters import base_model as checkpoints
 from fedvault.adapters.names import normalize_name
@@ -22,21 +26,71 @@ _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2**-7, 2**-23
 _FLOAT_CODES = ("F16", "BF16", "F32", "F64")
 
 
-def _list_base_parameters(model: Any, spec: AdapterSpec) -> Iterator[tuple[str, Any]]:
-    """Yield the name in the base model of each parameter that loading at most rounds, and the parameter."""
+@dataclass(frozen=True)
+class _BaseParameter:
+    """A parameter outside the adapter. `values` has its first rows, or is None if loading changes them.
+
+    Tied parameters have the same `identifier`.
+    """
+
+    identifier: int | str
+    shape: tuple[int, ...]
+    values: Any | None
+
+
+def _count_frozen_rows(row_count: int, token_indices: list[int] | dict[str, list[int]]) -> int:
+    """Return `row_count` without the trailing rows that the adapter's trainable tokens replace."""
+    trained = set(chain(*token_indices.values()) if isinstance(token_indices, dict) else token_indices)
+    return next((count for count in range(row_count, 0, -1) if count - 1 not in trained), 0)
+
+
+def _index_base_parameters(model: Any, spec: AdapterSpec) -> dict[str, _BaseParameter]:
+    """Return the unquantized parameters that the adapter does not replace, by their base model's names."""
     adapter_names = {tensor.name.removeprefix("base_model.model.") for tensor in spec.tensors}
-    initializer = str(json.loads(spec.adapter_config).get("init_lora_weights")).lower()
-    for name, parameter in model.get_base_model().named_parameters():
-        segments = normalize_name(name).split(".")
-        is_rewritten = "base_layer" in segments and initializer in ("pissa", "olora")
+    config = json.loads(spec.adapter_config)
+    named = dict(model.get_base_model().named_parameters(remove_duplicate=False))
+    # A tied parameter belongs to the adapter under any of its names.
+    adapter_ids = {
+        id(parameter) for name, parameter in named.items() if normalize_name(name) in adapter_names
+    }
+    rewrites_weights = str(config.get("init_lora_weights")).lower() in ("pissa", "olora")
+    parameters = {}
+    for name, parameter in named.items():
         # Quantized weights are subclasses of Parameter, integers or 8-bit floats.
         is_plain = type(parameter) in (torch.nn.Parameter, DTensor) and parameter.is_floating_point()
-        is_exact = is_plain and parameter.element_size() > 1 and not parameter.is_meta
-        if is_exact and not is_rewritten and normalize_name(name) not in adapter_names:
-            yield (
-                ".".join(item for item in segments if item not in ("base_layer", "token_adapter")),
-                parameter,
+        is_peft_copy = not {"original_module", *model.peft_config}.isdisjoint(name.split("."))
+        if not is_plain or parameter.element_size() == 1 or is_peft_copy or id(parameter) in adapter_ids:
+            continue
+        segments, shape = normalize_name(name).split("."), tuple(parameter.shape)
+        if "token_adapter" in segments:
+            shape = (_count_frozen_rows(shape[0], config["trainable_token_indices"]), *shape[1:])
+        # Under FSDP, rank 0 has the first rows.
+        values = parameter.detach().to_local() if isinstance(parameter, DTensor) else parameter.detach()
+        if parameter.is_meta or (rewrites_weights and "base_layer" in segments):
+            values = None
+        base_name = ".".join(item for item in segments if item not in ("base_layer", "token_adapter"))
+        parameters[base_name] = _BaseParameter(id(parameter), shape, values)
+    return parameters
+
+
+def _convert_to_checkpoint(
+    base_model: Any, parameters: dict[str, _BaseParameter]
+) -> Iterator[tuple[str, _BaseParameter]]:
+    """Yield the parameters as `save_pretrained` names and divides them, and so as the checkpoint does."""
+    placeholders = {name: torch.empty(item.shape, device="meta") for name, item in parameters.items()}
+    names = {id(tensor): name for name, tensor in placeholders.items()}
+    for key, tensor in revert_weight_conversion(base_model, placeholders).items():
+        name = names.pop(id(tensor), None)
+        yield key, parameters[name] if name else _BaseParameter(key, tuple(tensor.shape), None)
+    # Loading fused or split the remaining ones. Undoing that copies their values, so it is done by layer.
+    for _, layer_names in groupby(sorted(names.values()), lambda name: re.findall(r"\.\d+\.", name)[:1]):
+        layer = {name: parameters[name] for name in layer_names}
+        if all(item.values is not None and item.values.shape == item.shape for item in layer.values()):
+            tensors = revert_weight_conversion(
+                base_model, {name: item.values for name, item in layer.items()}
             )
+            for key, tensor in tensors.items():
+                yield key, _BaseParameter(key, tuple(tensor.shape), tensor)
 
 
 def equals_after_rounding(actual: Any, expected: Any) -> bool:
@@ -52,43 +106,58 @@ def _compute_cached_digest(directory: Path, change_times: frozenset[tuple[Path, 
     return checkpoints.compute_base_digest(directory)
 
 
+def _covers_shape(stored: tuple[int, ...], loaded: tuple[int, ...]) -> bool:
+    """Return whether a stored tensor has every loaded row. Resizing embeddings can drop the last ones."""
+    return stored[1:] == loaded[1:] and stored[:1] >= loaded[:1]
+
+
+def _has_equal_rows(values: Any, stored: checkpoints.CheckpointTensor, key: str) -> bool:
+    actual = values[: min(_COMPARED_ROW_COUNT, stored.shape[0])]
+    with safe_open(stored.path, "pt") as file:
+        return equals_after_rounding(actual, file.get_slice(key)[: len(actual)])
+
+
 def _check_loaded_weights(model: Any, spec: AdapterSpec, directory: Path) -> None:
-    """Compare the first rows of each parameter that the checkpoint has with the same name and shape."""
-    stored = checkpoints.index_checkpoint(directory)
-    prefix = getattr(model.get_base_model(), "base_model_prefix", "") + "."
-    for name, parameter in _list_base_parameters(model, spec):
+    """Check that the checkpoint has each frozen parameter, and compare their first rows."""
+    stored, base_model = checkpoints.index_checkpoint(directory), model.get_base_model()
+    source = f"the {'pinned' if checkpoints.get_base_digest(spec) else 'named'} checkpoint in {directory}"
+    prefix = getattr(base_model, "base_model_prefix", "") + "."
+    # The checkpoint has a tied parameter under only one of its names.
+    missing_names, found_ids = {}, set()
+    for name, item in _convert_to_checkpoint(base_model, _index_base_parameters(model, spec)):
         key = next((key for key in (name, name.removeprefix(prefix), prefix + name) if key in stored), None)
-        if key is None or stored[key].dtype not in _FLOAT_CODES:
+        is_dequantized = key is not None and stored[key].dtype not in _FLOAT_CODES
+        if key is None or not (is_dequantized or _covers_shape(stored[key].shape, item.shape)):
+            missing_names[item.identifier] = name
             continue
-        if parameter.ndim and stored[key].shape == parameter.shape:
-            # Under FSDP, rank 0 has the first rows.
-            local = parameter.detach().to_local() if isinstance(parameter, DTensor) else parameter.detach()
-            actual = local[:_COMPARED_ROW_COUNT]
-            with safe_open(stored[key].path, "pt") as file:
-                expected = file.get_slice(key)[tuple(map(slice, actual.shape))]
-            if not equals_after_rounding(actual, expected):
-                kind = "pinned" if checkpoints.get_base_digest(spec) else "named"
-                raise InvalidInputError(
-                    f"the base model's parameter {name} differs from the {kind} checkpoint in {directory}. "
-                    "Load the base model with from_pretrained, and neither modify it nor merge an adapter"
-                )
-
-
-def _check_unpinned_base(model: Any, spec: AdapterSpec, loaded_name: str) -> None:
-    """Compare with the checkpoint that model 0 names, or else with the member's own copy."""
-    name, revision = checkpoints.get_base_name(spec)
-    if (directory := checkpoints.find_checkpoint(name, revision)) is None:
-        directory = checkpoints.find_checkpoint(loaded_name)
-        # A local directory's name means nothing, and a hub model can have several owners' prefixes.
-        is_hub_name = directory is not None and directory != Path(loaded_name).expanduser()
-        is_comparable = is_hub_name and name and not name.startswith(("/", ".", "~"))
-        if is_comparable and Path(name).name.lower() != Path(loaded_name).name.lower():
+        found_ids.add(item.identifier)
+        is_comparable = item.shape and item.values is not None and not is_dequantized
+        if is_comparable and not _has_equal_rows(item.values, stored[key], key):
             raise InvalidInputError(
-                f"the base model is {loaded_name!r}, expected {name!r}. If they have the same weights, load "
-                "it from a local directory"
+                f"the base model's parameter {name} differs from {source}. "
+                "Load the base model with from_pretrained, and neither modify it nor merge an adapter"
             )
-    if directory:
-        _check_loaded_weights(model, spec, directory)
+    if names := [name for identifier, name in missing_names.items() if identifier not in found_ids]:
+        raise InvalidInputError(
+            f"{len(names)} frozen parameters, such as {names[0]}, are complete in neither the adapter nor "
+            f"{source}, so each member would train with other random values. Create model 0 with their "
+            "modules in LoraConfig.modules_to_save, or from a base model that was saved with them"
+        )
+
+
+def _find_unpinned_checkpoint(spec: AdapterSpec, base_model_directory: str | os.PathLike[str] | None) -> Path:
+    """Return the hub checkpoint that model 0 names, or else the one that the member has named explicitly."""
+    name, revision = checkpoints.get_base_name(spec)
+    # A local path in model 0 identifies nothing: each member can have other weights there.
+    directory = checkpoints.find_cached_checkpoint(name, revision)
+    if not (directory := directory or checkpoints.find_checkpoint(base_model_directory or "")):
+        raise InvalidInputError(
+            f"the task pins no base model, and the Hugging Face cache lacks the one that model 0 names "
+            f"({name or 'none'}), so the base weights cannot be checked. Download that model, or confirm "
+            "your checkpoint with the founders and pass it as base_model_directory. A Client takes the "
+            "adapter's tensors or directory instead"
+        )
+    return directory
 
 
 def check_base_model(
@@ -100,7 +169,7 @@ def check_base_model(
     """
     name = os.fspath(base_model_directory or getattr(model.get_base_model(), "name_or_path", "") or "")
     if (expected_digest := checkpoints.get_base_digest(spec)) is None:
-        _check_unpinned_base(model, spec, name)
+        _check_loaded_weights(model, spec, _find_unpinned_checkpoint(spec, base_model_directory))
         return
     if (directory := checkpoints.find_checkpoint(name, checkpoints.get_base_name(spec)[1])) is None:
         raise InvalidInputError(

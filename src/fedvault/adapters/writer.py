@@ -3,7 +3,6 @@
 import os
 from contextlib import suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from fedvault.adapters.base_model import replace_base_digest
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE
@@ -11,7 +10,7 @@ from fedvault.adapters.reader import prefix_errors
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.spec import AdapterSpec
-from fedvault.runtime.files import stage_directory, sync_directory, write_file
+from fedvault.runtime.files import open_temporary_directory, stage_directory, sync_directory, write_file
 
 CARD_FILE = "README.md"
 CARD_MARKER = b"<!-- Written by fedvault, and replaced together with the model. -->"
@@ -43,16 +42,16 @@ def _replace_adapter(directory: Path, files: dict[str, Buffer]) -> None:
     if os.path.lexists(card_path) and not has_earlier_card:
         files.pop(CARD_FILE, None)
     # Every new file is durable before an old one is removed, so a full disk loses nothing.
-    with TemporaryDirectory(prefix=".adapter.", suffix=".tmp", dir=directory) as temporary:
+    with open_temporary_directory(directory / "adapter") as temporary:
         for name, data in files.items():
-            write_file(Path(temporary, name), data)
+            write_file(temporary / name, data)
         if has_earlier_card:
             card_path.unlink(missing_ok=True)
         if CONFIG_FILE in files:
             (directory / WEIGHTS_FILE).unlink(missing_ok=True)
         for name in files:
             sync_directory(directory)
-            Path(temporary, name).replace(directory / name)
+            (temporary / name).replace(directory / name)
     sync_directory(directory)
 
 

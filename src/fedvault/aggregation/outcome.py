@@ -53,6 +53,18 @@ def get_multiplier(round_config: Config, member: str) -> float:
     return compute_multiplier(round_config.weights[member], round_config.total_weight)
 
 
+def list_sizes(round_config: Config, members: Iterable[str]) -> list[int]:
+    """Return the relative amounts of training that the ledger expects of `members` in a round."""
+    has_equal_steps = "steps" in dict(round_config.task.plan)
+    return [1 if has_equal_steps else round_config.weights[member] for member in members]
+
+
+def compute_member_clip_factors(round_config: Config, norms: Mapping[str, float]) -> dict[str, float]:
+    """Return the clip factors by member, given the norms of all inputs that are not excluded."""
+    factors = compute_clip_factors(round_config.rule, list(norms.values()), list_sizes(round_config, norms))
+    return dict(zip(norms, factors, strict=True))
+
+
 def decide_outcome(
     round_state: RoundState, round_config: Config, assessments: Mapping[str, Assessment]
 ) -> Outcome:
@@ -65,10 +77,11 @@ def decide_outcome(
             excluded.append(Exclusion(entry.member, reason))
         else:
             usable.append(entry)
-    factors = compute_clip_factors(round_config.rule, [assessments[entry.member].norm for entry in usable])
+    norms = {entry.member: assessments[entry.member].norm for entry in usable}
+    factors, weights = compute_member_clip_factors(round_config, norms), round_config.weights
     inputs = tuple(
-        ManifestInput(entry.member, entry.fingerprint, round_config.weights[entry.member], factor)
-        for entry, factor in zip(usable, factors, strict=True)
+        ManifestInput(entry.member, entry.fingerprint, weights[entry.member], factors[entry.member])
+        for entry in usable
     )
     multipliers = {
         item.member: get_multiplier(round_config, item.member) * item.clip_factor for item in inputs

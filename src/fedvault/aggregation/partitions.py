@@ -4,6 +4,7 @@ The aggregators form a ring, and a slice's committee is consecutive organization
 only on names and regions. Link rates and machine counts decide who is active, and on which machine.
 """
 
+import statistics
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,8 +12,12 @@ from functools import lru_cache
 from itertools import groupby
 from typing import NamedTuple
 
+from fedvault.errors import RefusedError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.genesis import Genesis
+
+# A closed round is overdue after OVERDUE_SECONDS plus this multiple of its predicted transfer time.
+OVERDUE_SECONDS, OVERDUE_TRANSFER_FACTOR = 30.0, 3
 
 
 class Machine(NamedTuple):
@@ -44,6 +49,11 @@ class _Organization(NamedTuple):
     total_mbit: int
 
 
+def compute_committee_size(threshold: int, overdue_count: int = 0) -> int:
+    """The first `overdue` record adds `threshold` standbys, and each further one twice as many."""
+    return (threshold << overdue_count) + threshold - 1
+
+
 def _build_ring(organizations: Sequence[_Organization]) -> list[_Organization]:
     """Deal the organizations, largest region first, into arcs that each have at most one of a region."""
     sizes = Counter(item.region for item in organizations)
@@ -53,10 +63,10 @@ def _build_ring(organizations: Sequence[_Organization]) -> list[_Organization]:
 
 
 def _list_substitutes(
-    ranked: Sequence[_Organization], size: int, absent: Sequence[str]
+    ranked: Sequence[_Organization], size: int, present_count: int, absent: Sequence[str]
 ) -> list[_Organization]:
-    """Return those that follow the committee `ranked[:size]`, until `size` of all are not absent."""
-    substitutes, missing_count = [], sum(item.name in absent for item in ranked[:size])
+    """Return those that follow the committee `ranked[:size]`, until `present_count` of all are not absent."""
+    substitutes, missing_count = [], present_count - sum(item.name not in absent for item in ranked[:size])
     for item in ranked[size:]:
         if missing_count:
             substitutes.append(item)
@@ -81,10 +91,15 @@ def _balance_load(committees: Sequence[list[_Organization]], threshold: int) -> 
 
 @lru_cache(maxsize=64)
 def _plan_partitions(
-    organizations: tuple[_Organization, ...], threshold: int, slice_count: int, absent: tuple[str, ...]
+    organizations: tuple[_Organization, ...],
+    threshold: int,
+    slice_count: int,
+    absent: tuple[str, ...],
+    overdue_count: int,
 ) -> tuple[Partition, ...]:
     ring = _build_ring(organizations)
-    size = min(len(ring), 2 * threshold - 1)
+    size = min(len(ring), compute_committee_size(threshold))
+    present_count = compute_committee_size(threshold, overdue_count)
     starts = [index * len(ring) // slice_count for index in range(slice_count)]
     committees = [(ring + ring)[start : start + size] for start in starts]
     _balance_load(committees, threshold)
@@ -95,7 +110,7 @@ def _plan_partitions(
     ):
         substitutes = tuple(
             Machine(item.name, run_index % item.machine_count)
-            for item in _list_substitutes(ring[start:] + ring[:start], size, absent)
+            for item in _list_substitutes(ring[start:] + ring[:start], size, present_count, absent)
         )
         run_length = len(list(run))
         machines_by_slice = [
@@ -113,15 +128,42 @@ def _plan_partitions(
     return tuple(partitions)
 
 
-def plan_partitions(genesis: Genesis, config: Config, absent: tuple[str, ...] = ()) -> tuple[Partition, ...]:
-    """Return the partitions in slice order. `absent` adds machines to committees, and changes nothing else.
+def plan_partitions(
+    genesis: Genesis, config: Config, absent: tuple[str, ...] = (), overdue_count: int = 0
+) -> tuple[Partition, ...]:
+    """Return the partitions in slice order. `absent` and `overdue_count` only add machines to committees.
 
-    The first partition's committee also signs the round's decision and manifest.
+    The first partition's committee also signs the round's decision and manifest. Raise RefusedError for a
+    task without aggregators, which is paused or finished.
     """
+    if not config.active_aggregators:
+        raise RefusedError(f"the task {config.task.name!r} has no aggregator")
     organizations = []
     for name, aggregator in config.active_aggregators.items():
         count = 1 + len(aggregator.other_addresses)
         region = config.members_by_name[name].region
         organizations.append(_Organization(region, name, count, count * config.link_rates[name]))
     slice_count = genesis.get_definition(config).update_shape.slice_count
-    return _plan_partitions(tuple(organizations), config.aggregator_threshold, slice_count, absent)
+    return _plan_partitions(
+        tuple(organizations), config.aggregator_threshold, slice_count, absent, overdue_count
+    )
+
+
+def can_committees_grow(config: Config, overdue_count: int) -> bool:
+    return compute_committee_size(config.aggregator_threshold, overdue_count) < len(config.active_aggregators)
+
+
+def compute_overdue_seconds(genesis: Genesis, config: Config) -> float:
+    """Return the time from a round's close, or from its latest `overdue` record, until the next is due.
+
+    The predicted transfer time is that in which the median machine reads its slices of every update.
+    """
+    definition, slice_counts = genesis.get_definition(config), Counter[Machine]()
+    for partition in plan_partitions(genesis, config):
+        slice_counts.update(dict.fromkeys(partition.committee, len(partition.slices)))
+    round_mbit = len(config.trainers) * definition.update_length * 8 / 10**6
+    transfer_seconds = statistics.median(
+        round_mbit * count / definition.update_shape.slice_count / config.link_rates[machine.organization]
+        for machine, count in slice_counts.items()
+    )
+    return OVERDUE_SECONDS + OVERDUE_TRANSFER_FACTOR * transfer_seconds

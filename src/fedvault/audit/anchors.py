@@ -9,6 +9,7 @@ from fedvault.formats.blocks import Anchor, CommitProof, EpochProof, Header
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.formats.thresholds import compute_quorum
+from fedvault.home.trusted_epochs import verify_trusted_epoch
 from fedvault.ledger.proofs import Verifier, create_genesis_header
 
 
@@ -36,8 +37,21 @@ def create_canonical_anchor(
     return Anchor(tuple(epochs), epoch_parent if header == epoch_parent.header else _trim_votes(commit, keys))
 
 
-def verify_trust_root(genesis: Genesis, consortium_id: bytes, anchor: Anchor) -> Header:
-    """Run the consortium and finalization checks, and return the anchor's committed header."""
+def list_upgrades(genesis: Genesis, epoch_proofs: Sequence[EpochProof]) -> list[Header]:
+    """Return the header of each upgrade of the ledger. No other block starts an epoch with unchanged keys."""
+    epoch_keys = [genesis.config.validator_keys, *(proof.next_validator_keys for proof in epoch_proofs)]
+    pairs = zip(epoch_keys, epoch_proofs, strict=False)
+    return [proof.commit.header for keys, proof in pairs if keys == proof.next_validator_keys]
+
+
+def compute_anchor_version(genesis: Genesis, anchor: Anchor) -> int:
+    return genesis.version + len(list_upgrades(genesis, anchor.epochs))
+
+
+def verify_trust_root(
+    genesis: Genesis, consortium_id: bytes, anchor: Anchor, trusted_epochs: Sequence[EpochProof]
+) -> None:
+    """Run the consortium and finalization checks."""
     if consortium_id != genesis.consortium_id:
         raise CheckError(
             Check.CONSORTIUM,
@@ -46,7 +60,7 @@ def verify_trust_root(genesis: Genesis, consortium_id: bytes, anchor: Anchor) ->
         )
     verifier = Verifier(genesis)
     with run_check(Check.FINALIZATION):
-        header = verifier.verify_anchor(anchor)
+        verifier.verify_anchor(anchor)
+        verify_trusted_epoch(verifier.epoch_proofs, trusted_epochs)
     if anchor != create_canonical_anchor(genesis, verifier.epoch_proofs, anchor.commit):
         raise CheckError(Check.FINALIZATION, "the anchor has a redundant epoch proof or signature")
-    return header

@@ -53,11 +53,20 @@ class Opening(Struct, frozen=True):
 class Retractions(Struct, frozen=True):
     """The proof of what was revoked or rolled back up to an export's anchor, whose state is `state`.
 
-    `revocations` are those after the bundle's opening or the file's record, newest first.
+    `revocations` is newest first. `model_proofs` show whether a revoked update of an earlier round was an
+    input, and each has only the epoch proofs that follow those before it. With `is_unconfirmed`, no quorum
+    told the exporter that the anchor was current.
     """
 
     state: State
     revocations: tuple[RevocationEntry, ...]
+    model_proofs: tuple[RecordProof, ...] = ()
+    is_unconfirmed: bool = False
+
+    def get_canonical_fields(self) -> tuple[object, ...]:
+        """Omit the empty trailing fields that release 0.2 lacks."""
+        fields = self.state.get_canonical_fields(), *astuple(self)[1:]
+        return fields if self.is_unconfirmed else fields[: 2 + bool(self.model_proofs)]
 
 
 class BundleProof(Struct, frozen=True):
@@ -96,7 +105,7 @@ def encode_canonical(value: object) -> bytes:
         fields, retractions = list(astuple(value)), value.retractions
         index = value.__struct_fields__.index("retractions")
         if retractions:
-            fields[index] = retractions.state.get_canonical_fields(), retractions.revocations
+            fields[index] = retractions.get_canonical_fields()
         is_default = getattr(value, "task", DEFAULT_TASK) == DEFAULT_TASK
         value = fields[: index + bool(retractions)] if is_default else fields
     return encode(value)

@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 
-from fedvault.audit.anchors import verify_trust_root
 from fedvault.audit.bundle import BundleProof, Opening
 from fedvault.audit.checks import Check, CheckError, run_check
 from fedvault.audit.record_descriptions import describe_proposal, describe_record, get_reference
@@ -34,7 +33,7 @@ class EndedRound:
     """A round as the rules derived it. `manifest` is None if governance ended the round.
 
     `mismatched_members` signed another payload shape than the spec's, or in version 1 another length.
-    `references` and `erasures` are by member.
+    `references` and `erasures` are by member. An audit reads no update of `withheld_members`.
     """
 
     state: RoundState
@@ -44,7 +43,12 @@ class EndedRound:
     closed_at: float | None = None
     references: Mapping[str, str] = field(default_factory=dict)
     erasures: Mapping[str, RevocationEntry] = field(default_factory=dict)
+    withheld_members: frozenset[str] = frozenset()
     events: Sequence[EventReport] = ()
+
+    @property
+    def has_erased_input(self) -> bool:
+        return bool(self.manifest and any(item.member in self.erasures for item in self.manifest.inputs))
 
 
 def create_genesis_opening(genesis: Genesis) -> Opening:
@@ -168,8 +172,7 @@ def verify_links(parent: Header, blocks: Iterable[Block]) -> Iterator[Block]:
 
 def _verify_inclusion(genesis: Genesis, proof: BundleProof, blocks: Iterable[Block]) -> Header:
     """Check that the opening header and `blocks` are committed, and return the last header."""
-    committed = verify_trust_root(genesis, proof.consortium_id, proof.anchor)
-    last = proof.opening.header
+    committed, last = proof.anchor.commit.header, proof.opening.header
     for block in verify_links(last, blocks):
         last = block.header
     with run_check(Check.INCLUSION, f"the block at height {last.height} is not proven committed"):
@@ -200,9 +203,9 @@ def verify_chain(
     on_round_end: Callable[[EndedRound], None],
     on_events: Callable[[Iterable[EventReport]], None],
 ) -> Snapshot:
-    """Run the checks up to the rules on a bundle's blocks, and return the last block's snapshot.
+    """Run the checks from the inclusion to the rules, and return the last block's snapshot.
 
-    The blocks are read twice, so that no rule runs on data that a quorum did not commit.
+    The anchor has been verified. The blocks are read twice, so that no rule runs on uncommitted data.
     """
     last = _verify_inclusion(genesis, proof, read_blocks())
     verify_opening(proof.opening, proof.task)

@@ -4,6 +4,8 @@ Processes each take one slice of all files, because numpy holds the GIL between 
 hash the bytes on which they compute, so the result belongs to the fingerprints even if a file changes.
 """
 
+import copy
+import logging
 import multiprocessing
 import os
 import sys
@@ -14,7 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from types import TracebackType
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
 from blake3 import blake3
@@ -37,6 +39,8 @@ MAX_WORKER_COUNT = 8
 # Below this many input bytes, starting a process takes longer than the arithmetic.
 MIN_PARALLEL_BYTES = 128 * 2**20
 
+logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True, slots=True)
 class PayloadFile:
@@ -53,6 +57,7 @@ class Computation:
     `inputs` enter the model with `multipliers`; `measured_only` are updates that are claimed invalid.
 
     `divisor` is None for the trimmed mean. Without `has_model`, the inputs too are only measured.
+    The model's elements are written to the existing payload file `output_path`, if any.
     """
 
     parent: PayloadFile
@@ -62,6 +67,7 @@ class Computation:
     measured_only: Sequence[PayloadFile] = ()
     hashed_only: Sequence[PayloadFile] = ()
     has_model: bool = False
+    output_path: Path | None = None
 
     @property
     def files(self) -> list[PayloadFile]:
@@ -81,7 +87,7 @@ def _get_header_part(layout: PayloadLayout, slice_index: int) -> memoryview:
     return get_parts(layout.header, layout.shape.locate_slice(slice_index))[1]
 
 
-def compute_streamed_fingerprint(layout: PayloadLayout, slices: Iterable[Buffer]) -> bytes:
+def _compute_streamed_fingerprint(layout: PayloadLayout, slices: Iterable[Buffer]) -> bytes:
     """Return the version 2 fingerprint of `layout.header` followed by the elements of each of `slices`."""
     slice_hashes = (hash_slice((data, _get_header_part(layout, index))) for index, data in enumerate(slices))
     return combine_slice_hashes(layout.shape, slice_hashes)
@@ -99,7 +105,7 @@ def hash_version_1_file(payload: PayloadFile) -> tuple[bytes, bytes | None]:
 
     with open_regular_file(payload.path) as file:
         hasher.update(header := file.read(len(layout.header)))
-        fingerprint = compute_streamed_fingerprint(layout, read_slices())
+        fingerprint = _compute_streamed_fingerprint(layout, read_slices())
         return hasher.digest(), fingerprint if (header, file.tell()) == (
             layout.header,
             layout.length,
@@ -160,6 +166,10 @@ def compute_slice(
             arrays.append(np.frombuffer(data, file.layout.dtype))
         range_measurements, output = _compute_range(computation, arrays)
         model_hasher.update(output.view(np.uint8).data)
+        if computation.output_path:
+            with open(computation.output_path, "r+b") as output_file:
+                output_file.seek(model_layout.shape.header_bytes + start * output.itemsize)
+                output_file.write(output.data)
         for file_index, measurement in enumerate(range_measurements, 1):
             measurements[file_index].append(measurement)
     results = []
@@ -190,17 +200,46 @@ def compute_round_bytes(genesis: Genesis, config: Config) -> int:
     return genesis.get_definition(config).update_length * len(config.trainers)
 
 
+class _ProcessPool(ProcessPoolExecutor):
+    """A pool whose `shutdown` leaves no worker. Python 3.11 misses one that starts while another dies."""
+
+    def __init__(self, worker_count: int, start_method: str, initializer: Callable[[], None]) -> None:
+        self._children: set[object] = set()
+        context: Any = copy.copy(multiprocessing.get_context(start_method))
+        context.Process = partial(self._create_child, self._children, context.Process)
+        super().__init__(worker_count, context, initializer)
+
+    @staticmethod
+    def _create_child(children: set[object], process_type: type, **options: object) -> object:
+        children.add(child := process_type(**options))
+        return child
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        children = list(filter(self._children.__contains__, multiprocessing.active_children()))
+        # The manager thread of a broken pool would wait forever for the worker that it has missed.
+        if self._broken:
+            for child in children:
+                child.kill()
+        super().shutdown(wait, cancel_futures=cancel_futures)
+        for child in children:
+            child.kill()
+            child.join()
+
+
 def start_processes(
     round_bytes: int | None, worker_count: int | None, initializer: Callable[[], None]
 ) -> ProcessPoolExecutor | None:
-    """Return None for a single worker, and if rounds of `round_bytes` are too small to need processes."""
+    """Return None for one worker, if rounds of `round_bytes` are small, and if the host has no semaphores."""
     worker_count = _get_worker_count(worker_count)
     if worker_count == 1 or (round_bytes is not None and round_bytes < MIN_PARALLEL_BYTES):
         return None
     # A fork saves every worker its imports, but is safe only on Linux and without other threads.
     can_fork = sys.platform == "linux" and threading.active_count() == 1
-    context = multiprocessing.get_context("fork" if can_fork else "spawn")
-    processes = ProcessPoolExecutor(worker_count, context, initializer)
+    try:
+        processes = _ProcessPool(worker_count, "fork" if can_fork else "spawn", initializer)
+    except (OSError, NotImplementedError) as error:
+        logger.warning("the audit uses one process, as it cannot create a semaphore in /dev/shm: %s", error)
+        return None
     # The first task forks all workers, which must precede the caller's first thread.
     processes.submit(os.getpid)
     return processes

@@ -1,5 +1,6 @@
 """Offline verification of one record, such as a certificate or a piece of evidence."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -9,8 +10,10 @@ from fedvault.audit.bundle import RECORD_MAGIC, RecordFile, read_versioned_file
 from fedvault.audit.checks import Check, run_check
 from fedvault.audit.record_descriptions import describe_record
 from fedvault.audit.reports import RecordReport, describe_anchor
-from fedvault.audit.retractions import verify_retractions
+from fedvault.audit.retractions import REVOCATION_WARNING, list_warnings, verify_retractions
+from fedvault.formats.blocks import EpochProof
 from fedvault.formats.encoding import Tag
+from fedvault.formats.evaluations import EvaluationRecord
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_records import (
@@ -22,12 +25,11 @@ from fedvault.formats.round_records import (
     UpdateRecord,
 )
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.ledger.audits import list_model_disputes
 from fedvault.ledger.proofs import Verifier
-from fedvault.ledger.retractions import find_erasures, find_revocation_index, find_rollback_index
+from fedvault.ledger.retractions import find_erasures, find_revocation_index
 
 
-def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, bytes]]:
+def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, bytes | None]]:
     """Return (tag, value, signature, fingerprint) for each part of `record` that a submit key may sign."""
     match record:
         case UpdateRecord(signed=signed):
@@ -36,6 +38,8 @@ def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, byt
             statements = [first, second]
         case RevocationRecord(revocation=revocation, signature=signature):
             return [(Tag.REVOCATION, revocation, signature, revocation.fingerprint)]
+        case EvaluationRecord(evaluation=evaluation, signature=signature):
+            return [(Tag.EVALUATION, evaluation, signature, None)]
         case _:
             return []
     return [(*item.get_signed_value(), item.signature, item.statement.fingerprint) for item in statements]
@@ -48,7 +52,7 @@ def _list_fingerprints(record: Record) -> list[bytes]:
         case AttestationEvidenceRecord():
             model = record.manifest.model
         case _:
-            return [fingerprint for *_, fingerprint in list_submit_signatures(record)]
+            return [fingerprint for *_, fingerprint in list_submit_signatures(record) if fingerprint]
     return [model.fingerprint] if model else []
 
 
@@ -69,28 +73,25 @@ def _is_signed_by_genesis_key(genesis: Genesis, record: Record, member_name: str
     )
 
 
-def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
+def verify_record_file(path: Path, genesis: Genesis, trusted_epochs: Sequence[EpochProof]) -> RecordReport:
     """Check that a validator quorum committed the record in `path`; raise CheckError otherwise."""
     file = read_versioned_file(path, RECORD_MAGIC, RecordFile)
     proof = file.proof
-    verify_trust_root(genesis, file.consortium_id, proof.anchor)
+    verify_trust_root(genesis, file.consortium_id, proof.anchor, trusted_epochs)
     with run_check(Check.INCLUSION):
         Verifier(genesis).verify_record(proof)
     (task, round_number), member = get_record_round(proof.record), get_record_subject(proof.record)[1]
-    record, retractions, revoked_index, rolled_back_index = proof.record, file.retractions, None, None
-    verify_retractions(genesis, proof.anchor, retractions, proof.ledger_index + 1)
-    erasure, disputes = None, []
+    record, retractions, revoked_index, erasure = proof.record, file.retractions, None, None
+    manifest = record.attested.manifest if isinstance(record, ModelRecord) else None
+    manifests = {manifest.round_id: manifest} if manifest else {}
+    get_ancestry = verify_retractions(genesis, proof.anchor, retractions, proof.ledger_index + 1, manifests)
     if retractions and isinstance(record, UpdateRecord):
         statement = record.signed.statement
         erasure = find_erasures(retractions.revocations, statement.round_id).get(statement.member)
         revoked_index = find_revocation_index(
             retractions.revocations, statement.member, statement.fingerprint
         )
-    if retractions and isinstance(record, ModelRecord) and (manifest := record.attested.manifest).model:
-        disputes = list_model_disputes(retractions.state, manifest.round_id)
-        rolled_back_index = find_rollback_index(
-            retractions.state.list_rollbacks(manifest.task), manifest.round_number
-        )
+    ancestry = get_ancestry(manifest.round_id) if manifest and manifest.model else None
     return RecordReport(
         record_kind=get_record_kind(proof.record),
         task=task,
@@ -100,9 +101,11 @@ def verify_record_file(path: Path, genesis: Genesis) -> RecordReport:
         ledger_index=proof.ledger_index,
         signed_by_genesis_key=_is_signed_by_genesis_key(genesis, proof.record, member),
         revoked_index=revoked_index,
-        rolled_back_index=rolled_back_index,
+        rolled_back_index=ancestry.rolled_back_index if ancestry else None,
         erased_index=erasure.ledger_index if erasure else None,
         details=describe_record(record),
-        disputes=disputes,
+        disputes=list(ancestry.disputes if ancestry else ()),
+        ancestry=ancestry,
+        warnings=[REVOCATION_WARNING] * (revoked_index is not None) + list_warnings(retractions, [ancestry]),
         anchor=describe_anchor(genesis, proof.anchor, retractions is not None),
     )

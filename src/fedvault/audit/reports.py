@@ -8,6 +8,7 @@ from fedvault.formats.audits import Dispute
 from fedvault.formats.blocks import Anchor
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.ledger.ancestry import Ancestry
 
 
 class AnchorReport(msgspec.Struct, frozen=True):
@@ -28,7 +29,7 @@ class AnchorReport(msgspec.Struct, frozen=True):
 class InputReport(msgspec.Struct, frozen=True):
     """The report on one input of a model.
 
-    `norm` is None for an erased update. `reference` is the sender's own text.
+    `norm` is None if an erasure withholds the update. `reference` is the sender's own text.
     """
 
     member: str
@@ -86,6 +87,8 @@ class RoundReport(msgspec.Struct, frozen=True):
     `fingerprint` is that of the certified model, or None if the round has no model.
 
     The model has been recomputed unless `outcome` is "erased_input". `events` committed during the round.
+    `ancestry` is None without a model, and in an export of release 0.1. With `is_model_unreadable`, a replay
+    could not read the stored model, and compared the recomputed one with the certified fingerprint.
     """
 
     round: int
@@ -101,6 +104,8 @@ class RoundReport(msgspec.Struct, frozen=True):
     closed_at: float | None = None
     erased: list[ErasureReport] = msgspec.field(default_factory=list)
     events: list[EventReport] = msgspec.field(default_factory=list)
+    ancestry: Ancestry | None = None
+    is_model_unreadable: bool = False
 
 
 class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="rounds"):
@@ -108,13 +113,15 @@ class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 
     `round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead.
 
-    `matches` is None if an erasure kept a model from being recomputed.
+    `matches` is None if an erasure kept a model from being recomputed. `warnings` has each reason not to rely
+    on the models although no check failed, including what is unknown.
     """
 
     task: str
     round: int
     fingerprint: str | None
     matches: bool | None = True
+    warnings: list[str]
     rounds: list[RoundReport]
     anchor: AnchorReport
 
@@ -137,7 +144,8 @@ class LedgerReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="record"):
     """The result of the audit of a record file.
 
-    With `signed_by_genesis_key`, the member's signatures hold even if the whole quorum lied.
+    With `signed_by_genesis_key`, the member's signatures hold even if the whole quorum lied. `ancestry` and
+    `warnings` are as for rounds.
     """
 
     matches: bool = True
@@ -153,6 +161,8 @@ class RecordReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
     erased_index: int | None
     details: list[str]
     disputes: list[Dispute]
+    ancestry: Ancestry | None
+    warnings: list[str]
     anchor: AnchorReport
 
 
@@ -162,6 +172,9 @@ class ImpactReport(msgspec.Struct, frozen=True):
     `rounds` have the models that descend from the update, in increasing order. `derived_tasks` has those of
     each other task whose model 0 descends from it. `unchecked_tasks` may have more: following a version 1
     fingerprint into them needs a payload that the caller cannot read.
+
+    `rollback_round` is the last ancestor of the current or final model without the update, or None if that
+    model has none of it. `rollback_warnings` are the reasons not to rely on that ancestor either.
     """
 
     round: int
@@ -169,6 +182,8 @@ class ImpactReport(msgspec.Struct, frozen=True):
     fingerprint: str
     rounds: list[int]
     affects_current_parent: bool
+    rollback_round: int | None
+    rollback_warnings: list[str]
     derived_tasks: dict[str, list[int]]
     unchecked_tasks: list[str]
 
@@ -177,12 +192,13 @@ class SignatureReport(msgspec.Struct, frozen=True, omit_defaults=True):
     """One record that a member's submit key signed.
 
     `key` is the submit key that signed, or None if it was not in force after any of the blocks read.
+    An evaluation has no `fingerprint`.
     """
 
     ledger_index: int
     kind: str
     round: int
-    fingerprint: str
+    fingerprint: str | None
     key: str | None
     task: str = DEFAULT_TASK
 

@@ -1,33 +1,114 @@
-"""The revocations and rollbacks that follow an export's records, up to its anchor."""
+"""The revocations, rollbacks and disputes that affect an export's records and models, up to its anchor."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from fedvault.audit.anchors import compute_anchor_version
 from fedvault.audit.bundle import BundleProof, Retractions
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.checks import Check, CheckError, run_check
 from fedvault.audit.reports import RevocationReport, RoundReport, RoundsReport, describe_anchor
 from fedvault.formats.blocks import Anchor
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_ids import RoundId
+from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import RevocationEntry
-from fedvault.ledger.proofs import verify_state
-from fedvault.ledger.retractions import find_revocation, find_rollback_index, verify_revocations
+from fedvault.formats.statements import Manifest
+from fedvault.ledger.ancestry import (
+    Ancestry,
+    find_input_rounds,
+    iterate_revoked_inputs,
+    trace_ancestry,
+)
+from fedvault.ledger.proofs import Verifier, verify_state
+from fedvault.ledger.retractions import find_revocation, verify_revocations
+
+REVOCATION_WARNING = "an update was revoked"
+
+AncestryGetter: TypeAlias = Callable[[RoundId], Ancestry | None]
 
 
 def verify_retractions(
-    genesis: Genesis, anchor: Anchor, retractions: Retractions | None, first_index: int
-) -> None:
-    """Check `retractions` against the verified `anchor`, with every revocation from `first_index` on."""
+    genesis: Genesis,
+    anchor: Anchor,
+    retractions: Retractions | None,
+    first_index: int,
+    manifests: Mapping[RoundId, Manifest | None],
+) -> AncestryGetter:
+    """Check `retractions` against the verified `anchor`, and return the ancestries that they show.
+
+    `manifests` are those of the export's own records. An export with any needs every revocation. Another one,
+    or one of release 0.2, needs those from `first_index` on.
+    """
+    version = compute_anchor_version(genesis, anchor)
     if retractions is None:
-        if genesis.version > 1:
+        if version > 1:
             raise CheckError(Check.RETRACTIONS, "the export lacks the state of its anchor")
-        return
+        return lambda round_id: None
+    if version == 1:
+        raise CheckError(Check.RETRACTIONS, "the state of a version 1 anchor cannot prove retractions")
+    link, entries = retractions.state.last_revocation, retractions.revocations
+    required_index = 0 if manifests and version > 2 else first_index
     with run_check(Check.RETRACTIONS):
         verify_state(anchor.commit.header, retractions.state)
-        if not verify_revocations(retractions.state.last_revocation, retractions.revocations, first_index):
+        if not (verify_revocations(link, entries, 0) or verify_revocations(link, entries, required_index)):
             raise CheckError(Check.RETRACTIONS, "the export omits a revocation")
+        return _verify_model_proofs(genesis, anchor, retractions, dict(manifests))
+
+
+def _verify_model_proofs(
+    genesis: Genesis, anchor: Anchor, retractions: Retractions, manifests: dict[RoundId, Manifest | None]
+) -> AncestryGetter:
+    """A revoked update without a proof is reported too, so an omission hides none of the same task."""
+    verifier, decided_entries = Verifier(genesis), list(retractions.revocations)
+    first_rounds, origins = dict[bytes, RoundId](), dict[str, RoundId]()
+    for proof in retractions.model_proofs:
+        verifier.advance_epochs(anchor.epochs)
+        verifier.verify_record(proof)
+    for proof in sorted(retractions.model_proofs, key=lambda item: item.ledger_index):
+        if not isinstance(proof.record, ModelRecord):
+            raise CheckError(Check.RETRACTIONS, f"record {proof.ledger_index} is not a model record")
+        manifest = proof.record.attested.manifest
+        manifests[manifest.round_id] = manifest
+        if manifest.model:
+            first_round = first_rounds.setdefault(manifest.model.fingerprint, manifest.round_id)
+            if manifest.round_number == 0 and first_round != manifest.round_id:
+                origins[manifest.task] = first_round
+        else:
+            # The next round may have used the same update before its revocation.
+            decided_entries = [
+                entry
+                for entry in decided_entries
+                if entry.round_id != manifest.round_id or entry.ledger_index < proof.ledger_index
+            ]
+    inputs = list(
+        iterate_revoked_inputs(retractions.revocations, find_input_rounds(decided_entries, manifests))
+    )
+    return partial(trace_ancestry, retractions.state, revoked_inputs=inputs, origins=origins)
+
+
+def list_warnings(retractions: Retractions | None, ancestries: Iterable[Ancestry | None]) -> list[str]:
+    """Return what the verified `retractions` say against the models with `ancestries`, or leave unknown."""
+    if retractions is None:
+        return ["later revocations and rollbacks are unknown, as the export has the format of release 0.1"]
+    models, entries = list(filter(None, ancestries)), retractions.revocations
+    conditions = {
+        REVOCATION_WARNING: any(item.revoked_inputs for item in models),
+        "a model was rolled back": any(
+            item.rolled_back_index is not None or item.abandoned_origins for item in models
+        ),
+        "an auditor disputes the model": any(item.disputes for item in models),
+        "earlier revocations are unknown, as the export has the format of release 0.2": models
+        and (entries[-1].previous if entries else retractions.state.last_revocation),
+        "the current revocations, rollbacks and disputes are unknown, as no quorum confirmed the anchor": (
+            retractions.is_unconfirmed
+        ),
+    }
+    return [warning for warning, is_true in conditions.items() if is_true]
 
 
 def _list_revocations(
@@ -38,8 +119,8 @@ def _list_revocations(
         own = entries_by_update.get((entry.member, entry.fingerprint), [])
         standing = find_revocation(own, entry.member, entry.fingerprint)
         is_left_out = entry.member not in input_members
-        # An anchor of version 1 has no entries, and a revocation before the close cannot be annulled.
-        if entry.revoked_index is not None and (is_left_out or not own):
+        # A revocation before the close cannot be annulled.
+        if entry.revoked_index is not None and is_left_out:
             reason = next((item.reason for item in own if item.ledger_index == entry.revoked_index), "")
             revoked.append(RevocationReport(entry.member, entry.revoked_index, is_left_out, reason))
         elif standing:
@@ -48,31 +129,52 @@ def _list_revocations(
 
 
 def _add_retractions(
-    reports: list[RoundReport], rounds: Sequence[EndedRound], retractions: Retractions
+    reports: list[RoundReport],
+    rounds: Sequence[EndedRound],
+    retractions: Retractions,
+    get_ancestry: AncestryGetter,
 ) -> Iterator[RoundReport]:
     entries_by_update = defaultdict(list)
     for entry in retractions.revocations:
         entries_by_update[entry.member, entry.fingerprint].append(entry)
     for report, ended in zip(reports, rounds, strict=True):
-        rollbacks = retractions.state.list_rollbacks(ended.state.task)
-        index = find_rollback_index(rollbacks, report.round) if report.fingerprint else None
-        yield replace(report, revoked=_list_revocations(ended, entries_by_update), rolled_back_index=index)
+        ancestry = get_ancestry(ended.state.round_id) if report.fingerprint else None
+        yield replace(
+            report,
+            revoked=_list_revocations(ended, entries_by_update),
+            rolled_back_index=ancestry.rolled_back_index if ancestry else None,
+            ancestry=ancestry,
+        )
+
+
+def _iterate_round_warnings(report: RoundReport) -> Iterator[str]:
+    if any(not item.before_close for item in report.revoked):
+        yield REVOCATION_WARNING
+    if any(item.status == "readable" for item in report.excluded):
+        yield "an update that was excluded as unreadable is readable"
+    if any(item.status == "attested" for item in report.excluded):
+        yield "an exclusion rests only on the aggregators' signatures"
+    if report.is_model_unreadable:
+        yield "a stored model is unreadable"
 
 
 def create_rounds_report(
     genesis: Genesis, proof: BundleProof, rounds: Sequence[EndedRound], reports: list[RoundReport]
 ) -> RoundsReport:
     """Run the retractions check, and add its result to `reports`, which are those of `rounds`."""
-    retractions = proof.retractions
-    verify_retractions(genesis, proof.anchor, retractions, proof.opening.state.record_count)
+    retractions, first_index = proof.retractions, proof.opening.state.record_count
+    manifests = {ended.state.round_id: ended.manifest for ended in rounds}
+    get_ancestry = verify_retractions(genesis, proof.anchor, retractions, first_index, manifests)
     if retractions:
-        reports = list(_add_retractions(reports, rounds, retractions))
-    anchor = describe_anchor(genesis, proof.anchor, retractions is not None)
+        reports = list(_add_retractions(reports, rounds, retractions, get_ancestry))
+    warnings = list_warnings(retractions, (item.ancestry for item in reports))
+    warnings += (warning for item in reports for warning in _iterate_round_warnings(item))
     return RoundsReport(
         task=proof.task,
         round=reports[-1].round,
         fingerprint=reports[-1].fingerprint,
         matches=None if any(item.outcome == "erased_input" for item in reports) else True,
+        warnings=list(dict.fromkeys(warnings)),
         rounds=reports,
-        anchor=anchor,
+        anchor=describe_anchor(genesis, proof.anchor, retractions is not None),
     )

@@ -8,7 +8,7 @@ from typing import TypeAlias
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation import kernels
 from fedvault.aggregation.outcome import Assessment, Outcome, decide_outcome, get_multiplier
-from fedvault.aggregation.rules import compute_divisor
+from fedvault.aggregation.rules import CLIPPING_RULES, compute_divisor
 from fedvault.audit.bundle import get_payload_name
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.checks import Check, CheckError
@@ -41,7 +41,9 @@ def list_payloads(ended: EndedRound) -> dict[PayloadKey, bytes]:
     reasons = {item.member: item.reason for item in manifest.excluded}
     for entry in state.get_input_set():
         # A signed shape other than the spec's proves a mismatch without the payload.
-        is_needed = entry.member not in ended.mismatched_members and entry.member not in ended.erasures
+        is_needed = (
+            entry.member not in ended.mismatched_members and entry.member not in ended.withheld_members
+        )
         if is_needed and reasons.get(entry.member) not in ATTESTED_REASONS:
             payloads[state.number, entry.member] = entry.fingerprint
     return payloads
@@ -58,6 +60,7 @@ class Recomputation:
     assessments: dict[str, Assessment]
     recomputed: bytes
     certified: bytes
+    is_model_unreadable: bool = False
 
 
 class BundleMeasurer:
@@ -154,9 +157,8 @@ def verify_round(
     state, manifest = ended.state, ended.manifest
     inputs: list[InputReport] = []
     excluded: list[ExclusionReport] = []
-    fingerprint, has_erased_input = None, False
+    fingerprint, is_model_unreadable, has_erased_input = None, False, ended.has_erased_input
     if manifest:
-        has_erased_input = any(item.member in ended.erasures for item in manifest.inputs)
         claimed = {item.member: item.reason for item in manifest.excluded}
         result = measure_updates(ended, manifest)
         # An update of the spec's shape lacks a payload only if the manifest attests its exclusion.
@@ -166,12 +168,12 @@ def verify_round(
             )
             for entry in state.updates
         } | result.assessments
-        for member in ended.erasures.keys() - ended.mismatched_members:
+        for member in ended.withheld_members - ended.mismatched_members:
             assessments[member] = Assessment(reason=claimed.get(member))
         expected = decide_outcome(state, ended.config, assessments)
         excluded = _verify_exclusions(manifest, expected, ended.erasures.keys() - ended.mismatched_members)
         # Each clip factor depends on the median of all norms.
-        if not (has_erased_input and manifest.rule == "clipped_mean"):
+        if not (has_erased_input and manifest.rule in CLIPPING_RULES):
             _verify_clip_factors(manifest, expected)
         inputs = [_describe_input(ended, item, assessments[item.member]) for item in manifest.inputs]
         if manifest.model and state.parent and not has_erased_input and result.recomputed != result.certified:
@@ -181,6 +183,7 @@ def verify_round(
                 f"but the ledger certified {manifest.model.fingerprint.hex()}",
             )
         fingerprint = manifest.model.fingerprint.hex() if manifest.model else None
+        is_model_unreadable = result.is_model_unreadable
     input_members = {entry.member for entry in state.get_input_set()}
     return RoundReport(
         round=state.number,
@@ -203,11 +206,12 @@ def verify_round(
         closed_at=ended.closed_at,
         erased=[_describe_erasure(ended, entry) for _, entry in sorted(ended.erasures.items())],
         events=list(ended.events),
+        is_model_unreadable=is_model_unreadable,
     )
 
 
 def _describe_input(ended: EndedRound, item: ManifestInput, assessment: Assessment) -> InputReport:
-    norm = None if item.member in ended.erasures else assessment.norm
+    norm = None if item.member in ended.withheld_members else assessment.norm
     reference = ended.references.get(item.member, "")
     return InputReport(item.member, item.fingerprint.hex(), item.weight, norm, item.clip_factor, reference)
 
@@ -219,8 +223,8 @@ def _describe_erasure(ended: EndedRound, entry: RevocationEntry) -> ErasureRepor
             f"its exclusion as {item.reason}" for item in manifest.excluded if item.member == entry.member
         ]
         if any(item.member == entry.member for item in manifest.inputs):
-            unverified = ["its validity"]
-            unverified += ["the clip factors"] if manifest.rule == "clipped_mean" else []
+            unverified = ["the inputs' validity" if len(ended.withheld_members) > 1 else "its validity"]
+            unverified += ["the clip factors"] if manifest.rule in CLIPPING_RULES else []
             unverified += ["the model"] if manifest.model else []
     return ErasureReport(entry.member, entry.fingerprint.hex(), entry.ledger_index, entry.reason, unverified)
 

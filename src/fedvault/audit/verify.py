@@ -1,12 +1,13 @@
 """Offline verification of any export. It needs the genesis file, and no network, home or key."""
 
-from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from fedvault.audit import bundle
+from fedvault.audit.anchors import compute_anchor_version, verify_trust_root
 from fedvault.audit.chain import EndedRound, verify_chain
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Workers, compute_round_bytes
@@ -15,9 +16,10 @@ from fedvault.audit.reports import EventReport, LedgerReport, Report, RoundsRepo
 from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import BundleMeasurer, list_payloads, verify_round
 from fedvault.errors import InvalidInputError
-from fedvault.formats.blocks import Block
+from fedvault.formats.blocks import Block, EpochProof
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import get_record_kind
+from fedvault.formats.state import RevocationEntry
 from fedvault.ledger.retractions import find_erasures
 
 
@@ -38,18 +40,39 @@ def verify_parents(rounds: Sequence[EndedRound]) -> None:
             )
 
 
+def _add_erasures(ended: EndedRound, erasures: Mapping[tuple[str, bytes], RevocationEntry]) -> EndedRound:
+    """`erasures` is by member and fingerprint, because two rounds can certify the same update."""
+    updates = ((entry.member, entry.fingerprint) for entry in ended.state.updates)
+    ended = replace(ended, erasures={key[0]: erasures[key] for key in updates if key in erasures})
+    withheld_members = set(ended.erasures)
+    if ended.manifest and ended.manifest.model and ended.has_erased_input:
+        # A mean and all its other inputs determine the erased one.
+        withheld_members.update(item.member for item in ended.manifest.inputs)
+    return replace(ended, withheld_members=frozenset(withheld_members))
+
+
+def _include_exported_updates(directory: Path, ended: EndedRound) -> EndedRound:
+    """Release 0.2 withheld only the update that an erasure names, and every file of a bundle is checked."""
+    named_members = find_erasures(ended.erasures.values(), ended.state.round_id)
+    exported_members = {
+        entry.member
+        for entry in ended.state.updates
+        if entry.member not in named_members
+        and (directory / bundle.get_payload_name(entry.fingerprint)).exists()
+    }
+    return replace(ended, withheld_members=ended.withheld_members - exported_members)
+
+
 def derive_rounds(directory: Path, genesis: Genesis, proof: bundle.BundleProof) -> list[EndedRound]:
     """Run the checks that need no payload on a bundle of rounds, and return those rounds."""
     rounds: list[EndedRound] = []
     events: list[EventReport] = []
     # The retractions check verifies these entries before any report exists.
-    entries_by_round = defaultdict(list)
-    for entry in proof.retractions.revocations if proof.retractions else ():
-        entries_by_round[entry.round_id].append(entry)
+    entries = proof.retractions.revocations if proof.retractions else ()
+    erasures = {(entry.member, entry.fingerprint): entry for entry in entries if entry.kind == "erasure"}
 
     def add_round(ended: EndedRound) -> None:
-        erasures = find_erasures(entries_by_round[ended.state.round_id], ended.state.round_id)
-        rounds.append(replace(ended, erasures=erasures, events=list(events)))
+        rounds.append(replace(_add_erasures(ended, erasures), events=list(events)))
         events.clear()
 
     verify_chain(genesis, proof, partial(bundle.read_blocks, directory), add_round, events.extend)
@@ -61,6 +84,8 @@ def _verify_rounds(
     directory: Path, genesis: Genesis, proof: bundle.BundleProof, worker_count: int | None
 ) -> RoundsReport:
     rounds = derive_rounds(directory, genesis, proof)
+    if compute_anchor_version(genesis, proof.anchor) == 2:
+        rounds = [_include_exported_updates(directory, ended) for ended in rounds]
     fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(ended).values()}
     bundle.verify_file_list(directory, fingerprints)
     with Workers(compute_round_bytes(genesis, rounds[0].config), worker_count) as workers:
@@ -91,13 +116,16 @@ def _verify_ledger(directory: Path, genesis: Genesis, proof: bundle.BundleProof)
     )
 
 
-def verify_export(path: Path, genesis: Genesis, worker_count: int | None = None) -> Report:
+def verify_export(
+    path: Path, genesis: Genesis, worker_count: int | None = None, trusted_epochs: Sequence[EpochProof] = ()
+) -> Report:
     """Verify a bundle directory or a record file. Raise CheckError, which names the check that failed."""
     if not path.exists():
         raise InvalidInputError(f"{path} does not exist")
     if not path.is_dir():
-        return verify_record_file(path, genesis)
+        return verify_record_file(path, genesis, trusted_epochs)
     proof = bundle.read_versioned_file(path / bundle.PROOF_FILE_NAME, bundle.BUNDLE_MAGIC, bundle.BundleProof)
+    verify_trust_root(genesis, proof.consortium_id, proof.anchor, trusted_epochs)
     if proof.kind == "ledger":
         return _verify_ledger(path, genesis, proof)
     return _verify_rounds(path, genesis, proof, worker_count)

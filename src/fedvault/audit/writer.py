@@ -113,7 +113,11 @@ def write_record_file(
     data = bundle.encode_canonical(
         bundle.RecordFile(genesis.consortium_id, replace(proof, anchor=anchor), retractions)
     )
+    write_new_file(output_file, bundle.RECORD_MAGIC + data)
+
+
+def write_new_file(output_file: Path, data: bytes, mode: int = FILE_MODE) -> None:
     if output_file.exists():
         raise InvalidInputError(f"{output_file} exists")
     create_directory(output_file.parent)
-    write_file(output_file, bundle.RECORD_MAGIC + data, mode=FILE_MODE, overwrite=False, is_private=True)
+    write_file(output_file, data, mode=mode, overwrite=False, is_private=True)

@@ -3,6 +3,8 @@
 from collections.abc import Iterator, Sequence
 from itertools import groupby
 
+from msgspec.structs import astuple
+
 from fedvault.audit.record_descriptions import quote_text
 from fedvault.audit.reports import (
     EventReport,
@@ -13,9 +15,13 @@ from fedvault.audit.reports import (
     RoundReport,
     RoundsReport,
 )
+from fedvault.audit.suspects import MIN_SUSPECT_SCORE, InputScore, SuspectsReport
 from fedvault.cli.output import format_table
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
+from fedvault.ledger.ancestry import Ancestry
 from fedvault.runtime.dates import format_time
+
+MAX_LISTED_OTHER_INPUTS = 10
 
 _EXCLUSION_REMARKS = {
     "verified": "verified",
@@ -30,6 +36,13 @@ def _format_events(events: Sequence[EventReport]) -> Iterator[str]:
         signer = f" by {event.member}" if event.member else ""
         yield f"  Record {event.ledger_index}: {event.kind}{signer}"
         yield from (f"    {line}" for line in event.details)
+
+
+def _format_ancestry(ancestry: Ancestry | None) -> Iterator[str]:
+    if ancestry:
+        for item in ancestry.rollbacks:
+            yield f"  The rollback at ledger index {item.ledger_index} restored model {item.restored_round}"
+        yield from (f"  Warning: {warning}" for warning in ancestry.list_warnings())
 
 
 def _format_round(report: RoundReport) -> Iterator[str]:
@@ -52,7 +65,7 @@ def _format_round(report: RoundReport) -> Iterator[str]:
             (
                 item.member,
                 item.weight,
-                "erased" if item.norm is None else f"{item.norm:.6g}",
+                "withheld" if item.norm is None else f"{item.norm:.6g}",
                 f"{item.clip_factor:.6g}",
                 item.fingerprint,
             )
@@ -76,8 +89,9 @@ def _format_round(report: RoundReport) -> Iterator[str]:
         yield f"  Erased {erasure.member}: at ledger index {erasure.ledger_index}"
         yield f"    Reason: {quote_text(erasure.reason)}"
         yield f"    No longer verifiable: {', '.join(erasure.unverified) or 'nothing'}"
-    if report.rolled_back_index is not None:
-        yield f"  Rolled back at ledger index {report.rolled_back_index}"
+    if report.is_model_unreadable:
+        yield "  The stored model is unreadable. `audit export` writes the recomputed one."
+    yield from _format_ancestry(report.ancestry)
     yield from _format_events(report.events)
     yield ""
 
@@ -101,38 +115,27 @@ def _format_record(report: RecordReport) -> Iterator[str]:
     for fingerprint in report.fingerprints:
         yield f"  Fingerprint  {fingerprint}"
     yield from (f"  {line}" for line in report.details)
-    yield from (f"  Disputed: {item.describe()}" for item in report.disputes)
     if report.erased_index is not None:
         yield f"  Erased at ledger index {report.erased_index}"
     if report.signed_by_genesis_key:
         yield "  Signed with the key that the member has in the genesis file"
     if report.revoked_index is not None:
         yield f"  Revoked at ledger index {report.revoked_index}"
-    if report.rolled_back_index is not None:
-        yield f"  Rolled back at ledger index {report.rolled_back_index}"
+    yield from _format_ancestry(report.ancestry)
     yield ""
 
 
 def _format_conclusion(report: RoundsReport | RecordReport) -> Iterator[str]:
-    if isinstance(report, RecordReport):
-        is_revoked, is_rolled_back = report.revoked_index is not None, report.rolled_back_index is not None
-    else:
-        is_revoked = any(not entry.before_close for item in report.rounds for entry in item.revoked)
-        is_rolled_back = any(item.rolled_back_index is not None for item in report.rounds)
-    yield (
-        f"Revocations and rollbacks are shown up to ledger index {report.anchor.record_count - 1}."
-        if report.anchor.has_retractions
-        else "This export has the format of release 0.1, and does not show later revocations or rollbacks."
-    )
-    remarks = ["an update was revoked"] * is_revoked + ["a model was rolled back"] * is_rolled_back
-    if isinstance(report, RecordReport):
-        remarks += ["an auditor disputes the model"] * bool(report.disputes)
-    elif numbers := [
-        item.round for item in report.rounds if any(erasure.unverified for erasure in item.erased)
-    ]:
-        yield f"Erasures leave round(s) {_format_ranges(numbers)} partly unverified. The other checks passed."
-        return
-    yield f"All checks passed, but {' and '.join(remarks)}." if remarks else "All checks passed."
+    if report.anchor.has_retractions:
+        last_index = report.anchor.record_count - 1
+        yield f"Revocations, rollbacks and disputes are shown up to ledger index {last_index}."
+    rounds = report.rounds if isinstance(report, RoundsReport) else []
+    verdict = "All checks passed"
+    if numbers := [item.round for item in rounds if any(erasure.unverified for erasure in item.erased)]:
+        verdict = (
+            f"Erasures leave round(s) {_format_ranges(numbers)} partly unverified. The other checks passed"
+        )
+    yield f"{verdict}, but {' and '.join(report.warnings)}." if report.warnings else f"{verdict}."
 
 
 def format_report(report: Report) -> Iterator[str]:
@@ -161,6 +164,30 @@ def _format_ranges(numbers: Sequence[int]) -> str:
     return ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
 
 
+def _format_scores(inputs: Sequence[InputScore]) -> Iterator[str]:
+    rows = (
+        [f"{value:.3g}" if isinstance(value, float) else value for value in astuple(item)] for item in inputs
+    )
+    return format_table([name.replace("_", " ") for name in InputScore.__struct_fields__], rows)
+
+
+def format_suspects(report: SuspectsReport) -> Iterator[str]:
+    input_count = len(report.suspects) + len(report.others)
+    yield f"{len(report.suspects)} of {input_count} inputs have a score of {MIN_SUSPECT_SCORE:g} or more"
+    if report.suspects:
+        yield from _format_scores(report.suspects)
+    if report.others:
+        yield from (
+            "",
+            "The highest other scores:",
+            *_format_scores(report.others[:MAX_LISTED_OTHER_INPUTS]),
+            "",
+        )
+    if report.skipped_rounds:
+        yield f"Round(s) {_format_ranges(report.skipped_rounds)} have an erased input, or too few to compare."
+    yield "A high score can come from unusual data, and a careful attack can have a low one."
+
+
 def format_impact(report: ImpactReport) -> Iterator[str]:
     yield f"Update {report.fingerprint} of {report.member} in round {report.round}"
     for task in report.unchecked_tasks:
@@ -169,7 +196,10 @@ def format_impact(report: ImpactReport) -> Iterator[str]:
         yield "No model descends from it."
         return
     yield f"{len(report.rounds)} model(s) descend from it, in round(s) {_format_ranges(report.rounds)}."
-    verb = "starts" if report.affects_current_parent else "does not start"
-    yield f"The current round {verb} from one of them."
+    if (target := report.rollback_round) is None:
+        yield "The task's current model is not one of them."
+    else:
+        yield f"The task's current model is one of them. To remove the update, propose --rollback {target}"
+        yield from (f"Warning for model {target}: {warning}" for warning in report.rollback_warnings)
     for task, rounds in report.derived_tasks.items():
         yield f"The task {task} descends from it, with all its {len(rounds)} model(s)."

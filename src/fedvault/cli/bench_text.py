@@ -51,6 +51,26 @@ def _format_phases(arrivals: str, rounds: Sequence[Report]) -> Iterator[str]:
     yield ""
 
 
+def _format_requests(arrivals: str, rounds: Sequence[Report]) -> Iterator[str]:
+    for role in rounds[0]["requests"]:
+        counts = _compute_medians([entry["requests"].get(role, {}) for entry in rounds])
+        names = sorted(counts, key=counts.__getitem__, reverse=True)
+        yield f"{arrivals} {role} requests: " + ", ".join(f"{name} {counts[name]:.0f}" for name in names)
+    yield ""
+
+
+def _list_usage_rows(arrivals: str, rounds: Sequence[Report], roles: Sequence[str]) -> Iterator[list[str]]:
+    cpu_seconds = _compute_medians([entry["cpu_seconds"] for entry in rounds])
+    yield [f"CPU s per {arrivals} round", *(f"{cpu_seconds[role]:.2f}" for role in roles)]
+    counts = _compute_medians(
+        [{role: sum(counts.values()) for role, counts in entry["requests"].items()} for entry in rounds]
+    )
+    yield ["requests received", *(f"{counts[role]:.0f}" if role in counts else "-" for role in roles)]
+    totals = [_compute_medians([entry["role_bytes"][role] for entry in rounds]) for role in roles]
+    for direction in ("sent", "received"):
+        yield [f"MB {direction}", *(f"{total[f'{direction}_bytes'] / 1e6:.1f}" for total in totals)]
+
+
 def _format_links(arrivals: str, rounds: Sequence[Report], network: Report) -> Iterator[str]:
     rows = []
     for host, link in network["links"].items():
@@ -126,13 +146,14 @@ def format_report(report: Report) -> Iterator[str]:
     network, patterns = report["network"], defaultdict(list)
     for entry in report["rounds"]:
         patterns[entry["arrivals"]].append(entry)
-    roles, rows = list(report["peak_memory_bytes"]), []
+    roles = list(report["peak_memory_bytes"])
+    rows: list[list[str]] = []
     for arrivals, rounds in patterns.items():
         if network:
             yield from _format_links(arrivals, rounds, network)
         yield from _format_phases(arrivals, rounds)
-        cpu_seconds = _compute_medians([entry["cpu_seconds"] for entry in rounds])
-        rows.append([f"CPU s per {arrivals} round", *(f"{cpu_seconds[role]:.2f}" for role in roles)])
+        yield from _format_requests(arrivals, rounds)
+        rows += _list_usage_rows(arrivals, rounds, roles)
     rows.append(["largest process", *map(format_bytes, report["peak_memory_bytes"].values())])
     yield from format_table(["", *roles], rows)
     yield ""

@@ -17,7 +17,10 @@ if TYPE_CHECKING:
 
 class _ProgressHandler(logging.Handler):
     def emit(self, record: logging.LogRecord) -> None:
-        if not sys.stderr.isatty():
+        from fedvault.client.stage_log import result_logger
+
+        # A command prints the warnings of its result itself.
+        if not sys.stderr.isatty() and record.name != result_logger.name:
             print_progress(record.getMessage())
 
 
@@ -59,5 +62,5 @@ def open_client(home: Path, *, shows_stages: bool = True, task: str | None = Non
     ):
         # A command uses each buffer once. A virtual machine may have to fetch every new huge page from its
         # host, which more than doubled the time of `submit` (journal/52-command-start-up.md).
-        client.session.buffers.uses_huge_pages = False
+        client.session.buffers.uses_huge_pages = client.session.is_long_lived = False
         yield client

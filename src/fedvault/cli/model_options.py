@@ -42,8 +42,12 @@ def load_initial_model(model: Path | None, layout: Path | None) -> "tuple[Adapte
 def load_pinned_model(
     model: Path | None, layout: Path | None, base_model: str | None
 ) -> "tuple[AdapterSpec, memoryview]":
-    """Like load_initial_model, but the spec pins the base model if its checkpoint is on this machine."""
+    """Like load_initial_model, but the spec pins the base model if its checkpoint is on this machine.
+
+    Otherwise a saved model keeps the pin of its task.
+    """
     from fedvault.adapters import base_model as checkpoints
+    from fedvault.client.model_card import read_card_base_digest
 
     spec, payload = load_initial_model(model, layout)
     name, revision = checkpoints.get_base_name(spec)
@@ -58,9 +62,12 @@ def load_pinned_model(
         return checkpoints.replace_base_digest(spec, checkpoints.compute_base_digest(directory)), payload
     if base_model is not None:
         raise InvalidInputError(f"--base-model: {checkpoints.describe_missing_checkpoint(base_model)}")
+    if model and (digest := read_card_base_digest(model)):
+        return checkpoints.replace_base_digest(spec, digest), payload
     if model:
         print_progress(
             f"warning: {checkpoints.describe_missing_checkpoint(name)}, so this command neither pins nor "
-            "checks its digest. Pass its directory as --base-model"
+            "checks its digest, and a trainer that cannot identify the base model is refused. Pass its "
+            "directory as --base-model"
         )
     return spec, payload

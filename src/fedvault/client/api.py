@@ -6,7 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from contextvars import ContextVar
 from pathlib import Path
@@ -20,6 +20,7 @@ from fedvault.client import (
     blob_reads,
     evaluations,
     ledger_reads,
+    model_reads,
     progress,
     releases,
     results,
@@ -30,14 +31,17 @@ from fedvault.client import (
     tasks,
     training_rounds,
 )
-from fedvault.client.lineage import Origin, read_modification_time
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
+from fedvault.client.unchecked_submission import submit_unchecked_update
+from fedvault.client.updates import NewUpdate, Origin, list_version_1_fingerprints
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.statements import MAX_REFERENCE_BYTES
 from fedvault.home.directory import Home
+from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.config_rules import check_name
 from fedvault.runtime.arguments import Adapter, RoundNumber, TorchModule, check_arguments
 from fedvault.runtime.dates import Date, convert_date
@@ -76,6 +80,7 @@ class Client:
     Every result is verified against the genesis. A method raises UnavailableError after `timeout` seconds;
     None waits without limit. `on_progress` is called, on another thread, with a description of each stage.
     Rounds, updates and models are those of `task`: by default the one in FEDVAULT_TASK, or else `default`.
+    A member that has been in several tasks signs nothing unless it names the task.
     """
 
     @check_arguments
@@ -86,18 +91,19 @@ class Client:
         *,
         task: str | None = None,
     ) -> None:
-        self._is_task_named = task_selection.find_named_task(task) is not None
-        self.task = task_selection.select_task(task)
+        task = task_selection.find_named_task(task)
+        self.task = DEFAULT_TASK if task is None else task
         check_name(self.task, "task")
         self.home = Home(Path(home).expanduser())
         self._on_progress = on_progress
         self._process_id = os.getpid()
-        self._loop = create_event_loop()
+        self._loop, self._executor = create_event_loop(), ThreadPoolExecutor()
+        self._loop.set_default_executor(self._executor)
         self._thread = threading.Thread(target=self._run_loop, name="fedvault-client", daemon=True)
         self._thread.start()
 
         async def create_session() -> Session:
-            return Session(self.home, self.task)
+            return Session(self.home, task)
 
         try:
             self.session = self._run(create_session(), None)
@@ -132,10 +138,12 @@ class Client:
     def _stop_loop(self) -> None:
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
+        # A cancellation does not stop a thread, which may be writing in the home.
+        self._executor.shutdown()
         self._loop.close()
 
     def close(self) -> None:
-        """Close the connections. Calls in progress on other threads are cancelled."""
+        """Close the connections, and finish all writes in the home. Calls on other threads are cancelled."""
 
         async def close_session() -> None:
             await self.session.close()
@@ -189,6 +197,7 @@ class Client:
         round_number: RoundNumber | None = None,
         *,
         parent: Adapter | results.Model | None = None,
+        max_round: RoundNumber | None = None,
         reference: str = "",
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
         skip_checks: bool = False,
@@ -196,18 +205,21 @@ class Client:
         """Return the certificate once `adapter` is saved. A retry with the same adapter is safe.
 
         `adapter` is a PeftModel, whose config and base weights are checked, a directory or a mapping.
-        Give `round_number`, or `parent`: the global model that `adapter` was trained from. `skip_checks`
-        signs and sends what the client would refuse; a second update then becomes evidence. `reference`,
-        such as the id of a data set, is signed with the update, and every organization can read it.
+        `parent` is the global model that `adapter` was trained from. Until the task's first rollback,
+        `round_number` can replace it. No round after `max_round` takes the update, even with that parent.
+        `skip_checks` signs and sends what the client would refuse; a second update then becomes evidence.
+        `reference`, such as the id of a data set, is signed with the update. Every organization can read it.
         """
         from fedvault.adapters.reader import build_payload
 
         if (round_number is None) == (parent is None):
             raise InvalidInputError("expected exactly one of round_number and parent")
+        if max_round is not None and parent is None:
+            raise InvalidInputError("max_round needs a parent")
         check_text("reference", reference, MAX_REFERENCE_BYTES)
         session, genesis = self.session, self.session.genesis
         session.needs_buffers = False
-        self.run(session.pause_repairs(round_number), timeout)
+        self.run(session.connect_holders(round_number), timeout)
         spec = session.definition.spec
         buffer, parents = session.buffers.allocate(session.definition.update_length), list[bytes]()
         try:
@@ -215,28 +227,24 @@ class Client:
                 parents = [bytes.fromhex(parent.fingerprint)]
             elif parent is not None:
                 model = build_payload(parent, replace(spec, dtype="float32"), output=buffer)
-                parents = [
-                    compute_fingerprint(model),
-                    *submission.list_version_1_fingerprints(genesis, model),
-                ]
+                parents = [compute_fingerprint(model), *list_version_1_fingerprints(genesis, model)]
             payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
         except InvalidInputError as error:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
-        known_task = self.task if self._is_task_named else task_selection.find_parent_task(parent)
         origin = Origin(
-            has_known_parent=parent is not None,
-            modification_time=read_modification_time(adapter),
-            reference=reference,
-            has_known_task=known_task == self.task,
+            round_number, tuple(parents), task_selection.find_parent_task(parent), reference, max_round
         )
+        update, log = NewUpdate(genesis, payload, origin), TrainingLog(self.home, self.task)
+        submit = submit_unchecked_update if skip_checks else submission.submit_update
+        with log.record_attempt(update.fingerprint, round_number, parents):
+            certificate = self.run(submit(session, update), timeout)
+        log.record_saved_round(certificate.round_number)
+        return certificate
 
-        async def submit() -> results.Certificate:
-            if (number := round_number) is None:
-                number = await submission.find_round_of_parent(session, payload, parents)
-                task_selection.check_parent_task(self.task, known_task)
-            return await submission.submit_update(session, payload, number, skip_checks, origin)
-
-        return self.run(submit(), timeout)
+    @check_arguments
+    def check_task_named(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> None:
+        """Raise InvalidInputError if this client names no task, and its member has been in several."""
+        self.run(task_selection.check_task_named(self.session), timeout)
 
     @check_arguments
     def revoke_update(
@@ -268,8 +276,8 @@ class Client:
         if tag is not None:
             return self.run(releases.fetch_tagged_model(self.session, tag), timeout)
         if round_number is not None:
-            return self.run(blob_reads.fetch_model(self.session, round_number), timeout)
-        model = self.run(blob_reads.fetch_latest_model(self.session), timeout)
+            return self.run(model_reads.fetch_model(self.session, round_number), timeout)
+        model = self.run(model_reads.fetch_latest_model(self.session), timeout)
         if self.session.needs_buffers:
             self._loop.call_soon_threadsafe(self.session.prepare_next_submission)
         return model
@@ -277,7 +285,7 @@ class Client:
     @check_arguments
     def wait_for_model(self, round_number: RoundNumber, timeout: float | None = None) -> results.Model:
         """Wait until the round ends, and return its model. Raise RefusedError if it ends without one."""
-        return self.run(blob_reads.wait_for_model(self.session, round_number), timeout)
+        return self.run(model_reads.wait_for_model(self.session, round_number), timeout)
 
     @check_arguments
     def wait_for_parent(self, min_round: RoundNumber = 1, timeout: float | None = None) -> results.Model:
@@ -286,6 +294,13 @@ class Client:
         Once the task has finished, return its last model, which has `is_final`.
         """
         return self.run(training_rounds.wait_for_parent(self.session, min_round), timeout)
+
+    @check_arguments
+    def get_outcome(
+        self, round_number: RoundNumber, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+    ) -> results.UpdateOutcome:
+        """Return what became of this member's update of that round; raise RefusedError if it has none."""
+        return self.run(self.session.outcomes.get_outcome(round_number), timeout)
 
     @check_arguments
     def get_progress(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> results.RoundProgress:
@@ -323,7 +338,7 @@ class Client:
         *,
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> list[results.MetricsReport]:
-        return self.run(evaluations.list_metrics(self.session.ledger, first_round, last_round), timeout)
+        return self.run(evaluations.list_current_metrics(self.session, first_round, last_round), timeout)
 
     @check_arguments
     def list_models(
@@ -333,7 +348,7 @@ class Client:
         *,
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> list[results.ModelSummary]:
-        return self.run(releases.list_models(self.session.ledger, first_round, last_round), timeout)
+        return self.run(releases.list_models(self.session, first_round, last_round), timeout)
 
     @check_arguments
     def get_update(

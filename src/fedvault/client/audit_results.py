@@ -3,6 +3,7 @@
 from fedvault.client import results
 from fedvault.formats.audits import MAX_QUERIED_ROUNDS, AuditEntry, AuditsQuery
 from fedvault.formats.round_ids import build_round_id
+from fedvault.ledger.audits import list_open_disputes
 from fedvault.remote.ledger_client import Head, LedgerClient
 
 
@@ -19,7 +20,7 @@ async def list_audits(ledger: LedgerClient, head: Head, task: str, rounds: range
 async def list_disputes(ledger: LedgerClient) -> list[results.Dispute]:
     """Return the open disputes of every task."""
     head, disputes = await ledger.read_barrier(), []
-    for item in head.state.disputes:
+    for item in list_open_disputes(head.state):
         audits = await list_audits(ledger, head, item.task, range(item.first_round, item.first_round + 1))
         detail = next(audit.detail for audit in audits if audit.auditor == item.auditor)
         disputes.append(results.Dispute(item.task, item.auditor, item.first_round, item.last_round, detail))

@@ -4,33 +4,39 @@ import asyncio
 from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 from fedvault.audit.record_descriptions import quote_text
 from fedvault.client import results
 from fedvault.client.ledger_reads import fetch_erasures, read_recent_head
 from fedvault.client.progress import wait_with_progress
 from fedvault.client.session import Session
-from fedvault.client.stage_log import logger
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
-from fedvault.formats.plans import parse_plan
+from fedvault.formats.blocks import Header
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Manifest, Statement, StoredModel
-from fedvault.home.training_log import TrainingLog
-from fedvault.ledger.audits import list_model_disputes
-from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import check_stored, find_certified, locate_blob
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.remote.new_models import download_model, fetch_model_table
+from fedvault.remote.new_models import connect_sources, download_model, fetch_model_table
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
+from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
 from fedvault.transfers.model_routes import ModelRoutes
 
 READ_RETRY_SECONDS = 0.5
+
+
+class CertifiedModel(NamedTuple):
+    """A verified model. `header` is that of the block with its record."""
+
+    manifest: Manifest
+    header: Header
+    payload: memoryview
 
 
 class _EarlyDownload:
@@ -41,28 +47,35 @@ class _EarlyDownload:
         # The attested model, once its download has begun.
         self.model: StoredModel | None = None
 
+    async def _wait_for_decided_head(self, round_number: int) -> Head:
+        ledger = self._session.ledger
+        is_pending = ledger.head.state.round.number <= round_number
+        async with start_tasks(*([self._session.connect_model_sources()] if is_pending else [])):
+            wait = ledger.wait_for_head(decided_round=round_number)
+            return await wait_with_progress(ledger, f"round {round_number} to end", wait)
+
+    async def _download_model(self, head: Head) -> memoryview:
+        session, genesis, state = self._session, self._session.genesis, head.state
+        set_stage(f"waiting for the aggregators to attest the model of round {state.round.number}")
+        model, table = await fetch_model_table(session.downloads, genesis, head)
+        self.model, header = model, model.blob.header
+        set_stage(f"reading {describe_blob(header)}")
+        cipher = await session.keyring.wait_for_model_cipher(session.ledger, header, model.key_generation)
+        routes = ModelRoutes(genesis, head.config, state.absent_aggregators, state.overdue_count)
+        payload = await download_model(
+            session.downloads, routes, session.home.name, cipher, table, session.buffers
+        )
+        cipher.verify_fingerprint(table.hashes, model.fingerprint)
+        set_stage(f"waiting for the ledger to certify {describe_blob(header)}")
+        return payload
+
     async def run(self, round_number: int) -> memoryview | None:
         """Return the bytes of `model`, or None if they have to come from the holders."""
-        session, genesis = self._session, self._session.genesis
         with suppress(FedvaultError):
-            head = await wait_with_progress(
-                session.ledger,
-                f"round {round_number} to end",
-                session.ledger.wait_for_head(decided_round=round_number),
-            )
-            if head.state.round.number != round_number:
-                return None
-            set_stage(f"waiting for the aggregators to attest the model of round {round_number}")
-            model, table = await fetch_model_table(session.downloads, genesis, head)
-            self.model, header = model, model.blob.header
-            set_stage(f"reading {describe_blob(header)}")
-            cipher = await session.keyring.wait_for_model_cipher(session.ledger, header, model.key_generation)
-            routes = ModelRoutes(genesis, head.config, head.state.absent_aggregators)
-            payload = session.buffers.allocate(header.length)
-            await download_model(session.downloads, routes, session.home.name, cipher, table, payload)
-            cipher.verify_fingerprint(table.hashes, model.fingerprint)
-            set_stage(f"waiting for the ledger to certify {describe_blob(header)}")
-            return payload
+            if (head := await self._wait_for_decided_head(round_number)).state.round.number == round_number:
+                # The round's revocations would otherwise cost two round trips after the certificate.
+                async with start_tasks(self._session.ancestries.refresh(head)):
+                    return await self._download_model(head)
         return None
 
 
@@ -89,12 +102,13 @@ async def _read_payload(
     # All members read a model at once, so they spread evenly over its holders.
     names = [*session.ledger.head.config.active_members, session.home.name]
     first_shard = names.index(session.home.name) * header.code.data_shards if header.is_model else 0
+    reader = session.model_reader if header.is_model else session.update_reader
     set_stage(f"reading {describe_blob(header)}")
     payload, is_located = session.buffers.allocate(header.length), False
     while True:
         source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
         try:
-            await session.reader.read_payload(source, fingerprint, payload, content_key)
+            await reader.read_payload(source, fingerprint, payload, content_key)
             return payload
         except (IntegrityError, UnavailableError) as error:
             if isinstance(error, InvalidBlobError) or (
@@ -116,7 +130,11 @@ async def read_model_payload(
 ) -> memoryview:
     content_keys = await session.keyring.wait_for_content_keys(session.ledger, model)
     read = partial(_read_payload, session, model.blob, holders, model.fingerprint, retries)
-    return await try_content_keys(content_keys, read)
+    # The data connections open while the hash table is read. About half of a shard is in transfer at a time.
+    peers = filter(None, get_endpoints(session.ledger.head.config, holders))
+    body_bytes = dict.fromkeys(peers, Geometry(model.blob.header).shard_bytes // 2)
+    async with start_tasks(connect_sources(session.pool, body_bytes)):
+        return await try_content_keys(content_keys, read)
 
 
 async def _wait_for_height(ledger: LedgerClient, height: int) -> None:
@@ -126,8 +144,8 @@ async def _wait_for_height(ledger: LedgerClient, height: int) -> None:
 
 async def _download_model(
     session: Session, located: requests.LocatedRecord, download: Awaitable[memoryview | None] | None = None
-) -> tuple[Manifest, memoryview]:
-    """Return the record's manifest and model. The session's head is then as new as the record's proof."""
+) -> CertifiedModel:
+    """Return the record's model. The session's head is then as new as the record's proof."""
     assert isinstance(located.proof.record, ModelRecord)
     manifest = located.proof.record.attested.manifest
     round_number = manifest.round_number
@@ -145,21 +163,16 @@ async def _download_model(
         await head_read
     if not session.model_layout.matches(payload):
         raise IntegrityError(f"the certified model of round {round_number} does not match the adapter spec")
-    return manifest, payload
+    return CertifiedModel(manifest, located.proof.header, payload)
 
 
-async def read_model(session: Session, round_number: int) -> tuple[Manifest, memoryview]:
-    """Return the manifest and the model of an ended round, without an entry in the training log."""
+async def read_model(session: Session, round_number: int) -> CertifiedModel:
+    """Return the model of an ended round."""
     return await _download_model(session, await find_certified(session.ledger, round_number, MODEL_MEMBER))
 
 
-async def fetch_model(session: Session, round_number: int) -> results.Model:
-    await read_recent_head(session.ledger)
-    located = await find_certified(session.ledger, round_number, MODEL_MEMBER)
-    return await _complete_model_read(session, located)
-
-
-async def wait_for_model(session: Session, round_number: int) -> results.Model:
+async def read_new_model(session: Session, round_number: int) -> CertifiedModel:
+    """Return the round's model as soon as it is certified."""
     early = _EarlyDownload(session)
     async with start_tasks(early.run(round_number)) as (download,):
         located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait=True)
@@ -167,59 +180,7 @@ async def wait_for_model(session: Session, round_number: int) -> results.Model:
         is_certified_model = early.model == located.proof.record.attested.manifest.model
         if not is_certified_model:
             download.cancel()
-        model = await _complete_model_read(session, located, download if is_certified_model else None)
-    session.prepare_next_submission()
-    return model
-
-
-async def fetch_latest_model(session: Session) -> results.Model:
-    """Return the model that the current round starts from."""
-    head = await session.ledger.read_barrier()
-    if (parent := head.state.round.parent) is None:
-        return await wait_for_model(session, 0)
-    located = await find_certified(session.ledger, parent.round_number, MODEL_MEMBER)
-    return await _complete_model_read(session, located, head=head)
-
-
-async def _complete_model_read(
-    session: Session,
-    located: requests.LocatedRecord,
-    download: Awaitable[memoryview | None] | None = None,
-    head: Head | None = None,
-) -> results.Model:
-    """Return the model as of `head`, by default the newest, and add the read to a member's training log."""
-    manifest, payload = await _download_model(session, located, download)
-    assert manifest.model
-    ledger, head = session.ledger, head or session.ledger.head
-    state = next_state = head.state
-    number, parent = manifest.round_number, state.round.parent
-    is_parent = parent is not None and parent.round_number == number
-    if (state.round.number, state.round.close_index) != (number + 1, None):
-        next_state = (await ledger.get_opening_state(number + 1, located.proof.header)).for_task(ledger.task)
-    next_config = head.round_config if is_parent else await ledger.get_config(next_state.round.config_digest)
-    if session.home.identity.kind == "member":
-        TrainingLog(session.home, state.task).record_read(number, state.rollbacks, is_parent)
-    # One lying auditor must not stop the training, so a dispute does not refuse the model.
-    disputes = list_model_disputes(state, manifest.round_id)
-    for dispute in disputes:
-        logger.warning("model %s may be wrong: %s", manifest.round_id, dispute.describe())
-    return results.Model(
-        number,
-        manifest.model.fingerprint.hex(),
-        state.round.number if is_parent else number + 1,
-        results.Manifest.from_certified(manifest),
-        payload,
-        session.model_layout.get_tensors(payload),
-        session.definition.spec,
-        find_rollback_index(state.rollbacks, number),
-        parse_plan(next_config.for_task(ledger.task).task.plan),
-        is_parent and state.is_finished,
-        results.convert_time(next_state.last_close_ms),
-        ledger.task,
-        session.genesis.name,
-        session.genesis.consortium_id.hex(),
-        disputes,
-    )
+        return await _download_model(session, located, download if is_certified_model else None)
 
 
 async def _read_update_payload(
@@ -279,4 +240,6 @@ async def fetch_update(
         await _check_not_erased(session.ledger, statement, located.proof.ledger_index)
     payload = await _read_update_payload(session, statement, located.holders, retries)
     fingerprint, ledger_index = statement.fingerprint.hex(), located.proof.ledger_index
-    return results.Update(round_number, member, fingerprint, ledger_index, payload, session.definition.spec)
+    return results.Update(
+        round_number, member, fingerprint, ledger_index, payload, session.definition.spec, statement.task
+    )

@@ -3,11 +3,13 @@
 import numbers
 from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any
 
 from fedvault.client.results import MetricsReport
 from fedvault.client.session import Session
-from fedvault.client.submission import check_member_home, load_submit_key
+from fedvault.client.signing_keys import check_member_home, load_submit_key
+from fedvault.client.task_selection import check_task_named
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.evaluations import Evaluation, EvaluationEntry, EvaluationRecord
@@ -36,7 +38,14 @@ def _create_report(evaluation: Evaluation, ledger_index: int) -> MetricsReport:
         evaluation.example_count,
         dict(evaluation.metrics),
         ledger_index,
+        evaluation.task,
     )
+
+
+async def add_statuses(session: Session, head: Head, reports: list[MetricsReport]) -> list[MetricsReport]:
+    """Return `reports` with the status of each one's model at `head`."""
+    get_status = await session.ancestries.fetch_statuses(head)
+    return [replace(item, **get_status(item.round_number).get_status_fields()) for item in reports]
 
 
 async def report_metrics(
@@ -46,20 +55,22 @@ async def report_metrics(
     evaluation = Evaluation(ledger.get_round_id(round_number), session.home.name, example_count, items)
     evaluation.check_metrics()
     check_member_home(session)
-    key = load_submit_key(session, await ledger.read_barrier())
+    head = await ledger.read_barrier()
+    await check_task_named(session, head)
+    key = load_submit_key(session, head)
     record = EvaluationRecord(evaluation, key.sign(Tag.EVALUATION, session.genesis.consortium_id, evaluation))
 
     def is_equivalent(_: Record, committed: Record) -> bool:
         return isinstance(committed, EvaluationRecord) and committed.evaluation == evaluation
 
-    return _create_report(evaluation, (await ledger.submit_record(record, is_equivalent)).ledger_index)
+    proof = await ledger.submit_record(record, is_equivalent)
+    return (await add_statuses(session, head, [_create_report(evaluation, proof.ledger_index)]))[0]
 
 
 async def list_metrics(
-    ledger: LedgerClient, first_round: int = 0, last_round: int | None = None, head: Head | None = None
+    ledger: LedgerClient, first_round: int, last_round: int | None, head: Head
 ) -> list[MetricsReport]:
-    """Return the task's reports by round and member, as of `head`, by default after a read barrier."""
-    head = head or await ledger.read_barrier()
+    """Return the task's reports by round and member, as of `head`, without their models' statuses."""
     end_round = head.state.get_end_round(last_round)
     reports: list[MetricsReport] = []
     while first_round < end_round:
@@ -70,3 +81,13 @@ async def list_metrics(
         reports += (_create_report(entry.evaluation, entry.ledger_index) for entry in entries)
         first_round += round_count
     return reports
+
+
+async def list_current_metrics(
+    session: Session, first_round: int, last_round: int | None
+) -> list[MetricsReport]:
+    """Return the task's reports with their models' statuses, after a read barrier."""
+    head = await session.ledger.read_barrier()
+    return await add_statuses(
+        session, head, await list_metrics(session.ledger, first_round, last_round, head)
+    )

@@ -1,6 +1,5 @@
 """Reads of rounds, evidence and the log. Each reflects everything committed before the call."""
 
-import asyncio
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from dataclasses import replace
@@ -33,15 +32,11 @@ from fedvault.runtime.tasks import wait_at_most
 
 STATUS_TIMEOUT_SECONDS = 1.0
 HEAD_TIMEOUT_SECONDS = 5.0
-OPTIONAL_BARRIER_SECONDS = 2.0
 
 
 async def read_recent_head(ledger: LedgerClient) -> Head:
     """Return the head after a read barrier or, if no quorum answers in time, that of one validator."""
-    with suppress(TimeoutError):
-        async with asyncio.timeout(OPTIONAL_BARRIER_SECONDS):
-            return await ledger.read_barrier()
-    return await ledger.wait_for_head(ledger.head.header.height)
+    return await ledger.find_confirmed_head() or await ledger.wait_for_head(ledger.head.header.height)
 
 
 async def fetch_revocations(ledger: LedgerClient, state: State, first_index: int) -> list[RevocationEntry]:
@@ -82,6 +77,22 @@ async def get_round_state(ledger: LedgerClient, head: Head, round_number: int) -
         requests.RoundQuery(build_round_id(current.task, round_number)), RoundState, head
     )
     return round_state
+
+
+async def iterate_child_rounds(
+    ledger: LedgerClient, head: Head, parent_round: int
+) -> AsyncIterator[RoundState]:
+    """Yield each round that has started from the model of `parent_round`, oldest first."""
+    rollbacks, number = head.state.rollbacks, 0
+    restorations = (item.ended_round for item in rollbacks if item.restored_round == parent_round)
+    for preceding in (parent_round, *restorations):
+        number = max(number, preceding + 1)
+        while number <= head.state.last_opened_round:
+            state = await get_round_state(ledger, head, number)
+            if state.parent is None or state.parent.round_number != parent_round:
+                break
+            yield state
+            number += 1
 
 
 async def _get_deadline(ledger: LedgerClient, round_number: int) -> float | None:

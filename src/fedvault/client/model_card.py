@@ -30,7 +30,8 @@ tags: [fedvault, lora]
 
 This file proves nothing by itself. Run the commands in this directory.
 
-A participant or auditor compares both adapter files with the ledger, and learns of a later rollback:
+A participant or auditor compares both adapter files with the ledger, and learns of every later rollback,
+revocation and dispute:
 
 ```sh
 fedvault model verify . --round {number} --task {task} --home HOME
@@ -56,13 +57,22 @@ def _quote_text(text: str) -> str:
     return f"`{''.join(escaped)}`"
 
 
-def read_card_task(adapter_path: Path) -> str | None:
-    """Return the task that a saved model's card names, if it has one."""
+def _search_card(adapter_path: Path, pattern: str) -> str | None:
     with suppress(OSError):
         card = (find_adapter_directory(adapter_path) / CARD_FILE).read_text(errors="replace")
-        if match := re.search(r"^# Model \d+ of the task `(.+)`$", card, re.MULTILINE):
+        if match := re.search(pattern, card, re.MULTILINE):
             return match[1]
     return None
+
+
+def read_card_task(adapter_path: Path) -> str | None:
+    """Return the task that a saved model's card names, if it has one."""
+    return _search_card(adapter_path, r"^# Model \d+ of the task `(.+)`$")
+
+
+def read_card_base_digest(adapter_path: Path) -> str | None:
+    """Return the base model's digest that the task of a saved model pins, which its config omits."""
+    return _search_card(adapter_path, r'^\| Base model digest \| `"([0-9a-f]{64})"` \|$')
 
 
 def format_model_card(model: "Model") -> str:
@@ -79,7 +89,11 @@ def format_model_card(model: "Model") -> str:
         "Base model": _quote_text(base_name) if base_name else "unnamed",
         "Base model digest": _quote_text(base_digest) if base_digest else "not pinned",
     }
-    if model.rolled_back_index is not None:
-        fields["Abandoned"] = f"by the rollback at ledger index {model.rolled_back_index}"
-    rows = "\n".join(f"| {name} | {value} |" for name, value in fields.items())
+    if model.ancestry.rollbacks:
+        fields["Rollbacks"] = ", ".join(
+            f"to model {item.restored_round} at ledger index {item.ledger_index}"
+            for item in model.ancestry.rollbacks
+        )
+    warnings = (("**Warning**", warning) for warning in model.warnings)
+    rows = "\n".join(f"| {name} | {value} |" for name, value in (*warnings, *fields.items()))
     return _TEMPLATE.format(number=model.round_number, task=model.task, rows=rows)

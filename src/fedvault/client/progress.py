@@ -68,7 +68,8 @@ async def get_time_left(ledger: LedgerClient, round_number: int) -> float:
     quorum = compute_quorum(len(head.config.validators))
     set_stage(f"waiting for a quorum of {quorum} validators to tell the time left", "no_quorum")
     try:
-        async with aclosing(ledger.validators.ask_all(GetStatus(task=ledger.task), Status)) as statuses:
+        request = GetStatus(task=ledger.task)
+        async with aclosing(ledger.validators.ask_all(request, Status, quorum)) as statuses:
             async for status in statuses:
                 seconds = status.seconds_left if status.round_number == round_number else 0.0
                 answers.append(whole_seconds if status.round_number < round_number else seconds)

@@ -4,7 +4,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory
-from fedvault.client.blob_reads import fetch_model
+from fedvault.client.model_reads import fetch_confirmed_model
 from fedvault.client.results import Model, ModelSummary, convert_time
 from fedvault.client.session import Session
 from fedvault.errors import IntegrityError, RefusedError
@@ -12,7 +12,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import MAX_QUERY_ROUNDS, TAG_PAGE_SIZE, ModelsQuery, TagsQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import ModelEntry, TagEntry
-from fedvault.ledger.audits import list_model_disputes
+from fedvault.ledger.ancestry import Ancestry
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import Head, LedgerClient
@@ -47,13 +47,15 @@ async def fetch_tagged_model(session: Session, tag: str) -> Model:
             f"{round_number}, which only its round number still selects",
             "not_found",
         )
-    return await fetch_model(session, round_number)
+    return await fetch_confirmed_model(session, head, round_number)
 
 
 async def list_models(
-    ledger: LedgerClient, first_round: int = 0, last_round: int | None = None
+    session: Session, first_round: int = 0, last_round: int | None = None
 ) -> list[ModelSummary]:
+    ledger = session.ledger
     head, tags = await ledger.read_barrier(), defaultdict(list)
+    get_status = await session.ancestries.fetch_statuses(head)
     for name, number in (await fetch_tags(ledger, head)).items():
         tags[number].append(name)
     end_round = head.state.get_end_round(last_round)
@@ -68,14 +70,15 @@ async def list_models(
             entry.ledger_index,
             convert_time(entry.close_time_ms),
             tags[entry.round_number],
-            find_rollback_index(head.state.rollbacks, entry.round_number),
-            bool(list_model_disputes(head.state, entry.round_id)),
+            **get_status(entry.round_number).get_status_fields(),
         )
         for entry in entries
     ]
 
 
-async def verify_saved_model(session: Session, directory: Path, round_number: int) -> ModelSummary:
+async def verify_saved_model(
+    session: Session, directory: Path, round_number: int
+) -> tuple[ModelSummary, Ancestry]:
     """Raise IntegrityError unless both adapter files in `directory` are those of the round's model."""
     from fedvault.adapters.reader import prefix_errors
     from fedvault.adapters.writer import has_saved_config
@@ -91,4 +94,5 @@ async def verify_saved_model(session: Session, directory: Path, round_number: in
         raise IntegrityError(f"{weights_path} is not model {header.round_id}, {entry.fingerprint.hex()}")
     if not has_saved_config(directory, session.definition.spec):
         raise IntegrityError(f"{config_path} is missing, or differs from the adapter config of the task")
-    return (await list_models(session.ledger, round_number, round_number))[0]
+    (summary,) = await list_models(session, round_number, round_number)
+    return summary, session.ancestries.get_ancestry(session.ledger.head, round_number)

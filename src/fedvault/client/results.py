@@ -4,16 +4,17 @@ import os
 from dataclasses import asdict, dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Final, Literal, TypeAlias
 
 import msgspec
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import audits, statements
 from fedvault.formats.plans import Plan
-from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
+from fedvault.ledger.ancestry import Ancestry, RevokedInput
 from fedvault.runtime.arguments import check_arguments
 from fedvault.runtime.files import write_file
 from fedvault.runtime.text import join_names
@@ -22,6 +23,13 @@ if TYPE_CHECKING:
     from fedvault.adapters.payload import Array
 
 MAX_LISTED_MEMBERS = 16
+
+Unknown: TypeAlias = Literal["unknown"]
+# The value of a statement about the present that no quorum has confirmed. It is neither None nor empty.
+UNKNOWN: Final = "unknown"
+OutcomeState: TypeAlias = Literal[
+    "pending", "included", "clipped", "excluded", "revoked", "unused", "rolled_back"
+]
 
 
 def convert_time(time_ms: int | None) -> float | None:
@@ -53,10 +61,17 @@ class Certificate(_Result):
     member: str
     fingerprint: str
     ledger_index: int
+    task: str = DEFAULT_TASK
 
     @classmethod
     def from_statement(cls, statement: statements.Statement, ledger_index: int) -> "Certificate":
-        return cls(statement.round_number, statement.member, statement.fingerprint.hex(), ledger_index)
+        return cls(
+            statement.round_number,
+            statement.member,
+            statement.fingerprint.hex(),
+            ledger_index,
+            statement.task,
+        )
 
 
 @dataclass(frozen=True)
@@ -64,6 +79,7 @@ class Revocation(_Result):
     round_number: int
     member: str
     ledger_index: int
+    task: str = DEFAULT_TASK
 
 
 @dataclass(frozen=True)
@@ -114,23 +130,74 @@ class Dispute(_Result):
 
 
 @dataclass(frozen=True)
-class MetricsReport(_Result):
+class UpdateOutcome(_Result):
+    """What became of the member's update of a round. A revocation after the round's close changes no state.
+
+    `reason` is that of an exclusion, and `ledger_index` that of the revocation or the rollback.
+    """
+
+    task: str
+    round_number: int
+    state: OutcomeState
+    clip_factor: float | None = None
+    reason: str | None = None
+    ledger_index: int | None = None
+
+    def __str__(self) -> str:
+        descriptions = {
+            "pending": "is saved, and the round has not ended",
+            "included": "is an input of the model",
+            "clipped": f"was clipped: the model has {self.clip_factor or 0:.3g} times its change",
+            "excluded": f"was excluded as {self.reason}",
+            "revoked": f"was revoked at ledger index {self.ledger_index}, and is in no model",
+            "unused": "is unused: the round ended without a model",
+            "rolled_back": f"was rolled back at ledger index {self.ledger_index}",
+        }
+        return (
+            f"your update of round {self.round_number}{describe_task(self.task)} {descriptions[self.state]}"
+        )
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelStatus(_Result):
+    """A summary of a model's Ancestry, and the base of the items of lists about models."""
+
+    rolled_back_index: int | None = None
+    has_abandoned_origin: bool = False
+    revoked_input_count: int = 0
+    is_disputed: bool = False
+
+    def get_status_fields(self) -> dict[str, Any]:
+        return {name: getattr(self, name) for name in ModelStatus.__dataclass_fields__}
+
+    def describe_status(self) -> str:
+        """Return an empty string for a model with a clean ancestry."""
+        remarks = {
+            f"rolled back at ledger index {self.rolled_back_index}": self.rolled_back_index is not None,
+            "descends from an abandoned model of another task": self.has_abandoned_origin,
+            f"revoked inputs in its ancestry: {self.revoked_input_count}": self.revoked_input_count,
+            "may be wrong: see `audit disputes`": self.is_disputed,
+        }
+        return "; ".join(remark for remark, applies in remarks.items() if applies)
+
+
+@dataclass(frozen=True)
+class MetricsReport(ModelStatus):
     round_number: int
     member: str
     example_count: int
     metrics: dict[str, float]
     ledger_index: int
+    task: str = DEFAULT_TASK
 
 
 @dataclass(frozen=True)
-class ModelSummary(_Result):
+class ModelSummary(ModelStatus):
     round_number: int
     fingerprint: str
     ledger_index: int
     closed_at: float | None
     tags: list[str]
-    rolled_back_index: int | None
-    is_disputed: bool = False
 
 
 @dataclass(frozen=True)
@@ -270,9 +337,9 @@ class Round(_Result):
 class Model:
     """A verified global model. Updates that start from it belong in `next_round`.
 
-    `rolled_back_index` is the ledger index of the rollback that abandoned it. `next_round` has then ended.
     `plan` is that of `next_round`. With `is_final`, the task has finished with this model.
-    `disputes` are the auditors' open disputes about its round or an earlier one.
+    Without `has_quorum`, `ancestry` may lack recent records. `outcomes` has that of the member's update of
+    this round and, for the latest model, those of its last update and of each one rolled back since.
     """
 
     round_number: int
@@ -282,14 +349,37 @@ class Model:
     payload: memoryview = field(repr=False)
     tensors: "dict[str, Array]" = field(repr=False)
     spec: AdapterSpec = field(repr=False)
-    rolled_back_index: int | None = None
     plan: Plan = field(default_factory=Plan)
     is_final: bool = False
     closed_at: float | None = None
     task: str = DEFAULT_TASK
     consortium_name: str = field(default="", repr=False)
     consortium_id: str = field(default="", repr=False)
-    disputes: list[audits.Dispute] = field(default_factory=list)
+    ancestry: Ancestry = field(default_factory=Ancestry, repr=False)
+    has_quorum: bool = True
+    outcomes: list[UpdateOutcome] = field(default_factory=list)
+
+    @property
+    def rolled_back_index(self) -> int | Unknown | None:
+        """The ledger index of the rollback that abandoned the model. `next_round` has then ended."""
+        index = self.ancestry.rolled_back_index
+        return index if index is not None or self.has_quorum else UNKNOWN
+
+    @property
+    def revoked_inputs(self) -> list[RevokedInput] | Unknown:
+        """The revoked and erased inputs of the model and of its ancestors."""
+        return list(self.ancestry.revoked_inputs) if self.has_quorum else UNKNOWN
+
+    @property
+    def disputes(self) -> list[audits.Dispute] | Unknown:
+        """The auditors' open disputes about the model or an ancestor."""
+        return list(self.ancestry.disputes) if self.has_quorum else UNKNOWN
+
+    @property
+    def warnings(self) -> list[str]:
+        """Each reason not to rely on the model. It is empty only if a quorum confirms a clean ancestry."""
+        unknown = "no quorum answers, so its rollbacks, revoked inputs and disputes are unknown"
+        return self.ancestry.list_warnings() + ([] if self.has_quorum else [unknown])
 
     @check_arguments
     def save(self, directory: str | os.PathLike[str]) -> None:
@@ -300,14 +390,27 @@ class Model:
         save_adapter(directory, self.payload, self.spec, format_model_card(self))
 
     def to_json(self) -> dict[str, Any]:
+        disputes, has_next_round = (
+            self.disputes,
+            self.ancestry.rolled_back_index is None and not self.is_final,
+        )
         return {
             **self.manifest.to_json(),
-            "next_round": self.next_round if self.rolled_back_index is None and not self.is_final else None,
+            "task": self.task,
+            "next_round": self.next_round if has_next_round else None,
             "rolled_back_index": self.rolled_back_index,
             "plan": self.plan.to_json(),
             "is_final": self.is_final,
             "closed_at": self.closed_at,
-            "disputes": list(map(msgspec.structs.asdict, self.disputes)),
+            "disputes": disputes if disputes == UNKNOWN else list(map(msgspec.structs.asdict, disputes)),
+            "revoked_inputs": msgspec.to_builtins(self.revoked_inputs),
+            "rollbacks": [
+                {"ledger_index": item.ledger_index, "restored_round": item.restored_round}
+                for item in self.ancestry.rollbacks
+            ],
+            "has_quorum": self.has_quorum,
+            "warnings": self.warnings,
+            "outcomes": [outcome.to_json() for outcome in self.outcomes],
         }
 
 
@@ -321,6 +424,7 @@ class Update:
     ledger_index: int
     payload: memoryview = field(repr=False)
     spec: AdapterSpec = field(repr=False)
+    task: str = DEFAULT_TASK
 
     @cached_property
     def tensors(self) -> "dict[str, Array]":
@@ -343,4 +447,6 @@ class Update:
             raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
 
     def to_json(self) -> dict[str, Any]:
-        return Certificate(self.round_number, self.member, self.fingerprint, self.ledger_index).to_json()
+        return Certificate(
+            self.round_number, self.member, self.fingerprint, self.ledger_index, self.task
+        ).to_json()

@@ -3,7 +3,8 @@
 from fedvault.client import results
 from fedvault.client.ledger_reads import fetch_revocations, get_round_state
 from fedvault.client.session import Session
-from fedvault.client.submission import check_member_home, load_submit_key
+from fedvault.client.signing_keys import check_member_home, load_submit_key
+from fedvault.client.task_selection import check_task_named
 from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag, shorten_text
@@ -37,7 +38,7 @@ async def _revoke_certificate(session: Session, round_number: int, reason: str) 
     if find_revocation_index(earlier, member, statement.fingerprint) is not None:
         entry = (await get_round_state(session.ledger, head, round_number)).find_update(member)
         if entry and entry.revoked_index is not None:
-            return results.Revocation(round_number, member, entry.revoked_index)
+            return results.Revocation(round_number, member, entry.revoked_index, statement.task)
     annulled = ("annulment", statement.round_id, member)
     annulments = [item for item in earlier if (item.kind, item.round_id, item.member) == annulled]
     prefix = get_annulment_prefix(annulments[0].ledger_index) if annulments else ""
@@ -56,7 +57,7 @@ async def _revoke_certificate(session: Session, round_number: int, reason: str) 
         signature = key.sign(Tag.REVOCATION, session.genesis.consortium_id, revocation)
         try:
             proof = await session.ledger.submit_record(RevocationRecord(revocation, signature), is_equivalent)
-            return results.Revocation(round_number, member, proof.ledger_index)
+            return results.Revocation(round_number, member, proof.ledger_index, statement.task)
         except RefusedError:
             # The key may have been rotated or disabled since `head`.
             head = await session.ledger.read_barrier()
@@ -67,6 +68,7 @@ async def _revoke_certificate(session: Session, round_number: int, reason: str) 
 async def revoke_update(session: Session, round_number: int, reason: str) -> results.Revocation:
     """Revoke the member's certified update, with the admin key if the submit key is disabled."""
     check_member_home(session)
+    await check_task_named(session)
     revocation = await _revoke_certificate(session, round_number, reason)
     if copy := await find_upgraded_copy(session, round_number, session.home.name):
         await _revoke_certificate(session, copy.round_number, reason)

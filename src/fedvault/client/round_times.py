@@ -1,58 +1,39 @@
-"""Selecting rounds and records by date. Only a close has a time, so the rest lies between two closes."""
+"""Selecting rounds and records by date, without the client's clock.
 
-import math
-import time
-from dataclasses import dataclass
+Only a close has a time on the ledger, so every other record lies between two closes. The validators also
+remember by when they had the end of each round.
+"""
 
 from fedvault.client import results
-from fedvault.client.blob_reads import fetch_model
 from fedvault.client.ledger_reads import fetch_close_time, get_round, get_round_state
+from fedvault.client.model_reads import fetch_confirmed_model
 from fedvault.client.session import Session
 from fedvault.client.tasks import list_task_heads
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.state import RoundState
+from fedvault.formats.requests import CloseBracket, ClosesQuery, CommitTimeQuery
+from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
+from fedvault.formats.state import AFTER_LAST_ROUND, RoundState
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.dates import format_time
 
 # This interval is below the resolution of a close's time.
 _EPSILON_SECONDS = 1e-4
+MAX_CLOCK_SKEW_SECONDS = 2.0
+# A member can have a model from one validator before f + 1 have committed its record.
+MODEL_TIME_PRECISION_SECONDS = 1.0
 
 
-@dataclass(frozen=True, slots=True)
-class _Bracket:
-    """The last round that closed up to a time, and the first after it, where such rounds exist.
-
-    A close of version 1 has no time. If `before` is one, any of the rounds up to it may follow the time.
-    """
-
-    before: RoundState | None
-    after: RoundState | None
-    is_before_timed: bool
-
-    @property
-    def first_later_round(self) -> int:
-        return self.before.number + 1 if self.before and self.is_before_timed else 1
+def _convert_to_ms(unix_time: float) -> int:
+    """Round down, but not the time of a close, which has passed through a float."""
+    return max(round(unix_time * 10**6) // 1000, 0)
 
 
-async def _find_next_close(ledger: LedgerClient, head: Head, rounds: range) -> RoundState | None:
-    for number in rounds:
-        if (state := await get_round_state(ledger, head, number)).close_index is not None:
-            return state
-    return None
-
-
-async def _bisect_closes(ledger: LedgerClient, head: Head, unix_time: float) -> _Bracket:
-    before, after, is_before_timed, low, high = None, None, True, 1, head.state.round.number + 1
-    while low < high:
-        middle = (low + high) // 2
-        state = await _find_next_close(ledger, head, range(middle, high))
-        closed_at = await fetch_close_time(ledger, state) if state else math.inf
-        if state and (closed_at is None or closed_at <= unix_time):
-            before, is_before_timed, low = state, closed_at is not None, state.number + 1
-        else:
-            after, high = state or after, middle
-    return _Bracket(before, after, is_before_timed)
+async def _fetch_bracket(ledger: LedgerClient, head: Head, unix_time: float) -> CloseBracket:
+    current = head.state.round
+    end_round = build_round_id(current.task, current.number + (current.close_index is not None))
+    query = ClosesQuery(end_round, _convert_to_ms(unix_time))
+    bracket: CloseBracket = await ledger.run_query(query, CloseBracket, head)
+    return bracket
 
 
 def _check_order(since: float | None, until: float | None) -> None:
@@ -60,63 +41,101 @@ def _check_order(since: float | None, until: float | None) -> None:
         raise InvalidInputError(f"until={format_time(until)} is before since={format_time(since)}")
 
 
-async def _find_round_at(ledger: LedgerClient, unix_time: float) -> RoundState:
-    """Return the round that was in progress; its parent was the model in force.
+async def _is_committed_by(
+    ledger: LedgerClient, head: Head, ledger_index: int | None, bracket: CloseBracket, unix_time: float
+) -> bool:
+    """Return whether a correct validator had the record with `ledger_index` at `unix_time`."""
+    if bracket.has_wrong_clock or ledger_index is None:
+        return False
+    # A commit time before the preceding close is from a wrong clock.
+    closed_at = await fetch_close_time(ledger, await get_round_state(ledger, head, bracket.before or 0))
+    start_ms = _convert_to_ms((closed_at or 0) - MAX_CLOCK_SKEW_SECONDS)
+    query = CommitTimeQuery(ledger_index, start_ms, _convert_to_ms(unix_time))
+    return bool(await ledger.run_query(query, bool, head))
 
-    Raise RefusedError if a rollback, or a round of version 1, leaves several models possible.
+
+def _create_unknown_model_error(unix_time: float, cause: str) -> RefusedError:
+    return RefusedError(
+        f"the model in force at {format_time(unix_time)} is unknown: {cause}. Select a round by its number "
+        "from `fedvault model list`",
+        "not_found",
+    )
+
+
+async def _find_round_at(ledger: LedgerClient, head: Head, unix_time: float) -> RoundState:
+    """Return the first round that had not closed at that time. Its parent was the model in force.
+
+    Raise RefusedError unless that parent had been certified, or restored, by then.
     """
-    head = await ledger.read_barrier()
-    if unix_time >= time.time():
-        return head.state.round
-    bracket = await _bisect_closes(ledger, head, unix_time)
-    last, subject = bracket.after or head.state.round, f"the model in force at {format_time(unix_time)}"
-    if not bracket.is_before_timed:
-        raise RefusedError(f"{subject} is unknown: the rounds of release 0.1 have no times", "not_found")
-    earlier = [await get_round_state(ledger, head, n) for n in range(bracket.first_later_round, last.number)]
-    models = dict.fromkeys(state.parent.round_number for state in (*earlier, last) if state.parent)
-    if len(models) > 1:
-        raise RefusedError(
-            f"{subject} is {' or '.join(map(str, models))}: a rollback between two closes has no time",
-            "not_found",
-        )
+    bracket = await _fetch_bracket(ledger, head, unix_time)
+    last = await get_round_state(ledger, head, bracket.after or head.state.round.number)
+    for number in reversed(range(bracket.before or 1, last.number)):
+        state = await get_round_state(ledger, head, number)
+        if state.parent and last.parent and state.parent != last.parent:
+            end_time = unix_time + MODEL_TIME_PRECISION_SECONDS * (number == bracket.before)
+            if await _is_committed_by(ledger, head, state.end_index, bracket, end_time):
+                break
+            if bracket.has_wrong_clock:
+                cause = "the close times around it are out of order, so a clock was wrong"
+            elif state.close_index is not None and state.number != bracket.before:
+                cause = "the rounds of release 0.1 have no times"
+            else:
+                cause = (
+                    f"it is model {last.parent.round_number} only if round {number}, which started from "
+                    f"model {state.parent.round_number}, had ended, and too few validators confirm that"
+                )
+            raise _create_unknown_model_error(unix_time, cause)
     return last
 
 
 async def fetch_model_at(session: Session, unix_time: float) -> results.Model:
-    parent = (await _find_round_at(session.ledger, unix_time)).parent
-    return await fetch_model(session, parent.round_number if parent else 0)
+    ledger, head = session.ledger, await session.ledger.read_barrier()
+    state, rollbacks = await _find_round_at(ledger, head, unix_time), head.state.rollbacks
+    # A rollback of a finished task replaces the last parent, and ends no round.
+    if state == head.state.round and rollbacks and (last := rollbacks[-1]).ended_round == AFTER_LAST_ROUND:
+        bracket = await _fetch_bracket(ledger, head, unix_time)
+        if not await _is_committed_by(ledger, head, last.ledger_index, bracket, unix_time):
+            raise _create_unknown_model_error(
+                unix_time,
+                f"it is model {last.restored_round} only if the rollback at ledger index {last.ledger_index} "
+                "had committed, and too few validators confirm that",
+            )
+    return await fetch_confirmed_model(session, head, state.parent.round_number if state.parent else 0)
 
 
 async def fetch_round_at(ledger: LedgerClient, unix_time: float) -> results.Round:
     """After a task has finished, return its last round."""
-    state = await _find_round_at(ledger, unix_time)
-    is_after_last = state.phase == "ended" and state.end_index is None
-    return await get_round(ledger, None if is_after_last else state.number)
+    head = await ledger.read_barrier()
+    state = await _find_round_at(ledger, head, unix_time)
+    return await get_round(ledger, min(state.number, head.state.last_opened_round), head)
 
 
 async def select_rounds(ledger: LedgerClient, since: float | None, until: float | None) -> range:
-    """Return the ended rounds that closed in the period, with those that have no time and may lie in it."""
+    """Return the ended rounds that closed in the period, and those with no reliable time that may."""
     _check_order(since, until)
     head = await ledger.read_barrier()
-    first = (
-        0
-        if since is None
-        else (await _bisect_closes(ledger, head, since - _EPSILON_SECONDS)).first_later_round
-    )
-    after = None if until is None else (await _bisect_closes(ledger, head, until)).after
-    return range(first, (after or head.state.round).number)
+    first_round, end_round = 0, head.state.round.number
+    if since is not None:
+        first_round = ((await _fetch_bracket(ledger, head, since - _EPSILON_SECONDS)).before or 0) + 1
+    if until is not None:
+        end_round = (await _fetch_bracket(ledger, head, until)).after or end_round
+    return range(first_round, end_round)
 
 
 async def select_records(ledger: LedgerClient, since: float | None, until: float | None) -> range:
     """Return the ledger indexes between the closes, of any task, that enclose the period."""
     _check_order(since, until)
     head = await ledger.for_task(DEFAULT_TASK).read_barrier()
-    first_index, end_index = 0, head.state.record_count
-    for task_head in await list_task_heads(ledger, head):
-        if since is not None:
-            bracket = await _bisect_closes(ledger, task_head, since - _EPSILON_SECONDS)
-            if bracket.before and bracket.is_before_timed:
-                first_index = max(first_index, (bracket.before.close_index or 0) + 1)
-        if until is not None and (after := (await _bisect_closes(ledger, task_head, until)).after):
-            end_index = min(end_index, after.close_index or 0)
-    return range(first_index, end_index)
+    starts, ends = [0], [head.state.record_count]
+    for task in await list_task_heads(ledger, head):
+        if since is not None and (
+            number := (await _fetch_bracket(ledger, task, since - _EPSILON_SECONDS)).before
+        ):
+            starts.append(((await get_round_state(ledger, task, number)).close_index or 0) + 1)
+        if until is not None and (number := (await _fetch_bracket(ledger, task, until)).after):
+            ends.append((await get_round_state(ledger, task, number)).close_index or 0)
+    # A close before the period that follows another task's close after it shows that one has a wrong time.
+    return range(
+        max(index for index in starts if index <= min(ends)),
+        min(index for index in ends if index >= max(starts)),
+    )

@@ -7,36 +7,41 @@ from contextlib import suppress
 from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
-from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.client.ancestries import AncestryReader
+from fedvault.client.outcomes import OutcomeReader
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.definitions import Definition
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.signatures import SigningKey
-from fedvault.formats.storage_requests import PauseRepair
 from fedvault.home.directory import Home
+from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
-from fedvault.network.sockets import parse_address
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.new_models import connect_sources
 from fedvault.remote.shard_reader import ShardReader
 from fedvault.remote.shard_writer import rank_upload_nodes
-from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
+from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
-from fedvault.runtime.tasks import start_background_task
+from fedvault.runtime.tasks import gather_all, start_background_task
 from fedvault.shards.geometry import Geometry
+from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.model_routes import ModelRoutes
+from fedvault.transfers.scheduler import UPLOAD
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout
 
-# The idle buffers suffice for a payload, its shards, a model and a read window, so that a round allocates no
-# new memory.
+# The idle buffers suffice for a payload, its shards, a model and its ciphertext, so that a round allocates no
+# new memory. The unit is the longer of an update and a model.
 IDLE_BUFFER_PAYLOADS = 5
-# Other members are still reading the model at first, and a one-shot command has ended by then.
+# Other members are still reading the model at first.
 CONNECT_DELAY_SECONDS = 1.0
 MAX_IDLE_CONNECTIONS = 512
-# A smaller update is encoded before background work could yield to it.
-MIN_ANNOUNCED_BYTES = 2**22
+# A smaller update is encoded before its data connections could open.
+MIN_PRECONNECTED_BYTES = 2**22
 
 
 def list_connection_key_names(home: Home) -> list[str]:
@@ -58,30 +63,46 @@ def _load_connection_keys(home: Home) -> list[SigningKey]:
 class Session:
     """One home's connections, keys and buffers. Its rounds are those of `task`, once `open_task` returns.
 
+    With `task=None`, the user has named none, and the session selects `default`.
+
     Only `query_pool`, for the ledger and for status requests, falls back to the admin key. A pool keeps the
     key that a server has accepted, so one refusal by a lagging node would otherwise end its access to blobs.
     """
 
-    def __init__(self, home: Home, task: str = DEFAULT_TASK) -> None:
+    def __init__(self, home: Home, task: str | None = DEFAULT_TASK) -> None:
+        self.is_task_named = task is not None
+        # Whether the member is in a task that the config's `past_participants` may lack; None until queried.
+        self.has_version_2_tasks: bool | None = None
         self.home, self.genesis = home, home.genesis
         key = home.load_signing_key(list_connection_key_names(home)[-1])
         self.pool = ConnectionPool(key, load_keys=partial(home.load_signing_keys, "client"))
         self.query_pool = ConnectionPool(key, load_keys=partial(_load_connection_keys, home))
         self.ledger = LedgerClient(
             self.genesis, self.query_pool, home.name, home.directory / "cache" / "head"
-        ).for_task(task)
+        ).for_task(task or DEFAULT_TASK)
+        apply_trusted_epoch(home, self.ledger.verifier)
+        self.ancestries = AncestryReader(self.ledger)
+        self.outcomes = OutcomeReader(self.ledger, home)
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
         self.downloads = Transfers(self.pool)
-        self.uploads = Transfers(self.pool, UPLOAD_SLACK_SECONDS, reverse=self.downloads)
-        self.reader = ShardReader(self.downloads, self.genesis.consortium_id)
+        self.uploads = Transfers(self.pool, UPLOAD, health=self.downloads.health)
+        self.model_reader = ShardReader(self.downloads, self.genesis.consortium_id)
+        # No round waits for a client's read of an update.
+        audit_downloads = Transfers(
+            self.pool, health=self.downloads.health, traffic_class=TrafficClass.BACKGROUND
+        )
+        self.update_reader = ShardReader(audit_downloads, self.genesis.consortium_id)
         self.keyring = Keyring(home, "decryption")
         # `needs_buffers` is true until a submission has used its buffers, or they have been mapped for it.
         self.needs_buffers = home.identity.kind == "member"
+        # A command's session ends with its one operation, and so prepares no later one.
+        self.is_long_lived = True
         self._connector: asyncio.Task[None] | None = None
 
     async def open_task(self) -> None:
         await self.ledger.open_task()
-        self.buffers.max_idle_bytes = IDLE_BUFFER_PAYLOADS * self.definition.update_length
+        length = max(self.definition.update_length, self.definition.model_shape.length)
+        self.buffers.max_idle_bytes = IDLE_BUFFER_PAYLOADS * length
 
     @cached_property
     def definition(self) -> Definition:
@@ -101,37 +122,47 @@ class Session:
                 f"{path} lacks the client key in force, and the admin key gives no access to blobs"
             )
 
+    def _get_update_geometry(self) -> Geometry:
+        code = self.ledger.head.round_config.storage.code
+        return Geometry(BlobHeader(0, self.home.name, self.definition.update_shape, code))
+
     def prefault_buffers(self) -> None:
         """Map the pages of a submission's payload and shards. Call it on a thread, after `open_task`."""
-        length, code = self.definition.update_length, self.ledger.head.round_config.storage.code
-        geometry = Geometry(BlobHeader(0, self.home.name, self.definition.update_shape, code))
-        for size in (length, geometry.shard_count * geometry.shard_bytes):
+        geometry = self._get_update_geometry()
+        for size in (self.definition.update_length, geometry.shard_count * geometry.shard_bytes):
             # memset releases the GIL. The buffer returns to the pool when the call ends.
             ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
 
-    async def pause_repairs(self, round_number: int | None) -> None:
-        """Notify the update's likely holders and the member's own nodes, so that their repairs yield.
-
-        While a repair may be running, a session that keeps connections adds all nodes on the same hosts.
-        """
-        head, member = self.ledger.head, self.home.name
+    async def connect_holders(self, round_number: int | None) -> None:
+        """Start to open the data connections to an update's likely holders, without waiting for them."""
+        head = self.ledger.head
         config, storage = head.config, head.round_config.storage
-        if self.definition.update_length < MIN_ANNOUNCED_BYTES or member not in config.trainers:
+        if self.definition.update_length < MIN_PRECONNECTED_BYTES or self.home.name not in config.trainers:
             return
         round_id = self.ledger.get_round_id(round_number or head.state.round.number)
-        ranking = rank_upload_nodes(config, self.genesis.consortium_id, round_id, member)
-        node_ids = set(select_nodes(config, storage, (), ranking, storage.code.shard_count))
-        node_ids.update(node_id for node_id in ranking if config.node_owners[node_id].name == member)
-        if self._connector and len(ranking) < len(config.nodes):
-            hosts = {node_id: parse_address(config.nodes[node_id].endpoint.address)[0] for node_id in ranking}
-            used_hosts = {hosts[node_id] for node_id in node_ids}
-            node_ids.update(node_id for node_id, host in hosts.items() if host in used_hosts)
+        ranking = rank_upload_nodes(config, self.genesis.consortium_id, round_id, self.home.name)
+        node_ids = select_nodes(config, storage, (), ranking, storage.code.shard_count)
+        shard_bytes = self._get_update_geometry().shard_bytes
         for node_id in node_ids:
-            self.pool.notify(config.nodes[node_id].endpoint, PauseRepair(self.ledger.task))
+            start_background_task(self.pool.connect_all([config.nodes[node_id].endpoint], shard_bytes))
+
+    async def connect_model_sources(self) -> None:
+        """Connect to the servers from which this member is expected to read the task's next model.
+
+        The additional data connections follow after a delay, because their handshakes would lengthen a
+        download that is about to start.
+        """
+        config, state = self.ledger.head.config, self.ledger.head.state
+        if config.active_aggregators:
+            routes = ModelRoutes(self.genesis, config, state.absent_aggregators, state.overdue_count)
+            body_bytes = routes.plan_member_connections(self.home.name)
+            await connect_sources(self.pool, dict.fromkeys(body_bytes, routes.slice_bytes))
+            await asyncio.sleep(CONNECT_DELAY_SECONDS)
+            await connect_sources(self.pool, body_bytes)
 
     def prepare_next_submission(self) -> None:
         """While the caller trains, connect to the storage nodes and map the first submission's buffers."""
-        if self._connector is None or self._connector.done():
+        if self.is_long_lived and (self._connector is None or self._connector.done()):
             self._connector = start_background_task(self._connect_nodes())
 
     async def _connect_nodes(self) -> None:
@@ -140,9 +171,14 @@ class Session:
             self.needs_buffers = False
             await asyncio.to_thread(self.prefault_buffers)
         config = self.ledger.head.config
-        machines = [endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints]
         nodes = [node.endpoint for node in config.nodes.values() if node.state == "active"]
-        await self.pool.connect_all((machines + nodes)[:MAX_IDLE_CONNECTIONS])
+        await gather_all([self.connect_model_sources(), self.pool.connect_all(nodes[:MAX_IDLE_CONNECTIONS])])
+        with suppress(FedvaultError):
+            # Each round has other holders, and the read of a model does not advance the head.
+            await self.ledger.wait_for_head(self.ledger.head.header.height)
+            await self.connect_holders(None)
 
     async def close(self) -> None:
         await asyncio.gather(self.pool.close(), self.query_pool.close())
+        self.buffers.max_idle_bytes = 0
+        self.buffers.trim_idle_buffers(0)

@@ -13,6 +13,8 @@ LOG_INTERVAL_SECONDS = 3.0
 WARNING_INTERVAL_COUNT = 20
 
 logger = logging.getLogger("fedvault.client")
+# For the warnings that a call's result also has.
+result_logger = logger.getChild("results")
 
 
 async def run_with_stage_log(

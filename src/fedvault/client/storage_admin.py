@@ -109,7 +109,10 @@ async def scrub_nodes(
 
 
 async def set_node_state(session: Session, name: str, state: NodeState) -> NodeStateResult:
-    """Commit the state of one of the member's own nodes, signed with its admin key."""
+    """Commit the state of one of the member's own nodes, signed with its admin key.
+
+    The node then stays in that state, also if it was about to reinstate itself.
+    """
     while True:
         config = (await session.ledger.read_barrier()).config
         node = find_node(config, name)
@@ -118,7 +121,7 @@ async def set_node_state(session: Session, name: str, state: NodeState) -> NodeS
             raise RefusedError(
                 f"{name} belongs to {owner.name!r}, and this is the home of {session.home.name!r}"
             )
-        if node.state == state:
+        if node.state == state and not node.is_temporarily_lost:
             return NodeStateResult(name, state, None)
         if (node.state, state) == ("lost", "draining"):
             raise RefusedError(f"{name} is lost, so its shards are already being rebuilt elsewhere")

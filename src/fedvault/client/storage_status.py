@@ -13,10 +13,12 @@ from msgspec.structs import asdict, replace
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
 from fedvault.formats import storage_requests as storage
-from fedvault.formats.config import Config, Endpoint, StorageNode
+from fedvault.formats.config import Config, Declarer, Endpoint, StorageNode
 from fedvault.formats.repair import NodeState
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.thresholds import compute_fault_limit
+from fedvault.ledger.node_states import compute_reinstatement_time
+from fedvault.ledger.placement import count_by_owner
 from fedvault.ledger.tables import Table, build_key
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import list_servers, probe_servers
@@ -30,7 +32,9 @@ SCAN_RETRY_SECONDS = 0.5
 class NodeStatus(msgspec.Struct, frozen=True):
     """The health of one storage node.
 
-    The counts are None for a node that did not report. `suspected_by` nodes saw it fail a probe.
+    The counts are None for a node that did not report. `suspected_by` nodes saw it fail a probe, and
+    nodes of the members `parity_reporters` saw it fail a parity check. After an automatic declaration,
+    `reinstatable_at` is the Unix time from which a lost node may reinstate itself.
     """
 
     name: str
@@ -45,6 +49,9 @@ class NodeStatus(msgspec.Struct, frozen=True):
     free_bytes: int | None = None
     is_full: bool | None = None
     disk_fault: str | None = None
+    declared_by: Declarer | None = None
+    reinstatable_at: float | None = None
+    parity_reporters: tuple[str, ...] = ()
 
 
 class RepairStatus(msgspec.Struct, frozen=True):
@@ -145,6 +152,27 @@ async def _count_blobs(session: Session, config: Config, request: storage.ScanBl
     return {name: median_high(answer[name] for answer in answers) for name in answers[0]}
 
 
+def _create_node_status(
+    config: Config, node: StorageNode, reports: Mapping[int, storage.NodeReport], disk_fault: str | None
+) -> NodeStatus:
+    owner, report = config.node_owners[node.node_id], reports.get(node.node_id)
+    fields = ("shard_count", "damaged_count", "used_bytes", "free_bytes", "is_full") if report else ()
+    reporter_ids = (node_id for node_id, other in reports.items() if node.node_id in other.unproven_nodes)
+    return NodeStatus(
+        node.name,
+        owner.name,
+        owner.region,
+        node.state,
+        bool(report),
+        sum(node.node_id in other.suspected_nodes for other in reports.values()),
+        **{field: getattr(report, field) for field in fields},
+        disk_fault=disk_fault,
+        declared_by=node.loss_history.declared_by if node.loss_history and node.state == "lost" else None,
+        reinstatable_at=compute_reinstatement_time(config, node),
+        parity_reporters=tuple(sorted(count_by_owner(config, reporter_ids))),
+    )
+
+
 async def get_storage_status(session: Session) -> StorageStatus:
     """Ask every node for its report, and validators to count the blobs that the reports affect."""
     head = await session.ledger.read_barrier()
@@ -163,16 +191,9 @@ async def get_storage_status(session: Session) -> StorageStatus:
     reports = {node.node_id: report for node, report in zip(asked, replies, strict=True) if report}
     set_stage("counting blobs")
     totals = await _count_blobs(session, config, _create_scan_request(head, reports))
-    nodes = []
-    for node_id, node in config.nodes.items():
-        owner, report = config.node_owners[node_id], reports.get(node_id)
-        suspected_by = sum(node_id in other.suspected_nodes for other in reports.values())
-        fields = ("shard_count", "damaged_count", "used_bytes", "free_bytes", "is_full") if report else ()
-        details = {field: getattr(report, field) for field in fields}
-        details["disk_fault"] = faults.get(node.name)
-        nodes.append(
-            NodeStatus(node.name, owner.name, owner.region, node.state, bool(report), suspected_by, **details)
-        )
+    nodes = [
+        _create_node_status(config, node, reports, faults.get(node.name)) for node in config.nodes.values()
+    ]
     pending_bytes = totals["pending_bytes"]
     rate = sum(report.repair_rate for report in reports.values()) if pending_bytes else 0.0
     repair = RepairStatus(

@@ -3,11 +3,10 @@
 from dataclasses import dataclass
 from typing import Any
 
-from fedvault.formats.requests import FinishedTasksQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.state import FinishedTask
 from fedvault.ledger.heads import Head
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.task_history import fetch_finished_tasks
 
 
 @dataclass(frozen=True)
@@ -49,10 +48,7 @@ def describe_task_selection(head: Head) -> str:
 
 async def list_task_heads(ledger: LedgerClient, head: Head) -> list[Head]:
     """Return `head` with each task selected, also each finished one, by name. It must select `default`."""
-    heads, first_name = head.list_tasks(), ""
-    while page := await ledger.run_query(FinishedTasksQuery(first_name), list[FinishedTask], head):
-        heads += map(head.restore_task, page)
-        first_name = page[-1].config.task.name + "\0"
+    heads = [*head.list_tasks(), *map(head.restore_task, await fetch_finished_tasks(ledger, head))]
     return sorted(heads, key=lambda item: item.state.task)
 
 

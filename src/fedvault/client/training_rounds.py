@@ -1,6 +1,6 @@
 """Waiting for the next round that a member can train for."""
 
-from fedvault.client.blob_reads import fetch_latest_model, wait_for_model
+from fedvault.client.model_reads import fetch_latest_model, wait_for_model
 from fedvault.client.progress import find_first_eligible_round, wait_with_progress
 from fedvault.client.results import Model
 from fedvault.client.session import Session
@@ -41,6 +41,8 @@ async def wait_for_parent(session: Session, min_round: int) -> Model:
                 await ledger.wait_for_head(min_round=next_round)
         elif head.config.task.state == "paused":
             await wait_with_progress(ledger, "a proposal", ledger.wait_for_head(head.header.height + 1))
+            # A pause is the usual time for revocations, which the model must report.
+            model = None
         elif model and _is_current_parent(head, model):
             session.prepare_next_submission()
             return model

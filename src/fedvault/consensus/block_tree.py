@@ -139,7 +139,7 @@ class BlockTree:
 
     def commit_finalized(self) -> list[Snapshot]:
         """Rules 5 and 8: commit the highest finalized block, or the block that ends the epoch below it."""
-        if self.finalized_view <= self.committed_view:
+        if self.finalized_view <= self.committed_view or self.epoch < self._ledger.trusted_epoch:
             return []
         finalization = self.notarizations[self.finalized_view].quorum
         snapshot = self.execute_chain(finalization.digest)

@@ -23,7 +23,7 @@ from fedvault.ledger.rounds import find_missing_members
 USUAL_DURATION_ROUNDS = 5
 
 
-def _find_missing_after(task: str, snapshot: Snapshot) -> set[str]:
+def find_missing_after(task: str, snapshot: Snapshot) -> set[str]:
     head = snapshot.for_task(task)
     return find_missing_members(head.state.round, head.round_config, head.config)
 
@@ -41,7 +41,7 @@ class RoundCloser:
     def __init__(self, context: ReplicaContext, pool: RecordPool, task: str) -> None:
         self._context, self._pool, self._task = context, pool, task
         # Each batch of events asks about the head and the proposal, and the answer takes time per trainer.
-        self._find_missing_members = lru_cache(maxsize=2)(partial(_find_missing_after, task))
+        self._find_missing_members = lru_cache(maxsize=2)(partial(find_missing_after, task))
         self._head = context.ledger.head.for_task(task)
         self._round_number = self._epoch = -1
         self._opened_ms = context.now_ms
@@ -221,8 +221,7 @@ class TaskClosers:
             if task in previous:
                 self.closers[task].apply_commit()
 
-    def cast_due_votes(self, proposed: Snapshot | None) -> None:
-        burst = self._pool.list_burst_updates()
+    def cast_due_votes(self, proposed: Snapshot | None, burst: list[PendingRecord]) -> None:
         for closer in self.closers.values():
             closer.cast_due_votes(proposed, burst)
 

@@ -6,6 +6,7 @@ from typing import TypeAlias
 from fedvault.consensus.messages import Message
 from fedvault.formats.blocks import BlockBatch
 from fedvault.formats.records import Record
+from fedvault.formats.round_ids import RoundId
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,6 +33,14 @@ class RecordSubmitted:
 
 
 @dataclass(frozen=True, slots=True)
+class RoundReserved:
+    """`member` has begun to upload its update. It is only a hint that lets updates share a block."""
+
+    round_id: RoundId
+    member: str
+
+
+@dataclass(frozen=True, slots=True)
 class BarrierRequested:
     """A client's read barrier. BarrierReached follows. `barrier_id` must increase with each request."""
 
@@ -45,4 +54,6 @@ class BatchFetched:
     batch: BlockBatch
 
 
-Event: TypeAlias = MessageReceived | PeerDisconnected | RecordSubmitted | BarrierRequested | BatchFetched
+Event: TypeAlias = (
+    MessageReceived | PeerDisconnected | RecordSubmitted | RoundReserved | BarrierRequested | BatchFetched
+)

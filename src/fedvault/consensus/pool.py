@@ -23,16 +23,12 @@ from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BACKGROUND_BYTES_PER_BLOCK,
     BACKGROUND_BYTES_PER_ROUND_BLOCK,
-    BURST_IDLE_MS_PER_VALIDATOR,
-    MAX_BURST_IDLE_MS,
-    MAX_BURST_MS,
-    MIN_BURST_UPDATES,
 )
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import encode
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
 from fedvault.formats.key_records import KeyGenerationRecord
-from fedvault.formats.records import Record, compute_record_digest, get_record_subject
+from fedvault.formats.records import UPGRADE_TYPES, Record, compute_record_digest, get_record_subject
 from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import (
@@ -42,12 +38,12 @@ from fedvault.formats.round_records import (
     EvidenceRecord,
     ExclusionRecord,
     ModelRecord,
+    OverdueRecord,
     RevocationRecord,
     UpdateRecord,
 )
 from fedvault.formats.state import State
 from fedvault.formats.statements import CertificationRequest, SignedStatement
-from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.authorization import check_sender
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.prover import read_record_block
@@ -63,10 +59,11 @@ ROUND_RECORD_TYPES = (
     CloseRecord,
     ExclusionRecord,
     AbsenceRecord,
+    OverdueRecord,
     DecisionRecord,
     ModelRecord,
     KeyGenerationRecord,
-    UpgradeRecord,
+    *UPGRADE_TYPES,
 )
 # A round has a bounded number of records of these types, so a member cannot use them to keep relocations
 # postponed.
@@ -102,6 +99,8 @@ class PendingRecord:
     byte_count: int
     received_ms: int
     sender_height: int
+    # The validator from which the record came first, or this one if it is local.
+    submitter: bytes
     is_deferred: bool = False
     is_checked: bool = False
     is_local: bool = False
@@ -133,8 +132,8 @@ class RecordPool:
         self._activity = RoundActivity(context.now_ms)
         self._quotas: dict[Sender, PoolQuota] = {}
         self._front_rank = 0
-        # By (round, submit key): the first certification request seen.
-        self._statements: dict[tuple[RoundId, bytes | None], SignedStatement] = {}
+        # By round and member: the first certification request seen.
+        self._statements: dict[RoundId, dict[str, SignedStatement]] = {}
         # By (round, member): the digest of the pending evidence.
         self._evidence_digests: dict[tuple[RoundId, str], bytes] = {}
 
@@ -185,31 +184,13 @@ class RecordPool:
             self._postponed_entries = {}
             self._check_entries()
 
-    def list_burst_updates(self) -> list[PendingRecord]:
-        """Return the pending updates, oldest first, if they are a burst and nothing else is pending.
+    def find_submitter(self, digest: bytes) -> bytes | None:
+        return entry.submitter if (entry := self.entries.get(digest)) else None
 
-        A round's first update counts as a burst, because members that share a schedule submit together.
-        """
+    def list_only_updates(self) -> list[PendingRecord]:
+        """Return the pending updates, oldest first, or none if another record is pending."""
         entries = [entry for entry in self.entries.values() if not entry.is_deferred]
-        if not entries or not all(isinstance(entry.record, UpdateRecord) for entry in entries):
-            return []
-        rounds = self._context.ledger.head.state.current_rounds.values()
-        empty_rounds = {item.round_id for item in rounds if not item.updates}
-        is_burst = len(entries) >= MIN_BURST_UPDATES or all(
-            get_record_subject(entry.record)[0] in empty_rounds for entry in entries
-        )
-        return entries if is_burst else []
-
-    def is_collecting_burst(self) -> bool:
-        """Return whether the next block should wait, because more updates are likely to follow at once.
-
-        At 40 validators, a block costs as much CPU time as a dozen updates (journal/14).
-        """
-        context, entries = self._context, self.list_burst_updates()
-        idle_ms = min(MAX_BURST_IDLE_MS, BURST_IDLE_MS_PER_VALIDATOR * len(context.validators.keys))
-        return bool(entries) and not context.is_due(
-            min(entries[-1].received_ms + idle_ms, entries[0].received_ms + MAX_BURST_MS)
-        )
+        return entries if all(isinstance(entry.record, UpdateRecord) for entry in entries) else []
 
     def add_submitted_record(self, sender: bytes, record: Record) -> None:
         self._add_record(sender, record, is_local=True, is_submitted=True)
@@ -266,6 +247,7 @@ class RecordPool:
             byte_count,
             context.now_ms,
             sender_height,
+            context.own_key if is_local else sender,
             is_local=is_local,
             is_submitted=is_submitted,
         )
@@ -349,8 +331,9 @@ class RecordPool:
             return
         with suppress(FedvaultError):
             check_sender(ledger.genesis, head.config, record.signed)
-            key = ledger.head.config.members_by_name[statement.member].submit_key
-            first = self._statements.setdefault((statement.round_id, key), record.signed)
+            first = self._statements.setdefault(statement.round_id, {}).setdefault(
+                statement.member, record.signed
+            )
             if first.statement.fingerprint != statement.fingerprint:
                 self._add_evidence(first, record.signed)
 
@@ -385,9 +368,7 @@ class RecordPool:
             self._postpone_relocations()
         self._check_entries()
         state = self._context.ledger.head.state
-        self._statements = {
-            slot: item for slot, item in self._statements.items() if _is_recent(slot[0], state)
-        }
+        self._statements = {key: item for key, item in self._statements.items() if _is_recent(key, state)}
         self._evidence_digests = {
             slot: digest for slot, digest in self._evidence_digests.items() if digest in self.entries
         }

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from fedvault.consensus.block_tree import BlockTree
+from fedvault.consensus.bursts import LEADER_MARGIN, TIMER_MARGIN, BurstCollector
 from fedvault.consensus.closing import TaskClosers
 from fedvault.consensus.context import ReplicaContext, ValidatorSet
 from fedvault.consensus.effects import BarrierReached, BlocksCommitted, Effect
@@ -15,6 +16,7 @@ from fedvault.consensus.events import (
     MessageReceived,
     PeerDisconnected,
     RecordSubmitted,
+    RoundReserved,
 )
 from fedvault.consensus.forwarding import RecordForwarder
 from fedvault.consensus.log_entries import LogEntry, Position
@@ -31,12 +33,13 @@ from fedvault.consensus.messages import (
     TickVote,
     Vote,
     VoteCertificate,
+    VoteKind,
 )
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.restart import RestartProtocol
 from fedvault.consensus.settings import MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, ReplicaSettings
 from fedvault.consensus.simplex import Simplex
-from fedvault.consensus.sync import Synchronizer, create_sync_response
+from fedvault.consensus.sync import Synchronizer, create_sync_response, is_ahead
 from fedvault.consensus.ticks import TickVoter
 from fedvault.consensus.voter import Voter
 from fedvault.errors import IntegrityError
@@ -48,7 +51,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.tables import Tables
-from fedvault.ledger.v1.upgrade import derive_upgrade_record
+from fedvault.ledger.upgrades import find_next_upgrade
 
 
 class Replica:
@@ -76,6 +79,7 @@ class Replica:
         self._voter = Voter(context, log_entries)
         self._simplex = Simplex(context, self._voter)
         self._pool = RecordPool(context)
+        self._bursts = BurstCollector(context, self._pool)
         self._forwarder = RecordForwarder(context, self._pool)
         self._closer, self._ticks = TaskClosers(context, self._pool), TickVoter(context, self._pool)
         self._synchronizer = Synchronizer(context)
@@ -91,9 +95,10 @@ class Replica:
 
     def _request_upgrade(self) -> None:
         ledger = self.ledger
-        if ledger.head.config.version == 1 and not ledger.is_catching_up:
-            tables = Tables(ledger.tables.read_value)
-            self._pool.add_own_record(derive_upgrade_record(tables, ledger.head.state.round))
+        if ledger.is_catching_up:
+            return
+        if record := find_next_upgrade(ledger.head, Tables(ledger.tables.read_value)):
+            self._pool.add_own_record(record)
 
     @property
     def is_voting(self) -> bool:
@@ -103,6 +108,18 @@ class Replica:
     def is_ready(self) -> bool:
         """Whether the validator has caught up and votes. Only then may it answer clients."""
         return self.is_voting and not self.ledger.is_catching_up
+
+    @property
+    def barrier_position(self) -> Position:
+        """The position whose commit answers a read barrier that arrives now."""
+        return self.block_tree.epoch, self.block_tree.notarized_view
+
+    def is_committed(self, position: Position) -> bool:
+        return position <= (self.block_tree.epoch, self.block_tree.committed_view)
+
+    @property
+    def view_timeout_ms(self) -> int:
+        return self._context.timeout.duration_ms
 
     @property
     def validators(self) -> ValidatorSet:
@@ -144,12 +161,25 @@ class Replica:
         return {
             "epoch": self.validators.epoch,
             "view": self.view,
-            "view_timeout_seconds": self._context.timeout.duration_ms / 1000,
+            "view_timeout_seconds": self.view_timeout_ms / 1000,
             "slowdown": self._context.slowdown.factor,
             "pending_records": self._pool.record_count,
             "down_validators": sum(map(self._context.is_down, self.validators.peers)),
             "has_vote_log": int(self._voter.has_log),
         }
+
+    def get_batch_size(self, event: Event) -> int:
+        """Return how many events, up to `event`, may be collected before `handle_events` is due.
+
+        Most messages are votes that complete no certificate, or heartbeats without news.
+        """
+        message = event.message if isinstance(event, MessageReceived) and self.is_ready else None
+        if isinstance(message, Vote):
+            is_counted = message.kind is not VoteKind.NULLIFY and message.epoch == self.block_tree.epoch
+            return self._simplex.count_missing_votes(message) if is_counted else 1
+        if isinstance(message, Heartbeat) and message.is_voting:
+            return 1 if is_ahead(message, self._create_heartbeat()) else len(self.validators.keys)
+        return 1
 
     def handle_events(self, events: Iterable[Event], now_ms: int) -> list[Effect]:
         """Apply `events` and whatever is due at `now_ms`. Invalid messages are ignored."""
@@ -164,6 +194,8 @@ class Replica:
                     context.detector.suspect_peer(peer)
                 case RecordSubmitted(sender, record):
                     self._pool.add_submitted_record(sender, record)
+                case RoundReserved(round_id, member):
+                    self._bursts.add_reservation(round_id, member)
                 case BarrierRequested(barrier_id):
                     self._begin_barrier(barrier_id)
                 case BatchFetched(batch):
@@ -183,13 +215,15 @@ class Replica:
         self._pool.update_postponed_records()
         simplex, was_voting = self._simplex, voter.is_voting
         self._restart.apply_rules(simplex)
-        simplex.apply_voting_rules()
+        simplex.apply_voting_rules(self._pool.find_submitter)
         if voter.is_voting:
-            self._closer.cast_due_votes(None)
+            updates = self._pool.list_only_updates()
+            burst = updates if self._bursts.is_burst(updates) else []
+            self._closer.cast_due_votes(None, burst)
             simplex.apply_leader_rule(self._get_candidates)
-            self._closer.cast_due_votes(simplex.get_proposed_snapshot())
+            self._closer.cast_due_votes(simplex.get_proposed_snapshot(), burst)
         has_timed_out = simplex.apply_timeout_rule(
-            self._pool.has_pending_records and not self._is_collecting()
+            self._pool.has_pending_records and not self._is_collecting(TIMER_MARGIN)
         )
         self._forwarder.forward_new_records(simplex)
         heartbeat = self._create_heartbeat()
@@ -206,11 +240,13 @@ class Replica:
         if requests:
             context.set_timer(context.now_ms)
 
-    def _is_collecting(self) -> bool:
-        return not self._closer.get_close_records() and self._pool.is_collecting_burst()
+    def _is_collecting(self, margin: int) -> bool:
+        return not self._closer.get_close_records() and self._bursts.is_collecting(
+            self._simplex.collect_proposed_records(), margin
+        )
 
-    def _get_candidates(self, excluded_digests: set[bytes]) -> list[Record]:
-        if self._is_collecting():
+    def _get_candidates(self, excluded_digests: set[bytes], needs_block: bool) -> list[Record]:
+        if not needs_block and self._is_collecting(LEADER_MARGIN):
             return []
         return self._pool.select_candidates(excluded_digests, self._closer.get_close_records())
 
@@ -230,6 +266,7 @@ class Replica:
             buffered_messages, self._next_epoch_messages = self._next_epoch_messages, {}
             self._next_heartbeat_ms = context.now_ms
         self._pool.apply_commit(snapshots)
+        self._bursts.apply_commit()
         self._closer.apply_commit()
         self._ticks.apply_commit()
         self._request_upgrade()
@@ -256,16 +293,14 @@ class Replica:
             self._ticks.send_due_vote()
 
     def _begin_barrier(self, barrier_id: int) -> None:
-        tree = self.block_tree
-        position = (tree.epoch, tree.notarized_view)
+        tree, position = self.block_tree, self.barrier_position
         if tree.notarized_view > tree.finalized_view and position not in self._barriers:
             # Validators that lack this notarization would not start the block that commits it.
             self._context.send(self.validators.peers, tree.notarizations[tree.notarized_view])
         self._barriers[position] = barrier_id
 
     def _finish_barriers(self) -> None:
-        tree = self.block_tree
-        for position in [key for key in self._barriers if key <= (tree.epoch, tree.committed_view)]:
+        for position in list(filter(self.is_committed, self._barriers)):
             self._context.effects.append(BarrierReached(self._barriers.pop(position)))
 
     def _receive_message(self, sender: bytes, message: Message) -> None:

@@ -18,8 +18,8 @@ next period, or for a rotation of its key.
 After the loss of more than f logs, the remaining validators are no quorum. In the operators' recovery, each
 validator without a log waits for a reply from every validator that is not absent, adopts the highest
 certificate and creates a log. A finalized block survives if one of its q finalizers kept its log and is
-present and honest, or if any present validator has committed it. With q or more logs lost, a surviving log
-may also name a notarized block that nobody has any more.
+present and honest, or if a present and honest validator has committed it. With q or more logs lost, a
+surviving log may also name a notarized block that nobody has any more.
 """
 
 from collections.abc import Iterator

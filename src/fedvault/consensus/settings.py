@@ -15,12 +15,19 @@ MAX_NEXT_EPOCH_MESSAGES_PER_SENDER = 4
 # A block's budget for records that no round waits for, such as relocations.
 BACKGROUND_BYTES_PER_BLOCK = 32 * 2**10
 BACKGROUND_BYTES_PER_ROUND_BLOCK = 4 * 2**10
-# The leader collects a burst of updates for one block; see RecordPool. The time for which it awaits the next
-# update grows with the validator count, like the cost of the block that it may save.
+# The leader collects a burst of updates for one block; see BurstCollector. The time for which it awaits the
+# next update grows with the validator count, like the cost of the block that it may save.
 MIN_BURST_UPDATES = 3
 BURST_IDLE_MS_PER_VALIDATOR = 2
 MAX_BURST_IDLE_MS = 50
 MAX_BURST_MS = 250
+# In a burst of uploads, an update waits for the others for this fraction of its own upload's duration.
+UPLOAD_WAIT_DIVISOR = 4
+MAX_UPLOAD_WAIT_MS_PER_VALIDATOR = 25
+# A proposal with this many updates fits the 14 kB that a paused TCP connection sends in one round trip.
+FIRST_ROUND_TRIP_UPDATES = 8
+# A `finalize` vote goes to all unless the leader and the submitters are less than this share of them.
+MAX_RELAYED_SHARE = 1 / 4
 # See RoundActivity. ROUND_IDLE_MS is below the view timeout, so a leader resumes before the others time out.
 ROUND_IDLE_MS = 250
 MAX_POSTPONEMENT_MS = 3000

@@ -22,6 +22,9 @@ A vote signs (epoch, view, header digest). q equal votes form a notarization, nu
 The paper has one validator set, fixed timeouts and no restarts. Rules 6 to 8, and every cause in rule 4 but
 the timeout, are additions. A certificate for any later view moves a validator past that view at once.
 
+Votes go to all. Only the `finalize` votes for a few updates that complete no round go to the leader, which
+sends the certificate to all, and to the validators whose clients wait for those updates.
+
 The leader of view v is validator `v * s mod n`, where s is the first number from `round(0.382 n)` that is
 coprime to n, so neighbors in the member list do not lead consecutive views. A killed leader costs one
 nullified view. A paused one costs the view timeout, or 1.4 times that for a background record. A faulty
@@ -33,20 +36,25 @@ from collections.abc import Callable, Iterable
 from typing import TypeAlias
 
 from fedvault.consensus.block_tree import BlockNode, BlockTree
+from fedvault.consensus.closing import find_missing_after
 from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.log_entries import BlockEntry, CertificateEntry, VoteEntry
 from fedvault.consensus.messages import VOTE_TAGS, BlockProposal, Vote, VoteCertificate, VoteKind
-from fedvault.consensus.settings import VIEW_WINDOW
+from fedvault.consensus.settings import MAX_RELAYED_SHARE, VIEW_WINDOW
 from fedvault.consensus.tally import VoteTally
 from fedvault.consensus.voter import Voter
 from fedvault.errors import FedvaultError
 from fedvault.formats.encoding import ZERO_DIGEST
 from fedvault.formats.records import Record
+from fedvault.formats.round_records import UpdateRecord
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.proofs import verify_certificate
 
-# A CandidateSource returns the records for a block, given the digests of those in its uncommitted ancestors.
-CandidateSource: TypeAlias = Callable[[set[bytes]], list[Record]]
+# A CandidateSource returns the records for a block, given the digests of those in its uncommitted ancestors,
+# and whether the block is proposed even without any.
+CandidateSource: TypeAlias = Callable[[set[bytes], bool], list[Record]]
+# A SubmitterSource returns the key of the validator that a record's client waits at, if it is known.
+SubmitterSource: TypeAlias = Callable[[bytes], bytes | None]
 
 
 class Simplex:
@@ -64,7 +72,7 @@ class Simplex:
         self._relayed_votes: list[tuple[int, Vote]] = []
         self._view = 0
         self._timer_start_ms: int | None = None
-        self._last_notarization_ms = context.now_ms
+        self._finalization_due_ms = context.now_ms + context.timeout.duration_ms // 4
         self._rejected_view = 0
         self._empty_candidates: tuple[bytes, list[Record]] | None = None
         self.prune_committed()
@@ -97,6 +105,11 @@ class Simplex:
             if self._is_relayed(vote) and self._validators.get_leader(vote.view) == context.own_key:
                 context.send(self._validators.peers, certificate)
 
+    def count_missing_votes(self, vote: Vote) -> int:
+        """Return how many more votes like `vote` can complete a certificate; at most a quorum."""
+        is_needed = self.tree.is_needed(vote.kind, vote.view)
+        return self._validators.quorum - is_needed * self._tally.count_votes(vote.view, vote.kind)
+
     def receive_certificates(self, certificates: Iterable[VoteCertificate]) -> None:
         """Raise IntegrityError at the first needed certificate that is invalid."""
         for certificate in certificates:
@@ -128,13 +141,17 @@ class Simplex:
     def _add_certificate(self, certificate: VoteCertificate) -> None:
         context, view = self._context, certificate.quorum.view
         if certificate.kind is not VoteKind.NULLIFY and view > self.tree.notarized_view:
-            self._last_notarization_ms = context.now_ms
+            elapsed_ms = 0
             if view == self._view and self._timer_start_ms is not None:
-                context.timeout.record_notarization(context.now_ms - self._timer_start_ms)
+                context.timeout.record_notarization(elapsed_ms := context.now_ms - self._timer_start_ms)
+            # The second round of votes takes about as long as the first.
+            timeout_ms = context.timeout.duration_ms
+            wait_ms = min(timeout_ms // 4 + 2 * elapsed_ms, 3 * timeout_ms // 4)
+            self._finalization_due_ms = context.now_ms + wait_ms
         self.tree.add_certificate(certificate)
         self._voter.add_entry(CertificateEntry(certificate))
 
-    def apply_voting_rules(self) -> None:
+    def apply_voting_rules(self, find_submitter: SubmitterSource) -> None:
         """Rules 2 and 3."""
         tree = self.tree
         if tree.view != self._view:
@@ -146,7 +163,11 @@ class Simplex:
             and view not in tree.nullifications
             and self._voter.can_vote(view, VoteKind.FINALIZE)
         ):
-            self._cast_vote(view, VoteKind.FINALIZE, tree.notarizations[view].quorum.digest)
+            digest = tree.notarizations[view].quorum.digest
+            submitters = map(
+                find_submitter, tree.nodes[digest].record_digests if digest in tree.nodes else ()
+            )
+            self._cast_vote(view, VoteKind.FINALIZE, digest, submitters)
         node = self.proposals.get(tree.view)
         if node and self._rejected_view != tree.view and self._voter.can_vote(tree.view, VoteKind.NOTARIZE):
             self._vote_on_proposal(node)
@@ -177,10 +198,9 @@ class Simplex:
         # The parent's finalization usually arrives a moment later. An empty block proposed before that would
         # only delay the next record by a view.
         needs_block = tree.notarized_view > tree.finalized_view and (
-            tree.notarized_view in tree.nullifications
-            or context.is_due(self._last_notarization_ms + context.timeout.duration_ms // 4)
+            tree.notarized_view in tree.nullifications or context.is_due(self._finalization_due_ms)
         )
-        candidates = get_candidates(tree.collect_record_digests(parent.digest))
+        candidates = get_candidates(tree.collect_record_digests(parent.digest), needs_block)
         if not needs_block and (not candidates or (parent.digest, candidates) == self._empty_candidates):
             return
         snapshot = context.ledger.build_block(parent, tree.epoch, tree.view, candidates)
@@ -202,7 +222,7 @@ class Simplex:
             return False
         leader, has_proposal = self._validators.get_leader(view), view in self.proposals
         if (
-            self._tally.count_nullify_votes(view) > self._validators.fault_limit
+            self._tally.count_votes(view, VoteKind.NULLIFY) > self._validators.fault_limit
             or self._rejected_view == view
             or (not has_proposal and context.is_down(leader))
         ):
@@ -222,18 +242,34 @@ class Simplex:
         return True
 
     def _is_relayed(self, vote: Vote) -> bool:
-        return self._context.settings.votes_through_leader and vote.kind is not VoteKind.NULLIFY
+        if self._context.settings.votes_through_leader:
+            return vote.kind is not VoteKind.NULLIFY
+        node = self.tree.nodes.get(vote.digest)
+        if vote.kind is not VoteKind.FINALIZE or node is None or node.snapshot is None:
+            return False
+        records = node.block.records
+        tasks = {item.signed.statement.task if isinstance(item, UpdateRecord) else None for item in records}
+        return 0 < len(records) < MAX_RELAYED_SHARE * len(self._validators.peers) - 1 and all(
+            task and find_missing_after(task, node.snapshot) for task in tasks
+        )
 
-    def _cast_vote(self, view: int, kind: VoteKind, digest: bytes) -> None:
-        context, leader = self._context, self._validators.get_leader(view)
+    def _cast_vote(
+        self, view: int, kind: VoteKind, digest: bytes, submitters: Iterable[bytes | None] = ()
+    ) -> None:
+        context, leader, recipients = self._context, self._validators.get_leader(view), self._validators.peers
         vote = self._voter.sign_vote(view, kind, digest)
         self._uncounted_votes.append(vote)
         context.set_timer(context.now_ms)
         if self._is_relayed(vote) and not context.is_down(leader):
-            self._relayed_votes.append((context.now_ms + context.timeout.duration_ms // 4, vote))
-            context.send_after_log(() if leader == context.own_key else (leader,), vote)
-        else:
-            context.send_after_log(self._validators.peers, vote)
+            collectors: set[bytes | None]
+            if context.settings.votes_through_leader:
+                collectors, due_ms = {leader}, context.now_ms + context.timeout.duration_ms // 4
+            else:
+                collectors, due_ms = {leader, *submitters}, self._finalization_due_ms
+            if None not in collectors:
+                self._relayed_votes.append((due_ms, vote))
+                recipients = tuple(key for key in recipients if key in collectors)
+        context.send_after_log(recipients, vote)
 
     def _broadcast_overdue_votes(self) -> None:
         """A vote that went to the leader goes to all if the leader's certificate is late."""

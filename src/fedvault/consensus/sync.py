@@ -16,7 +16,7 @@ def create_sync_response(context: ReplicaContext, tree: BlockTree, request: Sync
     return SyncResponse(batch, certificates, blocks)
 
 
-def _is_ahead(peer: Heartbeat, own: Heartbeat) -> bool:
+def is_ahead(peer: Heartbeat, own: Heartbeat) -> bool:
     return peer.height > own.height or (
         peer.epoch == own.epoch
         and (
@@ -46,7 +46,7 @@ class Synchronizer:
 
     def receive_heartbeat(self, sender: bytes, heartbeat: Heartbeat, own: Heartbeat) -> None:
         context, earlier = self._context, self._claims.get(sender)
-        if _is_ahead(heartbeat, own) and not (earlier and _is_ahead(earlier[1], own)):
+        if is_ahead(heartbeat, own) and not (earlier and is_ahead(earlier[1], own)):
             delay_ms = context.timeout.duration_ms // 2 if own.is_voting else 0
             self._claims[sender] = (context.now_ms + delay_ms, heartbeat)
 
@@ -64,7 +64,7 @@ class Synchronizer:
     def request_missing(self, tree: BlockTree, own: Heartbeat, has_timed_out: bool) -> None:
         """After a view timeout it asks anyway: faulty validators may have sent their votes to others only."""
         context = self._context
-        self._claims = {key: claim for key, claim in self._claims.items() if _is_ahead(claim[1], own)}
+        self._claims = {key: claim for key, claim in self._claims.items() if is_ahead(claim[1], own)}
         claimants = {key for key, (time_ms, _) in self._claims.items() if context.is_due(time_ms)}
         if not (tree.missing_digests or tree.missing_view or context.ledger.is_catching_up):
             self._missing_since_ms = None

@@ -50,8 +50,8 @@ class VoteTally:
             vote.kind, QuorumCertificate(*value, ValidatorSignatures.from_mapping(signatures))
         )
 
-    def count_nullify_votes(self, view: int) -> int:
-        ballot = self._ballots.get((view, VoteKind.NULLIFY))
+    def count_votes(self, view: int, kind: VoteKind) -> int:
+        ballot = self._ballots.get((view, kind))
         return len(ballot.signers) if ballot else 0
 
     def drop_views_below(self, first_view: int) -> None:

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from fedvault.aggregation.measurements import assess_input
 from fedvault.aggregation.outcome import decide_outcome
 from fedvault.aggregation.partitions import Machine, Partition
@@ -16,7 +18,8 @@ from fedvault.formats.round_records import (
     ExclusionRecord,
     PartitionEvidenceRecord,
 )
-from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature, MemberSignatures
 
 
 class ReportBoard:
@@ -27,45 +30,60 @@ class ReportBoard:
         self._partition_reports: defaultdict[range, dict[Machine, PartitionReport]] = defaultdict(dict)
         self._decision_signatures: dict[Machine, bytes | None] = {}
         self._manifests: dict[Machine, SignedManifest | None] = {}
+        self._holder_approvals: dict[Machine, tuple[bytes, ...]] = {}
         self._tallies: dict[range, Tally] = {}
+        # Each aggregator's keys during the round: a signature stays evidence after its key is replaced.
+        self._keys: defaultdict[str, set[bytes]] = defaultdict(set)
+        self.set_view(view)
 
     def set_view(self, view: RoundView) -> None:
         self._view = view
         self._tallies.clear()
+        for member, aggregator in view.config.active_aggregators.items():
+            self._keys[member].add(aggregator.endpoint.public_key)
+
+    def _has_signed(self, member: str, tag: Tag, value: object, signature: bytes) -> bool:
+        consortium_id = self._view.genesis.consortium_id
+        return any(
+            is_signature_valid(key, tag, consortium_id, value, signature) for key in self._keys[member]
+        )
 
     def add_report(self, sender: Machine, report: RoundReport) -> None:
         self._decision_signatures[sender] = report.decision_signature
         self._manifests[sender] = report.signed_manifest
+        self._holder_approvals[sender] = report.holder_approvals
         by_slices = {range(item.first_slice, item.end_slice): item for item in report.partitions}
         for partition in self._view.partitions:
+            if sender not in partition.committee:
+                continue
             reports, item = self._partition_reports[partition.slices], by_slices.get(partition.slices)
-            if reports.get(sender) != item and sender in partition.committee:
+            previous = reports.pop(sender, None)
+            if item and previous and not item.measurements:
+                item = replace(item, measurements=previous.measurements)
+            if item:
+                reports[sender] = item
+            if item != previous:
                 self._tallies.pop(partition.slices, None)
-                reports.pop(sender, None)
-                if item:
-                    reports[sender] = item
 
     def get_tally(self, partition: Partition) -> Tally:
         view, slices = self._view, partition.slices
         if slices not in self._tallies:
-            self._tallies[slices] = Tally(
-                partition, view.threshold, view.members, self._partition_reports[slices]
-            )
+            self._tallies[slices] = Tally(partition, view.threshold, view, self._partition_reports[slices])
         return self._tallies[slices]
 
     def derive_decision(self) -> Manifest | None:
         """Return the decision for the current inputs, once every partition has agreed measurements."""
-        view, by_partition = self._view, []
-        for partition in view.partitions:
-            if (measurements := self.get_tally(partition).measurements) is None:
-                return None
-            by_partition.append(measurements)
+        view = self._view
+        rows = [self.get_tally(partition).measurements.rows or b"" for partition in view.partitions]
+        if view.members and not all(rows):
+            return None
+        by_partition = map(view.decode_measurements, rows) if view.members else ()
         assessments = dict(zip(view.members, map(assess_input, zip(*by_partition, strict=True)), strict=True))
         return decide_outcome(view.round, view.round_config, assessments).create_manifest(None)
 
     def assemble_table(self) -> bytes | None:
         """Return the model's hash table, once every partition has agreed rows."""
-        rows = [self.get_tally(partition).rows or b"" for partition in self._view.partitions]
+        rows = [self.get_tally(partition).model.rows or b"" for partition in self._view.partitions]
         return b"".join(rows) if all(rows) else None
 
     def create_decision_record(self, decision: Manifest) -> DecisionRecord | None:
@@ -84,33 +102,42 @@ class ReportBoard:
         signatures = self._view.collect_signatures(Tag.ATTESTATION, manifest, offered)
         return AttestedManifest(manifest, signatures) if signatures else None
 
+    def collect_holder_approvals(self, substitute_count: int) -> MemberSignatures | None:
+        view = self._view
+        offered = {
+            item.organization: signatures[substitute_count - 1]
+            for item in view.first_committee
+            if len(signatures := self._holder_approvals.get(item, ())) >= substitute_count
+        }
+        value = view.round.round_id, substitute_count
+        return view.collect_signatures(Tag.SUBSTITUTE_HOLDERS, value, offered)
+
     def iterate_exclusions(self, partition: Partition) -> Iterator[ExclusionRecord]:
         tally = self.get_tally(partition)
-        for member in sorted(tally.disputed_inputs):
+        named = {member for report in tally.reports.values() for member in report.unreadable}
+        for member in sorted(named.intersection(self._view.members)):
             value = (self._view.round.round_id, member)
             offered = {sender: report.unreadable.get(member) for sender, report in tally.reports.items()}
             if signatures := self._view.collect_signatures(Tag.EXCLUSION, value, offered):
                 yield ExclusionRecord(*value, signatures)
 
     def iterate_partition_evidence(self, partition: Partition) -> Iterator[PartitionEvidenceRecord]:
-        view, tally = self._view, self.get_tally(partition)
-        if not (view.state.decision and tally.has_conflict and tally.rows):
+        view, agreement = self._view, self.get_tally(partition).model
+        if not (agreement.has_conflict and (proof := agreement.proof)):
             return
-        claim = view.create_claim(partition.slices, tally.rows)
-        offered = {member: item.signature for member, item in tally.attestations.items()}
-        if witnesses := view.collect_signatures(Tag.PARTITION, claim, offered):
-            for member, item in tally.attestations.items():
-                wrong = view.create_claim(partition.slices, item.rows)
-                if wrong != claim and view.is_signed_by(member, Tag.PARTITION, wrong, item.signature):
-                    yield PartitionEvidenceRecord(
-                        claim, witnesses, wrong.rows_hash, MemberSignature(member, item.signature)
-                    )
+        claim = view.create_claim(partition.slices, proof.rows)
+        for member, item in agreement.attestations.items():
+            wrong = view.create_claim(partition.slices, item.rows)
+            if wrong != claim and self._has_signed(member, Tag.PARTITION, wrong, item.signature):
+                yield PartitionEvidenceRecord(
+                    claim, proof.signatures, wrong.rows_hash, MemberSignature(member, item.signature)
+                )
 
     def iterate_manifest_evidence(self, manifest: Manifest) -> Iterator[AttestationEvidenceRecord]:
         for member, signed in self._list_manifests().items():
             if (
                 signed.manifest != manifest
                 and signed.manifest.round_id == manifest.round_id
-                and self._view.is_signed_by(member, Tag.ATTESTATION, signed.manifest, signed.signature)
+                and self._has_signed(member, Tag.ATTESTATION, signed.manifest, signed.signature)
             ):
                 yield AttestationEvidenceRecord(signed.manifest, MemberSignature(member, signed.signature))

@@ -2,28 +2,36 @@
 
 | Step | Who | Until |
 | --- | --- | --- |
-| Read and measure | A partition's committee; standbys with a lower priority | The threshold agrees |
+| Read and measure | A partition's active machines; standbys as `standbys` says | The threshold agrees |
 | Sign the decision | The first committee | The ledger has a decision |
 | Compute and attest | The first that have measured; all after a conflict or timeout | The threshold agrees |
 | Sign the manifest, and certify | The first committee | The round ends |
 
 Safety rests on one rule: rows, chunks and manifests leave the machine only for the decision on the ledger.
 A tally only postpones work, because its reports may have reached no other machine, or name chunks that nobody
-serves. The whole committee measures and computes a stalled partition.
+serves. In an overdue partition, each machine forwards the threshold's signatures or computes the rows itself.
+The same holds for its measurements. The whole committee measures and computes a stalled partition.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedvault.aggregation.measurements import assess_input
 from fedvault.aggregation.outcome import is_model_due
-from fedvault.aggregation.partitions import Machine, Partition
-from fedvault.aggregation.rules import compute_clip_factors
+from fedvault.aggregation.partitions import (
+    Machine,
+    Partition,
+    compute_committee_size,
+    compute_overdue_seconds,
+)
 from fedvault.coordination import jobs
 from fedvault.coordination.board import ReportBoard
-from fedvault.coordination.inputs import Demand, InputTable
+from fedvault.coordination.inputs import InputTable
+from fedvault.coordination.outbox import Outbox
+from fedvault.coordination.standbys import StandbyPolicy
+from fedvault.coordination.sums import RunningSum
+from fedvault.coordination.timers import Timers
 from fedvault.coordination.view import RoundView
 from fedvault.formats.aggregator_requests import (
     PartitionAttestation,
@@ -36,47 +44,71 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.model_requests import ModelTable
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
-from fedvault.formats.statements import Manifest, Statement, StoredModel
+from fedvault.formats.statements import (
+    ApprovedManifest,
+    AttestedManifest,
+    Manifest,
+    MemberSignature,
+    PublishedManifest,
+    StoredModel,
+)
 from fedvault.ledger.executor import ChainHead
 
-# A peer that has restarted has forgotten the last report.
-RESEND_SECONDS = 1.0
 # An attestation is overdue this long after twice the time that this machine needed for its own.
 ATTESTATION_SLACK_SECONDS = 0.5
-# A closed round's partition is stalled this long, plus the model's transfer time, after its first agreement.
+# A partition is stalled this long, plus the model's transfer time, after the first agreement on its rows.
 STALL_SECONDS, STALL_BYTES_PER_SECOND = 2.0, 12_500_000
 
 
+def _compute_stall_timeout(view: RoundView) -> float:
+    """With many trainers, their downloads fill the links over which the holders get the model."""
+    config, length = view.config, view.model_header.length
+    relay_mbit = sum(
+        config.link_rates[item.name] for item in config.active_members.values() if item.storage_nodes
+    )
+    distribution_seconds = len(config.trainers) * length * 8 / 10**6 / max(relay_mbit, 1)
+    return STALL_SECONDS + max(length / STALL_BYTES_PER_SECOND, 2 * distribution_seconds)
+
+
 class Effects(NamedTuple):
-    """All jobs that must be running now, and the reports to send once."""
+    """All jobs that must be running now, the reports to send once, and the latest time of the next poll."""
 
     jobs: list[jobs.Job]
     reports: list[tuple[Machine, RoundReport]]
+    deadline: float
 
 
 class Coordinator:
-    """One round's state. The driver adds heads, reports and results, and polls after each and on a timer."""
+    """One round's state. The driver polls after each head, report and result, and at the deadline."""
 
     def __init__(self, genesis: Genesis, key: SigningKey, machine: Machine, head: ChainHead) -> None:
         self._key, self.view = key, RoundView(genesis, machine, head)
-        self.inputs = InputTable(
-            self.view.definition.update_length // self.view.definition.update_shape.slice_count
-        )
-        self.board = ReportBoard(self.view)
+        self.inputs = InputTable(self.view.slice_bytes)
+        self.board, self._outbox = ReportBoard(self.view), Outbox()
+        self._standbys = StandbyPolicy()
         # The ledger's decision or, before there is one, the candidate for the current inputs.
         self._decision: Manifest | None = None
-        self._decision_digest = b""
+        self._decision_digest, self._has_model = b"", False
         self._decision_time: float | None = None
         self._last_result_time = 0.0
-        self._summed: dict[range, tuple[Statement, ...]] = {}
+        self._sums: dict[range, RunningSum] = {}
+        self._measurements: dict[range, PartitionAttestation] = {}
+        self._compute_jobs: dict[range, jobs.ComputePartition | None] = {}
         self._rows: dict[tuple[bytes, range], bytes] = {}
         self._overdue: set[range] = set()
-        self._agreement_times: dict[range, float] = {}
+        self._stall_times: dict[range, float] = {}
         self._stalled: set[range] = set()
         self._model: tuple[StoredModel, bytes] | None = None
+        self._substitute_count = 0
         self._signatures: dict[tuple[Tag, bytes], bytes] = {}
-        self._sent: dict[Machine, tuple[float, RoundReport]] = {}
         self.model_table: ModelTable | None = None
+        self._require_inputs()
+
+    def _require_inputs(self) -> None:
+        decision, members = self._decision, self.view.members
+        if decision and self.is_decided:
+            members = tuple(item.member for item in decision.inputs)
+        self.inputs.set_members(members, not self.view.is_closed)
 
     def set_head(self, head: ChainHead) -> None:
         previous, self.view = self.view, RoundView(self.view.genesis, self.view.machine, head)
@@ -86,13 +118,26 @@ class Coordinator:
         )
         if inputs != previous_inputs:
             self._decision, self._decision_digest = None, b""
-            self._rows.clear()
+            for results in (self._measurements, self._compute_jobs, self._rows):
+                results.clear()
+        self._require_inputs()
+
+    def add_report(self, sender: Machine, report: RoundReport) -> None:
+        self.board.add_report(sender, report)
+        if sender in self.view.neighbors and sender != self.view.machine:
+            if report.measured_count < self._standbys.get_count(sender):
+                self._outbox.observe_restart(sender)
+            self._standbys.add_count(sender, report.measured_count)
 
     def add_decision(self, decision: Manifest) -> None:
         self._decision, self._decision_digest = decision, compute_digest(Tag.DECISION, decision)
+        self._has_model = is_model_due(self.view.round, self.view.round_config, decision.inputs)
+        self._compute_jobs.clear()
+        self._require_inputs()
 
     def add_sum(self, job: jobs.SumInputs) -> None:
-        self._summed[job.slices] = job.statements
+        if (running_sum := self._sums[job.slices]).job == job:
+            running_sum.job = None
 
     def add_rows(self, job: jobs.ComputePartition, rows: bytes, now: float) -> None:
         self._rows[job.decision_digest, job.slices], self._last_result_time = rows, now
@@ -100,16 +145,30 @@ class Coordinator:
     def add_model(self, job: jobs.DescribeModel, model: StoredModel) -> None:
         self._model = model, job.hashes
 
+    def approve_holders(self, holders: Sequence[int]) -> None:
+        """Let any publisher use the substitutes up to the last one that this machine's own `holders` need."""
+        self._substitute_count = max(
+            self._substitute_count, self.view.model_holders.count_substitutes(holders)
+        )
+
+    def publish_manifest(
+        self, attested: AttestedManifest, holders: Sequence[int]
+    ) -> PublishedManifest | None:
+        """Return the manifest for a ModelRecord with `holders`, or None while those lack approvals."""
+        assert attested.manifest.model
+        signature = self._sign(Tag.MODEL_HOLDERS, (attested.manifest.model.blob, holders))
+        publisher = MemberSignature(self.view.machine.organization, signature)
+        fields = attested.manifest, attested.attestations, publisher
+        if not (count := self.view.model_holders.count_substitutes(holders)):
+            return PublishedManifest(*fields)
+        approvals = self.board.collect_holder_approvals(count)
+        return ApprovedManifest(*fields, approvals) if approvals else None
+
     @property
     def is_decided(self) -> bool:
         """Whether the ledger has a decision, and it is the one that this machine works on."""
         link = self.view.state.decision
         return link is not None and link.digest == self._decision_digest
-
-    @property
-    def _has_model(self) -> bool:
-        view, decision = self.view, self._decision
-        return decision is not None and is_model_due(view.round, view.round_config, decision.inputs)
 
     @property
     def _manifest(self) -> Manifest | None:
@@ -127,149 +186,144 @@ class Coordinator:
             self._signatures[key] = self._key.sign(tag, self.view.genesis.consortium_id, value)
         return self._signatures[key]
 
-    def _list_needed_members(self) -> tuple[str, ...]:
-        if self._decision and self.is_decided:
-            return tuple(item.member for item in self._decision.inputs)
-        return self.view.members
+    def _sign_measurements(self, slices: range) -> PartitionAttestation | None:
+        """A decided round may lack those of its excluded inputs."""
+        view, partition = self.view, self.inputs.get_partition(slices)
+        if not (slices in self._measurements or partition.missing or self.is_decided):
+            rows = view.encode_measurements(partition.measurements)
+            signature = self._sign(Tag.MEASUREMENTS, view.create_measurement_claim(slices, rows))
+            self._measurements[slices] = PartitionAttestation(rows, signature)
+        return self._measurements.get(slices)
 
-    def _report_partitions(self) -> dict[range, PartitionReport]:
-        view, reports = self.view, {}
-        failures = (
-            self.inputs.list_failures(view.members) if view.is_closed and not view.state.decision else {}
+    def _report_partition(self, partition: Partition, failures: list[tuple[str, range]]) -> PartitionReport:
+        view, slices, tally = self.view, partition.slices, self.board.get_tally(partition)
+        unreadable = {
+            member: self._sign(Tag.EXCLUSION, (view.round.round_id, member))
+            for member, failed_slices in failures
+            if failed_slices == slices
+        }
+        measurements, attestation = self._sign_measurements(slices), None
+        if rows := self.get_published_rows(slices):
+            attestation = PartitionAttestation(
+                rows, self._sign(Tag.PARTITION, view.create_claim(slices, rows))
+            )
+        is_withheld = self._standbys.is_timed_out and not (measurements or view.state.decision)
+        return PartitionReport(
+            slices.start,
+            slices.stop,
+            measurements,
+            unreadable,
+            attestation,
+            tally.model.proof if slices in self._overdue else None,
+            tally.measurements.proof if is_withheld else None,
         )
-        for slices in (partition.slices for partition in view.own_partitions):
-            measurements = self.inputs.list_measurements(slices, view.members)
-            unreadable = {
-                member: self._sign(Tag.EXCLUSION, (view.round.round_id, member)) if is_timed_out else None
-                for (member, failed_slices), is_timed_out in failures.items()
-                if failed_slices == slices
-            }
-            attestation = None
-            if rows := self.get_published_rows(slices):
-                attestation = PartitionAttestation(
-                    rows, self._sign(Tag.PARTITION, view.create_claim(slices, rows))
-                )
-            complete = measurements if len(measurements) == len(view.members) else {}
-            reports[slices] = PartitionReport(slices.start, slices.stop, complete, unreadable, attestation)
-        return reports
 
-    def _create_report(
-        self, receiver: Machine, partition_reports: dict[range, PartitionReport]
-    ) -> RoundReport:
+    def _create_report(self, failures: list[tuple[str, range]]) -> RoundReport:
+        """Return the report of all own partitions, after entering it on the board."""
         view = self.view
-        partitions = tuple(partition_reports[item.slices] for item in view.audiences[receiver])
-        report = RoundReport(view.round.round_id, view.machine.machine_index, partitions)
-        if self._decision and receiver in view.first_committee and view.machine in view.first_committee:
+        report = RoundReport(
+            view.round.round_id,
+            view.machine.machine_index,
+            tuple(self._report_partition(item, failures) for item in view.own_partitions if view.is_final),
+            measured_count=self._standbys.get_reported_count(view),
+        )
+        if self._decision and view.is_final and view.machine in view.first_committee:
             report = replace(report, decision_signature=self._sign(Tag.DECISION, self._decision))
             if manifest := self._manifest:
-                report = replace(
-                    report, signed_manifest=SignedManifest(manifest, self._sign(Tag.ATTESTATION, manifest))
+                signed = SignedManifest(manifest, self._sign(Tag.ATTESTATION, manifest))
+                approvals = tuple(
+                    self._sign(Tag.SUBSTITUTE_HOLDERS, (view.round.round_id, count))
+                    for count in range(1, self._substitute_count + 1)
                 )
+                report = replace(report, signed_manifest=signed, holder_approvals=approvals)
+        self.board.add_report(view.machine, report)
         return report
 
-    def _exchange_reports(self, now: float) -> Iterator[tuple[Machine, RoundReport]]:
-        """Enter the own report on the board, and yield those that a peer lacks."""
-        view, board, partition_reports = self.view, self.board, self._report_partitions()
-        board.add_report(view.machine, self._create_report(view.machine, partition_reports))
-        if self._decision is None and (decision := board.derive_decision()):
-            self.add_decision(decision)
-            board.add_report(view.machine, self._create_report(view.machine, partition_reports))
-        for receiver in view.audiences:
-            report, sent = self._create_report(receiver, partition_reports), self._sent.get(receiver)
-            if receiver != view.machine and (
-                sent is None or sent[1] != report or now >= sent[0] + RESEND_SECONDS
-            ):
-                self._sent[receiver] = now, report
-                yield receiver, report
-
     def _needs_measurements(self, partition: Partition) -> bool:
-        tally = self.board.get_tally(partition)
+        if not self.inputs.get_partition(partition.slices).missing:
+            return not self.view.is_final
         if partition.slices in self._stalled or not self.view.is_final:
             return True
-        return tally.rows is None and (tally.measurements is None or partition.slices in self._overdue)
-
-    def _list_read_jobs(self, now: float) -> Iterator[jobs.Job]:
-        view, members = self.view, self._list_needed_members()
-        yield from (jobs.LocateInput(member) for member in members if not self.inputs.is_certified(member))
-        demands = [
-            Demand(
-                item.slices,
-                view.get_standby_rank(item),
-                self.board.get_tally(item).disputed_inputs if view.is_closed else (),
-            )
-            for item in view.own_partitions
-            if self._needs_measurements(item)
-        ]
-        yield from self.inputs.select_reads(demands, set(members), not view.is_closed, now)
-
-    def _create_sum_job(self, slices: range) -> jobs.SumInputs | None:
-        """Leave out each input that this partition's norms would clip, to save subtracting it again."""
-        view = self.view
-        measurements = self.inputs.list_measurements(slices, view.members)
-        norms = {
-            member: assess_input([item]).norm for member, item in measurements.items() if not item.verdict
-        }
-        factors = compute_clip_factors(view.round_config.rule, list(norms.values()))
-        statements = tuple(
-            self.inputs.get_statement(member)
-            for member, factor in zip(norms, factors, strict=True)
-            if factor == 1
-        )
-        return jobs.SumInputs(slices, statements) if statements != self._summed.get(slices, ()) else None
-
-    def _create_compute_job(self, partition: Partition) -> jobs.ComputePartition | None:
-        """Return the job if this machine is to attest the partition, and has every valid input."""
-        view = self.view
-        decision = self._decision
-        slices = partition.slices
         tally = self.board.get_tally(partition)
-        if decision is None or not self._has_model or (self._decision_digest, slices) in self._rows:
-            return None
-        members = [item.member for item in decision.inputs]
-        measurements = self.inputs.list_measurements(slices, members)
-        if len(measurements) < len(members) or any(item.verdict for item in measurements.values()):
-            return None
-        predecessors = partition.committee[: partition.committee.index(view.machine)]
-        ready_count = sum(
-            tally.measurements_by_sender.get(item.organization) == tally.measurements for item in predecessors
+        if partition.slices in self._overdue:
+            return tally.model.proof is None
+        return not (self.view.state.decision and tally.model.rows) and tally.measurements.proof is None
+
+    def _list_read_jobs(self, pending: list[Partition], timers: Timers) -> Iterator[jobs.Job]:
+        yield from map(jobs.LocateInput, self.inputs.list_unlocated())
+        urgent = self._overdue | self._stalled
+        demands = (
+            self._standbys.create_demand(self.view, item, item.slices in urgent, timers) for item in pending
         )
-        if (
-            tally.measurements
-            and slices not in self._stalled
-            and ready_count >= view.threshold
-            and (tally.rows or slices not in self._overdue)
+        yield from self.inputs.select_reads([item for item in demands if item], timers)
+
+    def _create_compute_job(self, slices: range, decision: Manifest) -> jobs.ComputePartition | None:
+        members, partition = [item.member for item in decision.inputs], self.inputs.get_partition(slices)
+        if not all(
+            member in partition.measurements and not partition.measurements[member].verdict
+            for member in members
         ):
             return None
         statements = tuple(map(self.inputs.get_statement, members))
         return jobs.ComputePartition(slices, self._decision_digest, decision, statements)
 
-    def _detect_overdue_partitions(self, now: float) -> None:
-        if self._decision_time is None:
-            self._decision_time = now
-        own_seconds = max(self._last_result_time - self._decision_time, 0.0)
-        is_timed_out = now > self._decision_time + 2 * own_seconds + ATTESTATION_SLACK_SECONDS and not any(
-            map(self._create_compute_job, self.view.own_partitions)
+    def _select_compute_job(self, partition: Partition) -> jobs.ComputePartition | None:
+        """Return the job if this machine is to attest the partition, and has every valid input."""
+        view, decision, slices = self.view, self._decision, partition.slices
+        if decision is None or not self._has_model or (self._decision_digest, slices) in self._rows:
+            return None
+        if self.inputs.get_partition(slices).missing:
+            return None
+        tally, predecessors = (
+            self.board.get_tally(partition),
+            partition.committee[: partition.committee.index(view.machine)],
         )
+        if (
+            view.members
+            and tally.measurements.count_attesters(predecessors) >= view.threshold
+            and slices not in self._stalled
+            and (slices not in self._overdue or tally.model.proof)
+        ):
+            return None
+        if slices not in self._compute_jobs:
+            self._compute_jobs[slices] = self._create_compute_job(slices, decision)
+        return self._compute_jobs[slices]
+
+    def _detect_overdue_partitions(self, timers: Timers) -> None:
+        if self._decision_time is None:
+            self._decision_time = timers.now
+        own_seconds = max(self._last_result_time - self._decision_time, 0.0)
+        is_timed_out = not any(
+            map(self._select_compute_job, self.view.own_partitions)
+        ) and timers.has_reached(self._decision_time + 2 * own_seconds + ATTESTATION_SLACK_SECONDS)
         for partition in self.view.own_partitions:
-            if is_timed_out or self.board.get_tally(partition).has_conflict:
+            if is_timed_out or self.board.get_tally(partition).model.has_conflict:
                 self._overdue.add(partition.slices)
 
-    def _detect_stalled_partitions(self, now: float) -> None:
-        """Nothing restarts the timeout, because false reports can start and cancel work at any time."""
-        timeout = STALL_SECONDS + self.view.model_header.length / STALL_BYTES_PER_SECOND
-        for partition in self.view.own_partitions:
-            tally = self.board.get_tally(partition)
-            if tally.measurements or tally.rows:
-                self._agreement_times.setdefault(partition.slices, now)
-        self._stalled = {slices for slices, start in self._agreement_times.items() if now > start + timeout}
+    def _detect_stalled_partitions(self, timers: Timers) -> None:
+        """Nothing restarts the timeout, because false reports can start and cancel work at any time.
+
+        A round adds machines to every committee, whichever one it waits for, so those have a longer timeout.
+        """
+        view = self.view
+        for partition in view.own_partitions:
+            if partition.slices not in self._stall_times and self.board.get_tally(partition).model.rows:
+                is_added = partition.committee.index(view.machine) >= compute_committee_size(view.threshold)
+                added_seconds = compute_overdue_seconds(view.genesis, view.config) if is_added else 0.0
+                self._stall_times[partition.slices] = (
+                    timers.now + _compute_stall_timeout(view) + added_seconds
+                )
+        self._stalled = {slices for slices, time in self._stall_times.items() if timers.has_reached(time)}
 
     def _list_arithmetic_jobs(self) -> Iterator[jobs.Job | None]:
         view = self.view
         for partition in view.own_partitions:
             if self._decision:
-                yield self._create_compute_job(partition)
+                yield self._select_compute_job(partition)
             elif view.round_config.rule != "trimmed_mean":
-                yield self._create_sum_job(partition.slices)
+                if partition.slices not in self._sums:
+                    self._sums[partition.slices] = RunningSum(partition.slices)
+                yield self._sums[partition.slices].select_job(self.inputs, view.round_config)
 
     def _list_decision_jobs(self) -> Iterator[jobs.Job]:
         view = self.view
@@ -289,15 +343,22 @@ class Coordinator:
             yield jobs.DescribeModel(hashes)
 
     def poll(self, now: float) -> Effects:
-        view = self.view
+        view, timers = self.view, Timers(now)
         if not view.own_partitions:
-            return Effects([], [])
-        reports = list(self._exchange_reports(now)) if view.is_final else []
-        required: list[jobs.Job] = []
-        if view.is_closed:
-            self._detect_stalled_partitions(now)
+            return Effects([], [], timers.deadline)
+        failures = self.inputs.list_unreadable(now) if view.is_closed and not view.state.decision else []
+        if view.is_final:
+            self._create_report(failures)
+            if self._decision is None and (decision := self.board.derive_decision()):
+                self.add_decision(decision)
         if self.is_decided:
-            self._detect_overdue_partitions(now)
+            self._detect_stalled_partitions(timers)
+            self._detect_overdue_partitions(timers)
+        pending = [item for item in view.own_partitions if self._needs_measurements(item)]
+        self._standbys.observe_progress(view, self.inputs, pending, timers)
+        reports = self._outbox.select_reports(view, self._create_report(failures), timers)
+        required: list[jobs.Job] = []
+        if self.is_decided:
             if view.machine in view.first_committee:
                 required += self._list_model_jobs()
         elif view.state.decision:
@@ -306,8 +367,8 @@ class Coordinator:
                 required.append(jobs.FetchDecision(view.state.decision.ledger_index))
         elif view.is_closed:
             required += self._list_decision_jobs()
-        work = [job for job in (*self._list_arithmetic_jobs(), *self._list_read_jobs(now)) if job]
-        return Effects(required + work, reports)
+        work = [job for job in (*self._list_arithmetic_jobs(), *self._list_read_jobs(pending, timers)) if job]
+        return Effects(required + work, reports, timers.deadline)
 
     def iterate_evidence(self) -> Iterator[Record]:
         """Yield the proofs of wrong attestations. The ledger takes all of them once the round has ended."""

@@ -1,20 +1,27 @@
-"""What one machine has read of a round's updates, and what it reads next."""
+"""What one machine has read of a round's updates, and what it reads next.
+
+An event changes one input. A poll visits only the reads that run or have failed (journal/621).
+"""
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from itertools import islice
+from typing import NamedTuple, TypeAlias
 
 from fedvault.coordination.jobs import ReadInput
+from fedvault.coordination.timers import Timers
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.statements import Statement
 
-# A sender can announce an update and then stall, so only a certified one has the first priority.
-CERTIFIED_PRIORITY, ANNOUNCED_PRIORITY, FIRST_STANDBY_PRIORITY, PROBE_PRIORITY = 0, 1, 2, 10**6
-# The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext.
-MAX_READING_BYTES = 128 * 10**6
-MAX_READ_COUNT = 64
+# Failing reads from holders can fill the link, so those from peers precede them. A sender can announce an
+# update and then stall, so a certified one precedes it.
+PEER_PRIORITY, CERTIFIED_PRIORITY, ANNOUNCED_PRIORITY, FIRST_STANDBY_PRIORITY = -1, 0, 1, 2
+# The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext. An update
+# has ten holders, and a link of stock hosts needs about 100 busy connections.
+MAX_READING_BYTES = 400 * 10**6
+MAX_READ_COUNT = 96
 # The older reads of one certified update count as at most MAX_STALLED_BYTES, so that its silent holders do
 # not leave the link idle. If they did not count, each STALLED_READ_SECONDS could add MAX_READING_BYTES.
 STALLED_READ_SECONDS = 5.0
@@ -24,43 +31,57 @@ MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
 OUTAGE_SECONDS = 300.0
-# A peer's report of a failure may be false, so each successful probe doubles the delay before the next.
-MIN_PROBE_DELAY_SECONDS, MAX_PROBE_DELAY_SECONDS = 4.0, 64.0
 
 
 class Demand(NamedTuple):
     """A partition whose measurements are still needed. `standby_rank` is None on an active machine.
 
-    `disputed` are the inputs that a peer cannot read. They can be excluded only if this machine, which may
-    have read them earlier, now fails to as well.
+    The first reads of at most `start_count` inputs start in one poll.
     """
 
     slices: range
     standby_rank: int | None
-    disputed: Collection[str]
+    start_count: float = math.inf
+
+
+# The member, the slices, and whether the sources are peers.
+_AttemptKey: TypeAlias = tuple[str, range, bool]
 
 
 @dataclass(slots=True)
-class _Read:
-    """The state of one input in one partition.
+class _Attempts:
+    """When a read's next attempt with one kind of source is due, and when its latest failed one began."""
 
-    `failed_seconds` ends at the start of the last failed attempt. A stalling holder can delay an attempt's
-    failure until long after the other holders are back.
+    next_time: float = math.inf
+    failed_start_time: float = -math.inf
+
+
+@dataclass(slots=True)
+class _FailingRead:
+    """One certified input in one partition, from its first failure until it is measured.
+
+    Each failure of the holders makes one attempt with the peers due. Neither waits for the other, because
+    either may stall.
     """
 
-    measurement: InputMeasurement | None = None
-    start_time: float = -math.inf
-    next_time: float = -math.inf
-    probe_delay: float = 0.0
-    first_failure_time: float | None = None
-    failed_seconds: float = 0.0
+    first_failure_time: float
+    holders: _Attempts = field(default_factory=_Attempts)
+    peers: _Attempts = field(default_factory=_Attempts)
 
 
 @dataclass(slots=True)
-class _Input:
-    statement: Statement
-    is_certified: bool = False
-    reads: defaultdict[range, _Read] = field(default_factory=lambda: defaultdict(_Read))
+class PartitionInputs:
+    """The inputs of one partition, by member.
+
+    `measured` has the certified ones with a measurement, oldest first, and `missing` all other required ones.
+    `certified_queue` and `announced_queue` have those that wait for their first read.
+    """
+
+    measurements: dict[str, InputMeasurement] = field(default_factory=dict)
+    measured: list[str] = field(default_factory=list)
+    missing: set[str] = field(default_factory=set)
+    certified_queue: dict[str, None] = field(default_factory=dict)
+    announced_queue: dict[str, None] = field(default_factory=dict)
 
 
 class InputTable:
@@ -68,120 +89,243 @@ class InputTable:
 
     def __init__(self, slice_bytes: int) -> None:
         self._slice_bytes = slice_bytes
-        self._inputs: dict[str, _Input] = {}
-        self._running: set[tuple[str, range]] = set()
+        self._statements: dict[str, Statement] = {}
+        self._certified: set[str] = set()
+        self._members: frozenset[str] = frozenset()
+        self._unlocated: dict[str, None] = {}
+        self._is_open = True
+        self._partitions: dict[range, PartitionInputs] = {}
+        # The start time of each running attempt.
+        self._running: dict[_AttemptKey, float] = {}
+        # The priority of each read that the last poll selected.
+        self._priorities: dict[_AttemptKey, int] = {}
+        self._failing: dict[tuple[str, range], _FailingRead] = {}
+        self._close_time, self._exclusion_timeout = math.inf, UNREADABLE_SECONDS
 
     def is_certified(self, member: str) -> bool:
-        return member in self._inputs and self._inputs[member].is_certified
+        return member in self._certified
 
     def get_statement(self, member: str) -> Statement:
-        return self._inputs[member].statement
+        return self._statements[member]
+
+    def get_partition(self, slices: range) -> PartitionInputs:
+        if slices not in self._partitions:
+            self._partitions[slices] = PartitionInputs()
+            for member in (*self._statements, *self._unlocated):
+                self._update_queues(member, [slices])
+        return self._partitions[slices]
+
+    def list_unlocated(self) -> list[str]:
+        """Return the next required inputs whose certified statement is unknown."""
+        return list(islice(self._unlocated, MAX_READ_COUNT))
+
+    @property
+    def is_reading(self) -> bool:
+        return bool(self._running)
+
+    def has_work(self, slices: range) -> bool:
+        """Return whether an input of the partition is being read, or has yet to be."""
+        partition = self.get_partition(slices)
+        return bool(partition.missing or partition.announced_queue) or any(
+            key[1] == slices for key in self._running
+        )
+
+    def _is_required(self, member: str) -> bool:
+        return member in self._members or (self._is_open and member not in self._certified)
+
+    def _update_queues(self, member: str, partitions: Iterable[range]) -> None:
+        is_certified = member in self._certified
+        for slices in partitions:
+            partition = self._partitions[slices]
+            is_measured = member in partition.measurements
+            partition.missing.discard(member)
+            if member in self._members and not (is_certified and is_measured):
+                partition.missing.add(member)
+            partition.certified_queue.pop(member, None)
+            partition.announced_queue.pop(member, None)
+            has_started = (member, slices, False) in self._running or (member, slices) in self._failing
+            if member in self._statements and self._is_required(member) and not (is_measured or has_started):
+                (partition.certified_queue if is_certified else partition.announced_queue)[member] = None
+
+    def set_members(self, members: Iterable[str], is_open: bool) -> None:
+        """Require the inputs of `members` and, while the round `is_open`, the announced updates."""
+        previous, self._members = self._members, frozenset(members)
+        changed = set(previous ^ self._members)
+        if is_open != self._is_open:
+            self._is_open = is_open
+            changed.update(self._statements.keys() - self._certified)
+        for member in sorted(changed):
+            self._unlocated.pop(member, None)
+            if member in self._members and member not in self._certified:
+                self._unlocated[member] = None
+            self._update_queues(member, self._partitions)
 
     def add_announced(self, statement: Statement) -> bool:
         """Return whether `statement` is the member's first announcement, and none is certified yet."""
-        item = self._inputs.setdefault(statement.member, _Input(statement))
-        return item.statement == statement and not item.is_certified
+        if (member := statement.member) not in self._statements:
+            self._statements[member] = statement
+            self._update_queues(member, self._partitions)
+        return self._statements[member] == statement and member not in self._certified
 
     def add_certified(self, statement: Statement) -> None:
-        item = self._inputs.get(statement.member)
-        if item is None or item.statement != statement:
-            item = self._inputs[statement.member] = _Input(statement)
-            self._running = {key for key in self._running if key[0] != statement.member}
-        item.is_certified = True
-        for read in item.reads.values():
-            if read.measurement is None:
-                read.next_time = -math.inf
+        if (member := statement.member) in self._certified:
+            return
+        for slices, partition in self._partitions.items():
+            if self._statements.get(member) != statement:
+                partition.measurements.pop(member, None)
+                self._running.pop((member, slices, False), None)
+            elif member in partition.measurements:
+                partition.measured.append(member)
+        self._statements[member] = statement
+        self._certified.add(member)
+        self._unlocated.pop(member, None)
+        self._update_queues(member, self._partitions)
 
-    def _end_read(self, job: ReadInput) -> _Read | None:
-        item = self._inputs[job.statement.member]
-        if item.statement != job.statement:
-            return None
-        self._running.discard((job.statement.member, job.slices))
-        return item.reads[job.slices]
+    def _is_outdated(self, job: ReadInput) -> bool:
+        member = job.statement.member
+        return (
+            self._statements[member] != job.statement or member in self.get_partition(job.slices).measurements
+        )
 
-    def add_measurement(self, job: ReadInput, measurement: InputMeasurement, now: float) -> None:
-        if read := self._end_read(job):
-            read.measurement, read.first_failure_time, read.failed_seconds = measurement, None, 0.0
-            read.probe_delay = min(2 * read.probe_delay, MAX_PROBE_DELAY_SECONDS)
-            read.next_time = now + read.probe_delay
+    def add_measurement(self, job: ReadInput, measurement: InputMeasurement) -> None:
+        if self._is_outdated(job):
+            return
+        member, partition = job.statement.member, self.get_partition(job.slices)
+        partition.measurements[member] = measurement
+        if member in self._certified:
+            partition.measured.append(member)
+        self._failing.pop((member, job.slices), None)
+        for uses_peers in (False, True):
+            self._running.pop((member, job.slices, uses_peers), None)
+        self._update_queues(member, [job.slices])
 
-    def add_read_failure(self, job: ReadInput, now: float) -> None:
-        if (read := self._end_read(job)) is None:
+    def add_read_failure(self, job: ReadInput, now: float, wait_seconds: float = 0.0) -> None:
+        """The attempt sent its last request `wait_seconds` ago. Until then it may have made progress.
+
+        An announced update is read again once it is certified.
+        """
+        key = job.statement.member, job.slices
+        if self._is_outdated(job) or (start_time := self._running.pop((*key, job.uses_peers), None)) is None:
             return
         if not self.is_certified(job.statement.member):
-            read.next_time = math.inf
             return
-        if read.first_failure_time is None:
-            read.first_failure_time = now
-        read.failed_seconds = max(read.start_time - read.first_failure_time, 0.0)
-        read.next_time = now + min(max(read.failed_seconds, MIN_RETRY_SECONDS), MAX_RETRY_SECONDS)
+        read = self._failing.setdefault(key, _FailingRead(now - wait_seconds))
+        attempts = read.peers if job.uses_peers else read.holders
+        attempts.next_time, attempts.failed_start_time = math.inf, start_time
+        if not job.uses_peers:
+            delay = start_time - read.first_failure_time
+            attempts.next_time = now + min(max(delay, MIN_RETRY_SECONDS), MAX_RETRY_SECONDS)
+            read.peers.next_time = min(read.peers.next_time, now)
 
-    def list_measurements(self, slices: range, members: Iterable[str]) -> dict[str, InputMeasurement]:
-        """Return the measurements that exist for the certified updates of `members`."""
-        return {
-            member: measurement
-            for member in members
-            if self.is_certified(member) and (measurement := self._inputs[member].reads[slices].measurement)
+    def list_unreadable(self, now: float) -> list[tuple[str, range]]:
+        """Return the reads that permit their input's exclusion. The first call marks the round's close.
+
+        With two liars, one correct signature excludes an input. So the timeout never shortens, and both the
+        holders and the peers must have failed an attempt that began after it (journal/540).
+        """
+        self._close_time = min(self._close_time, now)
+        failed_seconds = {
+            key: min(read.holders.failed_start_time, read.peers.failed_start_time)
+            - max(read.first_failure_time, self._close_time)
+            for key, read in self._failing.items()
+            if key[0] in self._members
         }
+        if len({member for member, _ in failed_seconds}) > max(1, len(self._members) // 3):
+            self._exclusion_timeout = OUTAGE_SECONDS
+        return [key for key, seconds in failed_seconds.items() if seconds >= self._exclusion_timeout]
 
-    def list_failures(self, members: Collection[str]) -> dict[tuple[str, range], bool]:
-        """Return, for each read that keeps failing, whether its input may be excluded by now."""
-        failures = {
-            (member, slices): read.failed_seconds
-            for member in members
-            if member in self._inputs
-            for slices, read in self._inputs[member].reads.items()
-            if read.first_failure_time is not None
-        }
-        is_outage = len({member for member, _ in failures}) > max(1, len(members) // 3)
-        timeout = OUTAGE_SECONDS if is_outage else UNREADABLE_SECONDS
-        return {key: seconds >= timeout for key, seconds in failures.items()}
-
-    def _get_priority(self, demand: Demand, member: str, now: float) -> int | None:
-        """Return the priority of the read if it is due."""
-        item = self._inputs[member]
-        read = item.reads[demand.slices]
-        if read.measurement is not None:
-            if member not in demand.disputed:
-                return None
-            if not read.probe_delay:
-                read.probe_delay, read.next_time = MIN_PROBE_DELAY_SECONDS, now + MIN_PROBE_DELAY_SECONDS
-            priority = PROBE_PRIORITY
-        elif demand.standby_rank is None:
-            priority = CERTIFIED_PRIORITY if item.is_certified else ANNOUNCED_PRIORITY
-        elif item.is_certified:
-            priority = FIRST_STANDBY_PRIORITY + demand.standby_rank
-        else:
+    def _get_priority(self, key: _AttemptKey, demands: Mapping[range, Demand]) -> int | None:
+        """Return None if the attempt is not to run."""
+        member, slices, uses_peers = key
+        if slices not in demands or not self._is_required(member):
             return None
-        return priority if now >= read.next_time else None
+        rank = demands[slices].standby_rank
+        if member not in self._certified:
+            return ANNOUNCED_PRIORITY if rank is None else None
+        if uses_peers:
+            return PEER_PRIORITY
+        return CERTIFIED_PRIORITY if rank is None else FIRST_STANDBY_PRIORITY + rank
 
-    def select_reads(
-        self, demands: Collection[Demand], members: Collection[str], is_open: bool, now: float
-    ) -> Iterator[ReadInput]:
-        """Yield the reads that run now: of `members` and, while the round `is_open`, of announced updates."""
-        due = []
-        for member, item in self._inputs.items():
-            if member in members or (is_open and not item.is_certified):
-                for demand in demands:
-                    if (priority := self._get_priority(demand, member, now)) is not None:
-                        due.append(((member, demand.slices), item, item.reads[demand.slices], priority))
-        running, self._running = self._running, set()
-        due.sort(key=lambda entry: (entry[0] not in running, entry[3], entry[2].next_time))
+    def _list_due_retries(self, demands: Mapping[range, Demand], timers: Timers) -> list[_AttemptKey]:
+        next_times = {
+            key: attempts.next_time
+            for (member, slices), read in self._failing.items()
+            if slices in demands and member in self._members
+            for uses_peers, attempts in ((False, read.holders), (True, read.peers))
+            if (key := (member, slices, uses_peers)) not in self._running
+            and timers.has_reached(attempts.next_time)
+        }
+        return sorted(next_times, key=next_times.__getitem__)
+
+    def _iterate_waiting(
+        self, priority: int, demands: Collection[Demand], retries: Iterable[_AttemptKey]
+    ) -> Iterator[list[_AttemptKey]]:
+        """Yield the attempts that may start, first reads before retries. The caller starts each group.
+
+        The partitions of one update start together, so that they can share requests.
+        """
+        queues = {}
+        for slices, rank, _ in (item for item in demands if item.start_count):
+            partition = self.get_partition(slices)
+            if priority == (CERTIFIED_PRIORITY if rank is None else FIRST_STANDBY_PRIORITY + rank):
+                queues[slices] = partition.certified_queue
+            elif priority == ANNOUNCED_PRIORITY and rank is None:
+                queues[slices] = partition.announced_queue
+        for slices, _, start_count in demands:
+            while queues.get(slices) and start_count:
+                member, start_count = next(iter(queues[slices])), start_count - 1
+                yield [(member, other, False) for other, queue in queues.items() if member in queue]
+        yield from ([key] for key in retries)
+
+    def _count_bytes(self, slices: range) -> int:
+        return max(len(slices) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT)
+
+    def select_reads(self, demands: Collection[Demand], timers: Timers) -> list[ReadInput]:
+        """Return the reads that run now."""
+        by_slices, reads = {item.slices: item for item in demands}, list[ReadInput]()
         reading_bytes: Counter[int] = Counter()
         stalled_bytes: Counter[tuple[str, int]] = Counter()
-        has_backlog = False
-        for key, item, read, priority in due:
-            is_held_back = has_backlog and FIRST_STANDBY_PRIORITY <= priority < PROBE_PRIORITY
-            if key in running or (reading_bytes[priority] < MAX_READING_BYTES and not is_held_back):
-                self._running.add(key)
-                if key not in running:
-                    read.start_time = now
-                byte_count = max(len(key[1]) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT)
-                if item.is_certified and now >= read.start_time + STALLED_READ_SECONDS:
-                    byte_count = min(byte_count, MAX_STALLED_BYTES - stalled_bytes[key[0], priority])
-                    stalled_bytes[key[0], priority] += byte_count
-                reading_bytes[priority] += byte_count
-                yield ReadInput(item.statement, key[1], priority, read.first_failure_time is not None)
-            elif priority == CERTIFIED_PRIORITY and read.start_time == -math.inf:
-                # If the CPU is the limit, the link has room for a standby's reads, which would take a share.
-                has_backlog = True
+        previous, self._priorities = self._priorities, {}
+
+        def add_read(key: _AttemptKey, priority: int) -> None:
+            member, slices, uses_peers = key
+            byte_count = self._count_bytes(slices)
+            if member in self._certified and timers.has_reached(self._running[key] + STALLED_READ_SECONDS):
+                byte_count = min(byte_count, MAX_STALLED_BYTES - stalled_bytes[member, priority])
+                stalled_bytes[member, priority] += byte_count
+            reading_bytes[priority] += byte_count
+            self._priorities[key] = priority
+            is_retry = (member, slices) in self._failing
+            reads.append(ReadInput(self._statements[member], slices, priority, is_retry, uses_peers))
+
+        changes: dict[_AttemptKey, int] = {}
+        for key in list(self._running):
+            if (priority := self._get_priority(key, by_slices)) is None:
+                del self._running[key]
+                self._update_queues(key[0], [key[1]])
+            elif priority == previous[key]:
+                add_read(key, priority)
+            else:
+                changes[key] = priority
+        # A running read keeps its priority until the new one is below the limit, and then precedes new reads.
+        for key in sorted(changes, key=previous.__getitem__):
+            add_read(key, changes[key] if reading_bytes[changes[key]] < MAX_READING_BYTES else previous[key])
+        retries: dict[int | None, list[_AttemptKey]] = {}
+        for key in self._list_due_retries(by_slices, timers):
+            retries.setdefault(self._get_priority(key, by_slices), []).append(key)
+        ranks = [item.standby_rank for item in demands if item.standby_rank is not None]
+        active = [self.get_partition(item.slices) for item in demands if item.standby_rank is None]
+        for priority in range(PEER_PRIORITY, FIRST_STANDBY_PRIORITY + max(ranks, default=-1) + 1):
+            # If the CPU is the limit, the link has room for a standby's reads, which would take a share.
+            if priority >= FIRST_STANDBY_PRIORITY and any(item.certified_queue for item in active):
+                break
+            for keys in self._iterate_waiting(priority, demands, retries.get(priority, ())):
+                # Only the last read may end beyond the limit. A group that exceeds it alone starts in parts.
+                byte_count = sum(self._count_bytes(slices) for _, slices, _ in keys[:-1])
+                if reading_bytes[priority] and reading_bytes[priority] + byte_count >= MAX_READING_BYTES:
+                    break
+                for key in keys if byte_count < MAX_READING_BYTES else keys[:1]:
+                    self._running[key] = timers.now
+                    self._update_queues(key[0], [key[1]])
+                    add_read(key, priority)
+        return reads

@@ -23,26 +23,32 @@ class LocateInput:
 class ReadInput:
     """A job for one input in one partition.
 
-    Read, keep and measure those slices: `add_measurement`, or `add_read_failure` if the store fails.
+    Read, keep and measure those slices: `add_measurement`, or `add_read_failure` if the sources fail.
 
-    A lower `priority` goes first. With `is_retry`, other aggregators may forward the shards.
+    A lower `priority` goes first. With `is_retry`, the holders are located again. With `uses_peers`, the
+    sources are the committee's other machines instead.
     """
 
     statement: Statement
     slices: range
     priority: int = field(compare=False)
     is_retry: bool = field(compare=False)
+    uses_peers: bool = False
 
 
 @dataclass(frozen=True, slots=True)
 class SumInputs:
     """A job for one partition.
 
-    Make the slices' running sums those of exactly `statements`, unclipped: `add_sum`.
+    Add the unclipped updates `added` to the slices' running sums, and subtract `removed`: `add_sum`.
+
+    `sequence` tells a partition's jobs apart.
     """
 
     slices: range
-    statements: tuple[Statement, ...] = field(compare=False)
+    sequence: int
+    added: tuple[Statement, ...] = field(compare=False)
+    removed: tuple[Statement, ...] = field(compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,7 +82,7 @@ class DescribeModel:
 class CertifyModel:
     """The job that ends a round.
 
-    Have holders store the model, if there is one, and submit the ModelRecord.
+    Have holders store the model, if there is one: `approve_holders`. Then submit the ModelRecord.
     """
 
     table: ModelTable = field(compare=False)

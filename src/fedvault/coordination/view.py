@@ -6,12 +6,15 @@ from functools import cached_property
 from blake3 import blake3
 
 from fedvault.aggregation.partitions import Machine, Partition, plan_partitions
+from fedvault.formats.aggregator_requests import AttestedRows, InputMeasurement, PartitionAttestation
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
-from fedvault.formats.encoding import Tag
+from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.round_ids import RoundId
 from fedvault.formats.statements import MemberSignature, MemberSignatures, PartitionClaim
 from fedvault.ledger.authorization import is_signed_by_aggregator
 from fedvault.ledger.executor import ChainHead
+from fedvault.ledger.model_holders import ModelHolders
 from fedvault.ledger.rounds import is_round_complete
 
 
@@ -30,28 +33,75 @@ class RoundView:
             for entry in self.round.get_input_set()
             if entry.member not in self.round.unreadable_members
         )
-        self.partitions = plan_partitions(genesis, self.config, self.state.absent_aggregators)
+        self.has_begun = self.is_final or bool(self.members)
+        self.partitions = plan_partitions(
+            genesis, self.config, self.state.absent_aggregators, self.state.overdue_count
+        )
         self.first_committee = self.partitions[0].committee
         self.own_partitions = [item for item in self.partitions if machine in item.committee]
         self.model_header = BlobHeader(
             self.round.round_id, MODEL_MEMBER, self.definition.model_shape, self.round_config.storage.code
         )
+        self.slice_bytes = self.definition.update_length // self.definition.update_shape.slice_count
         self.model_key_generation = self.round_config.get_group_key("models").generation
 
     @cached_property
-    def audiences(self) -> dict[Machine, list[Partition]]:
-        """The own partitions that each machine needs reports of. The first committee needs all."""
-        audiences = dict.fromkeys(self.first_committee, self.own_partitions)
-        for partition in self.own_partitions:
+    def audiences(self) -> dict[Machine, list[int]]:
+        """The indexes of the own partitions that each machine needs. The first committee needs all."""
+        audiences = {machine: list(range(len(self.own_partitions))) for machine in self.first_committee}
+        for index, partition in enumerate(self.own_partitions):
             for machine in partition.committee:
                 if machine not in self.first_committee:
-                    audiences.setdefault(machine, []).append(partition)
+                    audiences.setdefault(machine, []).append(index)
         return audiences
+
+    @cached_property
+    def active_partitions(self) -> list[Partition]:
+        return [item for item in self.own_partitions if self.machine in item.committee[: self.threshold]]
+
+    @cached_property
+    def neighbors(self) -> set[Machine]:
+        """The machines of the own partitions, this one included."""
+        return {machine for partition in self.own_partitions for machine in partition.committee}
+
+    @cached_property
+    def active_neighbors(self) -> set[Machine]:
+        """Those that are active in any partition."""
+        committees = (item.committee[: self.threshold] for item in self.partitions)
+        return {machine for committee in committees for machine in committee} & self.neighbors
+
+    @cached_property
+    def _inputs_digest(self) -> bytes:
+        return blake3(encode(self.members)).digest()
+
+    @cached_property
+    def model_holders(self) -> ModelHolders:
+        return ModelHolders(
+            self.config, self.round_config.storage, self.genesis.consortium_id, self.round.round_id
+        )
+
+    def list_peers(self, slice_index: int) -> list[Machine]:
+        """Return the other machines of the slice's committee."""
+        partition = next(item for item in self.partitions if slice_index in item.slices)
+        return [machine for machine in partition.committee if machine != self.machine]
 
     def get_standby_rank(self, partition: Partition) -> int | None:
         """Return the number of standbys that precede this machine, or None if it is active."""
         rank = partition.committee.index(self.machine) - self.threshold
         return rank if rank >= 0 else None
+
+    def encode_measurements(self, measurements: Mapping[str, InputMeasurement]) -> bytes:
+        return self._inputs_digest + encode([measurements[member] for member in self.members])
+
+    def decode_measurements(self, rows: bytes) -> list[InputMeasurement]:
+        """`rows` must be agreed, and so those of a correct machine."""
+        return decode(rows[len(self._inputs_digest) :], list[InputMeasurement])
+
+    def has_inputs_of(self, measurements: PartitionAttestation | AttestedRows) -> bool:
+        return measurements.rows.startswith(self._inputs_digest)
+
+    def create_measurement_claim(self, slices: range, rows: bytes) -> tuple[RoundId, int, int, bytes]:
+        return self.round.round_id, slices.start, slices.stop, blake3(rows).digest()
 
     def create_claim(self, slices: range, rows: bytes) -> PartitionClaim:
         assert self.state.decision, "only a decided round has attestations"

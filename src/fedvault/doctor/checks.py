@@ -9,13 +9,13 @@ from pathlib import Path
 
 from fedvault.client.api import Client
 from fedvault.client.session import Session, list_connection_key_names
-from fedvault.doctor.host_checks import HostWarning, check_host, check_own_addresses
+from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Auditor, Config, Member
 from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.founding.ceremony import check_approvals
-from fedvault.governance.key_history import find_history_gaps
+from fedvault.governance.key_history import find_history_gaps, list_unverified_auditors
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
 from fedvault.home.identity import list_decryption_keys, list_signing_keys
 from fedvault.ledger import risks
@@ -158,6 +158,7 @@ def _check_directory_owner(home: Home, directory: Path) -> Iterator[Finding]:
 async def _check_history(session: Session, head: Head, timeout: float) -> list[Finding]:
     try:
         gaps = await run_with_timeout(find_history_gaps(session, head), timeout)
+        unverified = await run_with_timeout(list_unverified_auditors(session, head), timeout)
     except FedvaultError as error:
         return [Finding("history", "unknown", f"the group keys were not checked: {error}")]
     findings = []
@@ -166,10 +167,12 @@ async def _check_history(session: Session, head: Head, timeout: float) -> list[F
             f"{gap.auditor} cannot audit every round: it lacks {len(gap.generations)} of generations "
             f"{gap.generations[0]} to {gap.generations[-1]} of the {gap.group} key{describe_task(gap.task)}"
         )
-        names = join_names(sorted(gap.holders - {gap.auditor})) or "a former reader"
-        fix = f"Run `fedvault keys sync` in the home of {gap.auditor}, and of {names}"
+        is_own = gap.auditor == session.home.name
+        findings.append(Finding("history", "error" if is_own else "warning", message, gap.describe_fix()))
+    for name in sorted(set(unverified).difference(gap.auditor for gap in gaps)):
+        message = f"{name} has not confirmed that the keys which it was given open every round"
         findings.append(
-            Finding("history", "error" if gap.auditor == session.home.name else "warning", message, fix)
+            Finding("history", "warning", message, f"Run `fedvault keys sync` in the home of {name}")
         )
     if not any(auditor.state == "active" for auditor in head.config.auditors):
         message = "no auditor is active, so only aggregators keep the keys of new updates"
@@ -199,6 +202,7 @@ def _list_passed_checks(observation: Observation, findings: Sequence[Finding]) -
 async def _check_consortium(session: Session, timeout: float, acknowledges: bool) -> list[Finding]:
     observation = await Observer(session, timeout / 4, count_timeout=timeout / 2).get_observation()
     head, findings = observation.head, assess_observation(observation).list_findings()
+    findings += map(_create_host_finding, check_congestion_control(observation.own_probes))
     own_addresses = [probe.server.endpoint.address for probe in observation.own_probes]
     resolver = Resolver(limits=Limits(lookup_timeout=timeout / 4))
     async with start_tasks(check_own_addresses(own_addresses, resolver)) as (address_check,):

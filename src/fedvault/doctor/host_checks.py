@@ -1,12 +1,15 @@
 """Properties of this machine that make fedvault slow or unreachable, for `fedvault doctor`."""
 
 import resource
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from fedvault.network.resolver import Resolver
-from fedvault.network.sockets import describe_loopback_name, is_bbr_allowed, parse_address
+from fedvault.network.sockets import describe_loopback_name, parse_address
+from fedvault.remote.status_probes import Probe
 from fedvault.runtime.tasks import gather_all
+from fedvault.runtime.text import join_names
 from fedvault.shards.multiply import load_isal
 
 # With half of the file descriptors for incoming connections, a server has 13 for each of 300 members.
@@ -20,11 +23,6 @@ class HostWarning:
 
 
 def check_host() -> Iterator[HostWarning]:
-    if not is_bbr_allowed():
-        yield HostWarning(
-            "the kernel does not allow BBR congestion control, so links that lose packets are much slower",
-            "Run `modprobe tcp_bbr`, and add bbr to the sysctl net.ipv4.tcp_allowed_congestion_control",
-        )
     if (hard_limit := resource.getrlimit(resource.RLIMIT_NOFILE)[1]) < MIN_DESCRIPTOR_LIMIT:
         yield HostWarning(
             f"the hard limit of open files is {hard_limit}, so a server accepts fewer connections",
@@ -34,6 +32,19 @@ def check_host() -> Iterator[HostWarning]:
         yield HostWarning(
             "ISA-L is missing, so erasure coding is about 10 times slower",
             "Install pyeclib from its wheel, or the system package that has libisal.so.2",
+        )
+
+
+def check_congestion_control(probes: Iterable[Probe]) -> Iterator[HostWarning]:
+    """Use the servers' own reports, because the caller may have privileges that they lack."""
+    names_by_algorithm = defaultdict(list)
+    for probe in probes:
+        if probe.status and probe.status.congestion_control not in (None, "bbr"):
+            names_by_algorithm[probe.status.congestion_control].append(probe.server.name)
+    for algorithm, names in names_by_algorithm.items():
+        yield HostWarning(
+            f"{join_names(names)}: the congestion control is {algorithm}; BBR is faster on long links",
+            "Install the files of deploy/sysctl.d and deploy/modules-load.d, and restart the machine",
         )
 
 

@@ -4,8 +4,9 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
+from fedvault.formats.blobs import Blob
 from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, GroupKey
-from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
+from fedvault.formats.encoding import Name, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import (
     GetModelTable,
     ReadInitialModel,
@@ -13,9 +14,9 @@ from fedvault.formats.model_requests import (
     ReadModelSlice,
     StoreInitialModel,
 )
-from fedvault.formats.requests import AnnounceUpdate, GetStatus, ReadShard
+from fedvault.formats.requests import AnnounceUpdate, GetStatus
 from fedvault.formats.round_ids import RoundScoped
-from fedvault.formats.statements import MAX_MEMBER_COUNT, ExclusionReason, Manifest
+from fedvault.formats.statements import MAX_MEMBER_COUNT, ExclusionReason, Manifest, MemberSignatures
 
 # An exact sum of float64 values spans at most 2,098 bits, and each term takes 53 of them.
 MAX_SUM_TERMS = 40
@@ -29,23 +30,36 @@ class InputMeasurement(Struct, frozen=True):
 
 
 class PartitionAttestation(Struct, frozen=True):
-    """The partition's rows of the model's hash table, and the PARTITION signature of their PartitionClaim."""
+    """A machine's result for a partition, and its signature. `rows` is one of the following.
+
+    With tag PARTITION, the partition's rows of the model's hash table. With tag MEASUREMENTS, the digest of
+    the round's input set, and then the encoded array of each input's InputMeasurement.
+    """
 
     rows: bytes
     signature: Signature
 
 
-class PartitionReport(Struct, frozen=True):
-    """A machine's progress in one partition. `measurements` is empty until it has one for every input.
+class AttestedRows(Struct, frozen=True):
+    """A partition's rows, with the signatures of the threshold of its committee."""
 
-    `unreadable` has the inputs whose reads fail, with the sender's EXCLUSION signature after the timeout.
+    rows: bytes
+    signatures: MemberSignatures
+
+
+class PartitionReport(Struct, frozen=True):
+    """A machine's progress in one partition. Without `measurements`, the last ones still apply.
+
+    `unreadable` has the sender's EXCLUSION signatures. It forwards each proof once that step is overdue.
     """
 
     first_slice: Unsigned
     end_slice: Unsigned
-    measurements: Annotated[dict[Name, InputMeasurement], Meta(max_length=MAX_MEMBER_COUNT)]
-    unreadable: Annotated[dict[Name, Signature | None], Meta(max_length=MAX_MEMBER_COUNT)]
+    measurements: PartitionAttestation | None
+    unreadable: Annotated[dict[Name, Signature], Meta(max_length=MAX_MEMBER_COUNT)]
     attestation: PartitionAttestation | None
+    proof: AttestedRows | None = None
+    measurement_proof: AttestedRows | None = None
 
 
 class SignedManifest(Struct, frozen=True):
@@ -56,23 +70,28 @@ class SignedManifest(Struct, frozen=True):
 class RoundReport(RoundScoped, frozen=True, tag="round_report"):
     """All that a machine has to tell the receiver about a round. It has no reply, and replaces the last one.
 
-    `decision_signature` has tag DECISION, and `signed_manifest` tag ATTESTATION.
+    `decision_signature` has tag DECISION, and `signed_manifest` tag ATTESTATION. `holder_approvals` are the
+    SUBSTITUTE_HOLDERS signatures for the counts 1, 2, and so on. The sender has measured at least
+    `measured_count` inputs in all its active partitions.
     """
 
     machine_index: Annotated[int, Meta(ge=0, lt=MAX_AGGREGATOR_MACHINES)]
     partitions: tuple[PartitionReport, ...]
     decision_signature: Signature | None = None
     signed_manifest: SignedManifest | None = None
+    holder_approvals: Annotated[tuple[Signature, ...], Meta(max_length=MAX_MEMBER_COUNT)] = ()
+    measured_count: Unsigned = 0
 
 
-class ForwardShard(Struct, frozen=True, tag="forward_shard"):
-    """A request that another aggregator reads a shard for the sender.
+class ReadRetainedStripe(RoundScoped, frozen=True, tag="read_retained_stripe"):
+    """A request for ciphertext that the receiver has read of an input or the parent of its current round.
 
-    Send `request` to the storage node with `holder_key`, which the sender cannot reach. Same reply.
+    Reply: `data_shards` shard indexes as bytes; the body has their chunks of `stripe`. Without a `stripe`,
+    the reply is the hash table.
     """
 
-    holder_key: PublicKey
-    request: ReadShard
+    blob: Blob
+    stripe: Unsigned | None
 
 
 class ConfirmGroupKey(Struct, frozen=True, tag="confirm_group_key"):
@@ -91,6 +110,6 @@ AggregatorRequest: TypeAlias = (
     | ReadModelSlice
     | ReadModelShard
     | RoundReport
-    | ForwardShard
+    | ReadRetainedStripe
     | ConfirmGroupKey
 )

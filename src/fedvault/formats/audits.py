@@ -47,7 +47,10 @@ class AuditEntry(Struct, frozen=True):
 
 
 class Dispute(Struct, frozen=True):
-    """The range of a task's rounds that `auditor` has disputed, and that governance has not resolved."""
+    """The range of a task's rounds that `auditor` has disputed, and that no proposal has dismissed.
+
+    From version 3, a range spans no rollback, so `first_round` is an ancestor of its other rounds.
+    """
 
     task: TaskName
     auditor: Name

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import cache, cached_property
-from typing import Annotated, Literal, TypeAlias, get_args
+from typing import Annotated, Final, Literal, TypeAlias, get_args
 
 import msgspec
 from msgspec import Meta
@@ -16,7 +16,7 @@ from fedvault.formats.plans import PlanEntries
 from fedvault.formats.round_ids import DEFAULT_TASK as DEFAULT_TASK
 from fedvault.formats.round_ids import TaskName
 
-Rule: TypeAlias = Literal["clipped_mean", "mean", "trimmed_mean"]
+Rule: TypeAlias = Literal["clipped_mean", "mean", "scaled_clipped_mean", "trimmed_mean"]
 Group: TypeAlias = Literal["updates", "models"]
 Role: TypeAlias = Literal[
     "member", "operator", "auditor", "admin", "monitor", "validator", "storage", "aggregator"
@@ -24,10 +24,13 @@ Role: TypeAlias = Literal[
 MemberRole: TypeAlias = Literal["trainer", "validator", "storage"]
 MemberRoles: TypeAlias = Annotated[tuple[MemberRole, ...], Meta(max_length=3)]
 TaskStatus: TypeAlias = Literal["running", "paused", "finished"]
+Declarer: TypeAlias = Literal["node", "validators"]
 Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 
+LEDGER_VERSION: Final = 3
+GROUP_KEY_VERSION: Final = 2
 GROUPS: tuple[Group, ...] = ("updates", "models")
 MEMBER_ROLES: tuple[MemberRole, ...] = get_args(MemberRole)
 DEFAULT_KEY_ROTATION_ROUNDS = 144
@@ -66,6 +69,18 @@ class Endpoint(Document, frozen=True):
     public_key: PublicKey
 
 
+class LossHistory(Document, frozen=True):
+    """A storage node's recent automatic declarations. A change by its admin key or a proposal deletes them.
+
+    `declared_by` made the latest one. `changed_ms` is its Unix time or, once the node is active again, that
+    of the reinstatement.
+    """
+
+    declared_by: Declarer
+    declaration_count: Positive
+    changed_ms: Unsigned
+
+
 class StorageNode(Document, frozen=True):
     """A storage node's entry in the config.
 
@@ -79,6 +94,12 @@ class StorageNode(Document, frozen=True):
     endpoint: Endpoint
     state: Literal["active", "draining", "lost"] = "active"
     reinstatement_count: Unsigned = 0
+    loss_history: LossHistory | None = None
+
+    @property
+    def is_temporarily_lost(self) -> bool:
+        """Whether the node was declared lost automatically, so that its own key may reinstate it."""
+        return self.state == "lost" and self.loss_history is not None
 
 
 class Aggregator(Document, frozen=True):
@@ -131,6 +152,11 @@ class Member(Document, frozen=True):
         endpoints = enumerate(self.aggregator.endpoints if self.aggregator else ())
         return {f"{self.name}-{format_aggregator_process(index)}": item for index, item in endpoints}
 
+    @property
+    def is_serving_trainer(self) -> bool:
+        """Whether the member has the trainer role and a server role."""
+        return "trainer" in self.roles and len(self.roles) > 1
+
     def check_role(self, role: MemberRole) -> None:
         if role not in self.roles:
             raise RefusedError(f"{self.name!r} lacks the {role} role, which only a proposal can give it")
@@ -166,7 +192,7 @@ class GroupKey(Document, frozen=True):
     """One generation of a group's secret, wrapped to each reader's decryption key.
 
     `needs_rotation` is set when a reader leaves, by age or by a proposal. Only then can another generation
-    follow. `version` is that of the ledger when the generation was created. In version 2, an `updates`
+    follow. `version` is the key's format, which is 1 only in a version 1 ledger. In version 2, an `updates`
     generation has `round_keys`: ROUND_KEY_COUNT concatenated public keys, to which senders wrap content keys.
     """
 
@@ -249,11 +275,13 @@ class TaskSet(Document, frozen=True):
     """The tasks of a config: the selected one and the other unfinished ones.
 
     `others` is sorted by name. `former_readers` no longer read the updates of one such task.
+    `past_participants` have been in a task other than `default` at some time since version 3.
     """
 
     selected: Task = Task()
     others: tuple[TaskConfig, ...] = ()
     former_readers: tuple[Name, ...] = ()
+    past_participants: tuple[Name, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -286,7 +314,7 @@ class Config(Document, frozen=True, dict=True):
     rounds: RoundParameters
     storage: StorageParameters
     group_keys: tuple[GroupKey, ...]
-    version: Literal[1, 2] = 1
+    version: Literal[1, 2, 3] = 1
     earlier_codes: tuple[Code, ...] = ()
     former_readers: tuple[FormerReader, ...] = ()
     members_aggregate: bool = False
@@ -322,9 +350,8 @@ class Config(Document, frozen=True, dict=True):
             if name not in tasks:
                 raise RefusedError(f"no unfinished task is named {name!r}", "not_found")
             fields = msgspec.structs.asdict(tasks.pop(name))
-            task_set = TaskSet(
-                fields.pop("task"), tuple(tasks[key] for key in sorted(tasks)), self.tasks.former_readers
-            )
+            others = tuple(tasks[key] for key in sorted(tasks))
+            task_set = msgspec.structs.replace(self.tasks, selected=fields.pop("task"), others=others)
             config = msgspec.structs.replace(self, **fields, tasks=task_set)
             # The selections share one cache, so that each keeps its cached properties.
             config.__dict__["_selections"], self._selections[name] = self._selections, config
@@ -427,7 +454,7 @@ class Config(Document, frozen=True, dict=True):
     @cached_property
     def aggregator_candidates(self) -> tuple[str, ...]:
         """The members that `aggregators = "members"` appoints: the trainers with a server role."""
-        return tuple(name for name, member in self.all_trainers.items() if member.roles != ("trainer",))
+        return tuple(name for name, member in self.all_trainers.items() if member.is_serving_trainer)
 
     @cached_property
     def last_read_rounds(self) -> dict[str, int]:

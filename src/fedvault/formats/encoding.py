@@ -93,6 +93,14 @@ class Tag(Enum):
     AUDIT = b"fedvault/2/audit\0"
     SHARD_PERMIT = b"fedvault/2/shard-permit\0"
     TICK = b"fedvault/2/tick\0"
+    EVALUATION_WITHDRAWAL = b"fedvault/3/evaluation-withdrawal\0"
+    MEASUREMENTS = b"fedvault/3/measurements\0"
+    OVERDUE = b"fedvault/3/overdue\0"
+    MODEL_PLACEMENT = b"fedvault/3/model-placement\0"
+    SUBSTITUTE_HOLDERS = b"fedvault/3/substitute-holders\0"
+    KEY_CONFIRMATION = b"fedvault/3/key-confirmation\0"
+    OWN_NODE_STATE = b"fedvault/3/own-node-state\0"
+    NODE_CHANGE_TIME = b"fedvault/3/node-change-time\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -55,6 +55,23 @@ class EvaluationRecord(Struct, frozen=True, tag="evaluation"):
         return self.evaluation.member
 
 
+class EvaluationWithdrawalRecord(Struct, frozen=True, tag="evaluation_withdrawal"):
+    """The record that removes a member's evaluation of a model from every list and curve.
+
+    `signature` is the EVALUATION_WITHDRAWAL signature of (round_id, member) by the member's admin key.
+    """
+
+    round_id: RoundId
+    member: Name
+    signature: Signature
+
+
 class EvaluationEntry(Struct, frozen=True):
+    """A committed evaluation. Rows from version 2 lack `withdrawn_index`."""
+
     ledger_index: Unsigned
     evaluation: Evaluation
+    withdrawn_index: Unsigned | None = None
+
+    def is_withdrawn(self, record_count: int) -> bool:
+        return self.withdrawn_index is not None and self.withdrawn_index < record_count

@@ -35,7 +35,7 @@ from fedvault.formats.encoding import (
     compute_digest,
 )
 from fedvault.formats.plans import MAX_ENTRY_COUNT, PlanValue
-from fedvault.formats.round_ids import DEFAULT_TASK, TaskName
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
 MAX_CHANGE_COUNT = 128
@@ -287,6 +287,15 @@ class EraseUpdate(Document, frozen=True, tag="erase_update"):
     fingerprint: Digest
 
 
+class ErasureQuery(RoundScoped, frozen=True, tag="erasure"):
+    """A query before the erasure of these members' updates.
+
+    Answer: the further members whose inputs of the round's model must be erased with them.
+    """
+
+    members: Annotated[tuple[Name, ...], Meta(max_length=MAX_CHANGE_COUNT)]
+
+
 class DismissDispute(Document, frozen=True, tag="dismiss_dispute"):
     dispute: Dispute
 
@@ -294,7 +303,8 @@ class DismissDispute(Document, frozen=True, tag="dismiss_dispute"):
 class RollBack(Document, frozen=True, tag="roll_back"):
     """A change that returns a task to an earlier model.
 
-    Ends the current round without a model, and opens the next on the model of `round_number`.
+    Ends the current round without a model, and opens the next on the model of `round_number`. In a finished
+    task, that model becomes the final one, and no round opens.
     """
 
     round_number: Unsigned
@@ -317,6 +327,17 @@ class TagModel(Document, frozen=True, tag="tag_model"):
     requires_audit: bool = False
 
 
+class ApproveAuditors(Document, frozen=True, tag="approve_auditors"):
+    """A change that lets auditors have the keys of a task that finished before their admission.
+
+    `participants` are all of the task's, because a replay without history must count their approvals.
+    """
+
+    task: TaskName
+    auditors: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_CHANGE_COUNT)]
+    participants: Annotated[tuple[Name, ...], Meta(max_length=2 * MAX_MEMBER_COUNT)]
+
+
 class Redundancy(Document, frozen=True, tag="accept_redundancy"):
     """The shards that a stored blob of `code` lacks on active nodes, and the losses that it survives."""
 
@@ -334,8 +355,29 @@ class Exposure(Document, frozen=True, tag="accept_exposure"):
     task: TaskName = DEFAULT_TASK
 
 
+class Restoration(Document, frozen=True, tag="accept_restoration"):
+    """A model that a rollback restores, although the record at `rollback_index` abandoned it."""
+
+    task: TaskName
+    round_number: Unsigned
+    rollback_index: Unsigned
+
+
+class KeyLoss(Document, frozen=True, tag="accept_key_loss"):
+    """An auditor whose decryption key is replaced, while no other has confirmed that it reads every round."""
+
+    auditor: Name
+
+
+class AggregatorTolerance(Document, frozen=True, tag="accept_aggregator_tolerance"):
+    """A task that stops once more than `failure_count` of its aggregators fail, because it has so few."""
+
+    task: TaskName
+    failure_count: Unsigned
+
+
 # As a change, a risk has no effect: it is the worst result that the approvers accept.
-Risk: TypeAlias = Redundancy | Exposure
+Risk: TypeAlias = Redundancy | Exposure | Restoration | KeyLoss | AggregatorTolerance
 ConfigChange: TypeAlias = (
     AddMember
     | AddAuditor
@@ -357,7 +399,15 @@ ConfigChange: TypeAlias = (
     | RotateGroupKey
 )
 Change: TypeAlias = (
-    ConfigChange | RevokeUpdate | AnnulRevocation | EraseUpdate | DismissDispute | RollBack | TagModel | Risk
+    ConfigChange
+    | RevokeUpdate
+    | AnnulRevocation
+    | EraseUpdate
+    | DismissDispute
+    | RollBack
+    | TagModel
+    | ApproveAuditors
+    | Risk
 )
 
 

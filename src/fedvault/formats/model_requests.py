@@ -18,7 +18,8 @@ class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):
 
     From a member that may propose, to an aggregator, with the part as body. Reply: None.
 
-    The aggregator keeps it while the proposal is open, or a task's round 0 needs it.
+    The aggregator keeps it while the proposal is open, or the task that it created is in round 0.
+    It serves no other task.
     """
 
     proposal_digest: Digest
@@ -35,11 +36,18 @@ class ReadInitialModel(RoundScoped, frozen=True, tag="read_initial_model"):
     part_index: PartIndex
 
 
+class ExpectModel(RoundScoped, frozen=True, tag="expect_model"):
+    """An aggregator's notification to a model's relays and default holders that the round has closed."""
+
+
 class GetModelTable(RoundScoped, frozen=True, tag="get_model_table"):
     """A request for a new model's manifest and hash table.
 
-    To an aggregator of the first committee. Reply: ModelTable, once the threshold has signed it.
+    To an aggregator of the first committee. Reply: ModelTable, once the threshold has signed it. With
+    `is_probe`, the reply comes at the same time, but is None.
     """
+
+    is_probe: bool = False
 
 
 class ModelTable(Struct, frozen=True):
@@ -75,9 +83,11 @@ class ReadModelShard(RoundScoped, frozen=True, tag="read_model_shard"):
     """A request for a part of a new model's shard.
 
     From a storage node to an aggregator. Reply: None; the body has the shard's chunks of those slices.
+
+    The shard's default holder needs no `permit`.
     """
 
     shard_index: Unsigned
     first_slice: Unsigned
     end_slice: Unsigned
-    permit: MemberSignature
+    permit: MemberSignature | None

@@ -27,6 +27,18 @@ PlanValue: TypeAlias = (
 # An encoded Plan: (name, value) pairs, sorted by name. A name is a field or "hyperparameters.NAME".
 PlanEntries: TypeAlias = Annotated[tuple[tuple[Name, PlanValue], ...], Meta(max_length=MAX_ENTRY_COUNT)]
 _Count: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
+_NonNegative: TypeAlias = Annotated[float, Meta(ge=0)]
+_Beta: TypeAlias = Annotated[float, Meta(ge=0, lt=1)]
+# The hyperparameters that the integrations apply to an optimizer. The ledger does not check these types.
+OPTIMIZER_TYPES: dict[str, Any] = {
+    "learning_rate": Annotated[float, Meta(gt=0)],
+    "weight_decay": _NonNegative,
+    "adam_beta1": _Beta,
+    "adam_beta2": _Beta,
+    "adam_epsilon": _NonNegative,
+    "max_grad_norm": _NonNegative,
+}
+NUMERIC_TYPES = OPTIMIZER_TYPES | {"warmup_steps": _NonNegative}
 
 
 class Plan(msgspec.Struct, frozen=True):

@@ -4,10 +4,16 @@ from typing import TypeAlias, get_args
 
 from fedvault.formats.audits import AuditRecord
 from fedvault.formats.encoding import Tag, compute_digest
-from fedvault.formats.evaluations import EvaluationRecord
+from fedvault.formats.evaluations import EvaluationRecord, EvaluationWithdrawalRecord
 from fedvault.formats.governance import GovernanceRecord
-from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
-from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
+from fedvault.formats.key_records import KeyConfirmationRecord, KeyGenerationRecord, SecretSharesRecord
+from fedvault.formats.repair import (
+    NodeLossRecord,
+    NodeStateRecord,
+    OwnNodeStateRecord,
+    RelocationRecord,
+    TimedNodeLossRecord,
+)
 from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import (
     AbsenceRecord,
@@ -17,6 +23,7 @@ from fedvault.formats.round_records import (
     EvidenceRecord,
     ExclusionRecord,
     ModelRecord,
+    OverdueRecord,
     PartitionEvidenceRecord,
     RestartRecord,
     RevocationRecord,
@@ -24,7 +31,8 @@ from fedvault.formats.round_records import (
     TimedCloseRecord,
     UpdateRecord,
 )
-from fedvault.formats.v1 import Version1Record
+from fedvault.formats.v1 import UpgradeRecord, Version1Record
+from fedvault.formats.v2 import Version2Record, Version3UpgradeRecord
 
 Record: TypeAlias = (
     UpdateRecord
@@ -33,6 +41,7 @@ Record: TypeAlias = (
     | TimedCloseRecord
     | ExclusionRecord
     | AbsenceRecord
+    | OverdueRecord
     | DecisionRecord
     | ModelRecord
     | EvidenceRecord
@@ -40,16 +49,22 @@ Record: TypeAlias = (
     | PartitionEvidenceRecord
     | TickRecord
     | EvaluationRecord
+    | EvaluationWithdrawalRecord
     | AuditRecord
     | RestartRecord
     | NodeStateRecord
     | NodeLossRecord
+    | TimedNodeLossRecord
+    | OwnNodeStateRecord
     | RelocationRecord
     | GovernanceRecord
     | KeyGenerationRecord
     | SecretSharesRecord
+    | KeyConfirmationRecord
     | Version1Record
+    | Version2Record
 )
+UPGRADE_TYPES = (UpgradeRecord, Version3UpgradeRecord)
 RECORD_KINDS = sorted(item.__struct_config__.tag for item in get_args(Record))
 
 
@@ -58,8 +73,8 @@ def compute_record_digest(record: Record) -> bytes:
 
 
 def get_record_kind(record: Record) -> str:
-    """Return the record's tag. The close records of both versions have the kind "close"."""
-    return "close" if isinstance(record, CloseRecord) else str(record.__struct_config__.tag)
+    """Return the record's tag. A timed record has the kind of the untimed one that it replaced."""
+    return str(record.__struct_config__.tag).removeprefix("timed_")
 
 
 def get_record_subject(record: Record) -> tuple[RoundId | None, str | None]:

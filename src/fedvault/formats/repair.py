@@ -1,5 +1,6 @@
 """The records that change a storage node's state or move shards."""
 
+from statistics import median_low
 from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
@@ -7,19 +8,22 @@ from msgspec import Meta
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Receipt
 from fedvault.formats.encoding import Signature, Struct, Unsigned
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.statements import ValidatorSignatures
+from fedvault.formats.statements import MAX_MEMBER_COUNT, ValidatorSignatures
 
 # This limit bounds the time that a validator spends on one record, and so the delay of a round's records
 # behind it.
 MAX_RECORD_MOVES = 64
 
 NodeState: TypeAlias = Literal["active", "draining", "lost"]
+# A record's time is the median, which f validators cannot move out of the range of the correct ones' times.
+VoteTimes: TypeAlias = Annotated[tuple[Unsigned, ...], Meta(min_length=1, max_length=MAX_MEMBER_COUNT)]
 
 
 class NodeStateChange(Struct, frozen=True):
-    """An owner's change of a storage node's state.
+    """A change of a storage node's state.
 
-    `sequence` is the owner's `Member.sequence` before the change.
+    `sequence` is the signer's before the change: the owner's `Member.sequence`, or the node's
+    `reinstatement_count`.
     """
 
     node_id: Unsigned
@@ -57,6 +61,33 @@ class NodeLossRecord(Struct, frozen=True, tag="node_loss"):
 
     claim: LossClaim
     votes: ValidatorSignatures
+
+
+class TimedNodeLossRecord(NodeLossRecord, frozen=True, tag="timed_node_loss"):
+    """Version 3's loss record. Each validator signs (claim, its Unix time in `times_ms`)."""
+
+    times_ms: VoteTimes
+
+    @property
+    def time_ms(self) -> int:
+        return median_low(self.times_ms)
+
+
+class OwnNodeStateRecord(Struct, frozen=True, tag="own_node_state"):
+    """The record with which a storage node declares itself lost, or reinstates itself.
+
+    `signature` is the node's OWN_NODE_STATE signature of `change`. `votes` only date it: they are a validator
+    quorum's NODE_CHANGE_TIME signatures of (change, the signer's Unix time in `times_ms`).
+    """
+
+    change: NodeStateChange
+    signature: Signature
+    votes: ValidatorSignatures
+    times_ms: VoteTimes
+
+    @property
+    def time_ms(self) -> int:
+        return median_low(self.times_ms)
 
 
 class Move(Struct, frozen=True):

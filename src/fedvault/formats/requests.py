@@ -13,6 +13,8 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId, Seconds
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
+from fedvault.formats.governance import ErasureQuery
+from fedvault.formats.key_records import AuditorAccessQuery
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 from fedvault.formats.state import RevocationLink, State
@@ -30,13 +32,16 @@ WaitTime: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
 class GetStatus(Struct, frozen=True, tag="get_status"):
     """A request for a server's state.
 
-    To any server, also while it recovers. Reply: Status, which has `disk_fault` only on `checks_disk`.
+    To any server, also while it recovers. Reply: Status, which has `disk_fault` only on `checks_disk`, and
+    `request_counts`, by type since the server started, only on `reports_usage`. On either, it has the
+    `congestion_control` of the connection that the server accepted last.
 
     A validator describes the round of `task`.
     """
 
     checks_disk: bool = False
     task: TaskName = DEFAULT_TASK
+    reports_usage: bool = False
 
 
 class Status(Struct, frozen=True):
@@ -54,6 +59,8 @@ class Status(Struct, frozen=True):
     awaits_keys: bool = False
     disk_fault: Text | None = None
     seconds_left: Seconds = 0.0
+    request_counts: dict[str, Unsigned] = {}  # noqa: RUF012
+    congestion_control: Text | None = None
 
 
 class ProbeOwnServers(Struct, frozen=True, tag="probe_own_servers"):
@@ -94,14 +101,12 @@ class HeadProof(Struct, frozen=True):
 
 
 class ReadBarrier(Struct, frozen=True, tag="read_barrier"):
-    """A request for a head that is not stale.
+    """A request for a header that is not stale.
 
-    Reply: HeadProof, once the validator has committed a block at or above the highest view for which it
-    held a notarization or finalization when the request arrived. The highest of q replies is therefore at
-    least as new as anything committed before the request.
+    Reply: the head's Header, without a proof, once the validator has committed a block at or above the
+    highest view for which it held a notarization or finalization when the request arrived. A head that is as
+    high as q replies therefore has everything committed before the request.
     """
-
-    epoch: Unsigned
 
 
 class GetConfig(Struct, frozen=True, tag="get_config"):
@@ -127,7 +132,7 @@ class SubmitRecord(Struct, frozen=True, tag="submit_record"):
 class ReserveRound(Struct, frozen=True, tag="reserve_round"):
     """A request to reserve the open round for one fingerprint.
 
-    From a member. Reply: whether no other fingerprint has reserved the open round for its submit key.
+    From a member. Reply: whether no other fingerprint has reserved the open round for that member.
 
     The validator first waits until it has `min_height`.
     """
@@ -143,6 +148,15 @@ class ReportAbsence(RoundScoped, frozen=True, tag="report_absence"):
     """
 
     member: Name
+
+
+class ReportOverdue(RoundScoped, frozen=True, tag="report_overdue"):
+    """A report to a validator that a closed round is overdue for the `count`th time.
+
+    From an aggregator. Reply: AbsenceVote, with tag OVERDUE, if the validator's own timer agrees; or None.
+    """
+
+    count: Unsigned
 
 
 class AbsenceVote(Struct, frozen=True):
@@ -257,6 +271,23 @@ class FingerprintQuery(Struct, frozen=True, tag="fingerprint"):
     fingerprint: Digest
 
 
+class InputRoundsQuery(Struct, frozen=True, tag="input_rounds"):
+    """A query for the models that used revoked updates.
+
+    Answer: for a page of the entries of the equal GetRevocations, the round whose certified model has that
+    update as an input, or None.
+    """
+
+    link: RevocationLink
+    first_index: Unsigned
+
+
+class ModelRoundsQuery(Struct, frozen=True, tag="model_rounds"):
+    """A query for a model by its fingerprint. Answer: the RoundId of each such model, in commit order."""
+
+    fingerprint: Digest
+
+
 class ProposalQuery(Struct, frozen=True, tag="proposal"):
     """A query for the execution of a proposal.
 
@@ -283,6 +314,34 @@ class EvaluationsQuery(RoundRangeQuery, frozen=True, tag="evaluations"):
     """
 
 
+class CloseBracket(Struct, frozen=True):
+    """The last round that closed up to a time, and the first that closed after it, if they exist.
+
+    With `has_wrong_clock`, rounds between the two have close times that are out of order.
+    """
+
+    before: Unsigned | None
+    after: Unsigned | None
+    has_wrong_clock: bool
+
+
+class ClosesQuery(RoundScoped, frozen=True, tag="closes"):
+    """A query for the closes around a Unix time, among the rounds before this one. Answer: a CloseBracket."""
+
+    time_ms: Unsigned
+
+
+class CommitTimeQuery(Struct, frozen=True, tag="commit_time"):
+    """A query for the time of a record that ended a round.
+
+    Answer: whether this validator first had it between the two Unix times, by its own clock.
+    """
+
+    ledger_index: Unsigned
+    start_ms: Unsigned
+    end_ms: Unsigned
+
+
 class TagsQuery(Struct, frozen=True, tag="tags"):
     """A query for the tags of models.
 
@@ -296,16 +355,19 @@ class GroupKeyQuery(Struct, frozen=True, tag="group_key"):
     """A query for generations of a group key.
 
     Answer: a page of GroupKey values from `first` up to `last_generation`, with the shared secrets.
+    A value with MAX_ROW_SECRETS or more of them may continue at the next `row_index`.
     """
 
     first: KeyId
     last_generation: Unsigned
+    row_index: Unsigned = 0
 
 
 class FinishedTasksQuery(Struct, frozen=True, tag="finished_tasks"):
     """A query for finished tasks.
 
-    Answer: up to `limit` FinishedTask values, by name in lower case, from `first_name` on.
+    Answer: up to `limit` FinishedTask values, by name in lower case, from `first_name` on. Each
+    has the final model that later rollbacks leave.
     """
 
     first_name: Name
@@ -319,11 +381,17 @@ Query: TypeAlias = (
     | EvidenceQuery
     | AuditsQuery
     | FingerprintQuery
+    | InputRoundsQuery
+    | ModelRoundsQuery
     | ProposalQuery
     | ModelsQuery
     | EvaluationsQuery
+    | ClosesQuery
+    | CommitTimeQuery
     | TagsQuery
     | GroupKeyQuery
+    | AuditorAccessQuery
+    | ErasureQuery
 )
 
 
@@ -369,7 +437,7 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
     To a storage node. Reply: the hash table if `include_table`, else empty bytes; the body has the chunks.
 
     `services.storage.access` says who may read which blob. An update is also served before it is certified,
-    and a model only afterwards. Reads that an aggregator sends for another have a read limit of their own.
+    and a model only afterwards.
     """
 
     blob: Blob
@@ -377,7 +445,6 @@ class ReadShard(Struct, frozen=True, tag="read_shard"):
     first_stripe: Unsigned
     stripe_count: Unsigned
     include_table: bool
-    is_forwarded: bool = False
 
 
 class AnnounceUpdate(Struct, frozen=True, tag="announce_update"):

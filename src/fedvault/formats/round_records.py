@@ -1,6 +1,7 @@
 """The records of a round. A record's tag is its `kind` in the ledger log."""
 
 from collections.abc import Mapping
+from statistics import median_low
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta
@@ -10,6 +11,7 @@ from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Uns
 from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.statements import (
     MAX_MEMBER_COUNT,
+    ApprovedManifest,
     AttestedManifest,
     CertificationRequest,
     Manifest,
@@ -79,7 +81,7 @@ class TimedCloseRecord(CloseRecord, frozen=True, tag="timed_close"):
     @property
     def time_ms(self) -> int:
         """The round's time, on which no rule depends. A quorum's median lies between two correct clocks."""
-        return sorted(self.times_ms)[(len(self.times_ms) - 1) // 2]
+        return median_low(self.times_ms)
 
 
 class ExclusionRecord(RoundScoped, frozen=True, tag="exclusion"):
@@ -99,6 +101,16 @@ class AbsenceRecord(RoundScoped, frozen=True, tag="absence"):
     votes: ValidatorSignatures
 
 
+class OverdueRecord(RoundScoped, frozen=True, tag="overdue"):
+    """The expiry of a closed round's timeout for the `count`th time. Each of its committees gains standbys.
+
+    `votes` are a validator quorum's OVERDUE signatures of (epoch, round_id, count).
+    """
+
+    count: Unsigned
+    votes: ValidatorSignatures
+
+
 class DecisionRecord(Struct, frozen=True, tag="decision"):
     """A round's manifest without its model. The first committee signs `decision` with tag DECISION."""
 
@@ -113,7 +125,7 @@ class DecisionRecord(Struct, frozen=True, tag="decision"):
 class ModelRecord(Struct, frozen=True, tag="model"):
     """The record that ends a round. Without a model, it has no `receipts` and no publisher."""
 
-    attested: AttestedManifest | PublishedManifest
+    attested: AttestedManifest | PublishedManifest | ApprovedManifest
     receipts: Receipts
 
 

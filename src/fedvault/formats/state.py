@@ -11,7 +11,10 @@ from fedvault.formats.config import Group, TaskConfig
 from fedvault.formats.encoding import Digest, Name, Struct, Tag, Text, Unsigned, compute_digest
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, RoundScoped, TaskName, split_round_id
 
-VERSION_1_FIELD_COUNT = 6
+# The numbers of fields of State in ledger versions 1 and 2.
+EARLIER_FIELD_COUNTS = (6, 15)
+# A replay without history does not know a finished task's last round, so this number exceeds every round's.
+AFTER_LAST_ROUND = 2**53
 
 RetractionKind: TypeAlias = Literal["revocation", "erasure", "annulment"]
 
@@ -86,7 +89,10 @@ class PendingGroupKey(Struct, frozen=True):
 
 
 class RollbackEntry(Struct, frozen=True):
-    """A rollback: the record at `ledger_index` ended `ended_round`, and restored model `restored_round`."""
+    """A rollback: the record at `ledger_index` ended `ended_round`, and restored model `restored_round`.
+
+    A rollback of a finished task ends no round, and has AFTER_LAST_ROUND.
+    """
 
     ledger_index: Unsigned
     ended_round: Unsigned
@@ -144,6 +150,7 @@ class State(Struct, frozen=True):
     `all_rollbacks` and `last_revocation` let a reader prove that it knows every one, without the history.
     `decision` and `absent_aggregators`, which is sorted, are those of the current round. `last_close_ms` is
     the time of the task's latest close record, so the state after a model record has that model's time.
+    `overdue_rounds` has an entry for each `overdue` record of any task's current round.
     """
 
     epoch: Unsigned
@@ -161,10 +168,15 @@ class State(Struct, frozen=True):
     disputes: tuple[Dispute, ...] = ()
     audited_rounds: tuple[RoundId, ...] = ()
     last_close_ms: Unsigned | None = None
+    overdue_rounds: tuple[RoundId, ...] = ()
 
     @property
     def task(self) -> str:
         return self.round.task
+
+    @property
+    def overdue_count(self) -> int:
+        return self.overdue_rounds.count(self.round.round_id)
 
     @property
     def selected_task(self) -> TaskState:
@@ -237,9 +249,9 @@ class State(Struct, frozen=True):
         return round_number < self.round.number + (self.decision is not None)
 
     def get_canonical_fields(self) -> tuple[object, ...]:
-        """Omit the fields that version 1 lacks while they are all empty."""
+        """Omit the fields that an earlier version lacks while they are all empty."""
         fields = astuple(self.for_task(DEFAULT_TASK))
-        return fields if any(fields[VERSION_1_FIELD_COUNT:]) else fields[:VERSION_1_FIELD_COUNT]
+        return next((fields[:count] for count in EARLIER_FIELD_COUNTS if not any(fields[count:])), fields)
 
     def compute_digest(self) -> bytes:
         return compute_digest(Tag.STATE, self.get_canonical_fields())

@@ -160,6 +160,15 @@ class PublishedManifest(AttestedManifest, frozen=True, tag="published_manifest")
     publisher: MemberSignature
 
 
+class ApprovedManifest(PublishedManifest, frozen=True, tag="approved_manifest"):
+    """A published manifest whose holders include substitutes; see `ledger.model_holders`.
+
+    `approvals` are the first committee's SUBSTITUTE_HOLDERS signatures of (round_id, substitute count).
+    """
+
+    approvals: MemberSignatures
+
+
 class ValidatorSignatures(Struct, frozen=True):
     """Several validators' signatures of one value.
 

@@ -6,10 +6,10 @@ from msgspec import Meta
 
 from fedvault.formats.blobs import Blob, ReceiptClaim
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
-from fedvault.formats.model_requests import PullModelShard, ReadModelSlice
-from fedvault.formats.repair import LossClaim
+from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelSlice
+from fedvault.formats.repair import LossClaim, NodeStateChange
 from fedvault.formats.requests import GetStatus, ReadShard, StoreShard, WaitTime
-from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
+from fedvault.formats.round_ids import RoundScoped
 
 # A report only counts further damaged shards, and their node then counts as missing all of its shards.
 MAX_LISTED_SHARDS = 20_000
@@ -64,6 +64,9 @@ class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
 
     From a validator or a storage node. Reply: ChallengeAnswer, once the holder has verified the stripes
     on its disk. The reply has no ciphertext, which the challenger's organization might be able to decrypt.
+
+    With `includes_chunk`, its body has the first chunk. That is only for the validator of a member that may
+    read the blob, which must be a model.
     """
 
     blob: Blob
@@ -71,6 +74,7 @@ class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
     first_stripe: Unsigned
     stripe_count: Unsigned
     nonce: Digest
+    includes_chunk: bool = False
 
 
 class ChallengeAnswer(Struct, frozen=True):
@@ -96,12 +100,6 @@ class ChallengeParity(Struct, frozen=True, tag="challenge_parity"):
 ParityTerms: TypeAlias = tuple[Annotated[bytes, Meta(min_length=64, max_length=64)], ...]
 
 
-class PauseRepair(Struct, frozen=True, tag="pause_repair"):
-    """A member's notification to a storage node that its update is being encoded, so that repair yields."""
-
-    task: TaskName = DEFAULT_TASK
-
-
 class BlobName(RoundScoped, frozen=True):
     member: Name
 
@@ -122,7 +120,7 @@ class NodeReport(Struct, frozen=True):
 
     `damaged` lists blobs whose shard on this node is missing or corrupt; it may be fewer than
     `damaged_count`. `repair_rate` is in shard bytes restored per second. `suspected_nodes` failed this
-    node's latest challenge.
+    node's latest challenge, and `unproven_nodes` its latest parity check of one of their blobs.
     """
 
     shard_count: Unsigned
@@ -134,6 +132,7 @@ class NodeReport(Struct, frozen=True):
     invalid: Annotated[tuple[BlobName, ...], Meta(max_length=MAX_LISTED_SHARDS)]
     repair_rate: Annotated[float, Meta(ge=0, le=1e15)]
     suspected_nodes: tuple[Unsigned, ...]
+    unproven_nodes: tuple[Unsigned, ...] = ()
 
 
 class RunScrub(Struct, frozen=True, tag="run_scrub"):
@@ -158,9 +157,9 @@ class ScrubReport(Struct, frozen=True):
 
 StorageRequest: TypeAlias = (
     GetStatus
-    | PauseRepair
     | StoreShard
     | ReadShard
+    | ExpectModel
     | PullModelShard
     | ReadModelSlice
     | RebuildShard
@@ -186,9 +185,25 @@ class ReportNode(Struct, frozen=True, tag="report_node"):
     blob: BlobName | None
 
 
-class LossVote(Struct, frozen=True):
-    claim: LossClaim
+class TimedVote(Struct, frozen=True):
+    """A validator's signature of (a value, `time_ms`), where `time_ms` is its Unix time."""
+
+    time_ms: Unsigned
     signature: Signature
+
+
+class LossVote(TimedVote, frozen=True):
+    claim: LossClaim
+
+
+class DateNodeChange(Struct, frozen=True, tag="date_node_change"):
+    """A storage node's request that a validator dates a change of its own state. Reply: TimedVote.
+
+    The validator first waits until it has `min_height`.
+    """
+
+    change: NodeStateChange
+    min_height: Unsigned
 
 
 class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):
@@ -224,4 +239,4 @@ class HealthPage(Struct, frozen=True):
     next: BlobName | None
 
 
-StorageLedgerRequest: TypeAlias = ReportNode | ScanBlobs
+StorageLedgerRequest: TypeAlias = ReportNode | DateNodeChange | ScanBlobs

@@ -13,7 +13,16 @@ from fedvault.adapters.base_model import get_base_digest, replace_base_digest
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats import config as formats
-from fedvault.formats.config import DEFAULT_TASK, GROUPS, Auditor, Config, Document, KeyId, Member
+from fedvault.formats.config import (
+    DEFAULT_TASK,
+    GROUPS,
+    LEDGER_VERSION,
+    Auditor,
+    Config,
+    Document,
+    KeyId,
+    Member,
+)
 from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Tag
 from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import is_signature_valid
@@ -66,13 +75,19 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
         raise InvalidInputError(f"expected a public file for each of [[members]]; missing: {missing}")
     if unlisted := sorted(registered.keys() - configured_names):
         raise InvalidInputError(f"expected a [[members]] entry for each public file; missing: {unlisted}")
+    trainers = [entry for entry in entries if "trainer" in registered[entry.name].roles]
+    unweighted = [entry.name for entry in trainers if entry.weight is None]
+    if 0 < len(unweighted) < len(trainers):
+        raise InvalidInputError(
+            f"members.weight is missing for {', '.join(unweighted)}, expected it for all members or for none"
+        )
     node_ids = count()
     members = []
     for index, entry in enumerate(entries):
         member = registered[entry.name]
         for key, value, expected in (
             ("region", entry.region, member.region),
-            ("roles", list(entry.member_roles), list(member.roles)),
+            ("roles", entry.roles and list(entry.member_roles), list(member.roles)),
             ("storage_nodes", entry.storage_nodes, len(member.storage_nodes)),
             ("aggregator_machines", entry.aggregator_machines, len(member.aggregator_machines)),
         ):
@@ -80,8 +95,11 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
                 raise InvalidInputError(
                     f"members[{index}].{key} is {value!r}, expected {expected!r} as in its public file"
                 )
+        if entry.weight and "trainer" not in member.roles:
+            raise InvalidInputError(f"members[{index}].weight is set, expected trainer in its public file")
         nodes = tuple(
-            replace(node, node_id=next(node_ids), reinstatement_count=0) for node in member.storage_nodes
+            replace(node, node_id=next(node_ids), reinstatement_count=0, loss_history=None)
+            for node in member.storage_nodes
         )
         members.append(
             replace(member, weight=entry.weight or 1, storage_nodes=nodes, link_mbit=entry.link_mbit)
@@ -101,10 +119,11 @@ def assemble_draft(
     if not auditors:
         raise InvalidInputError("expected the public file of at least one auditor")
     rounds, aggregation = settings.rounds, settings.aggregation
-    aggregators = choose_aggregators(
-        settings, {item.name: item.region for item in members if item.aggregator}
-    )
     members_aggregate = aggregation.aggregators == "members"
+    candidates = [item for item in members if item.is_serving_trainer or not members_aggregate]
+    aggregators = choose_aggregators(
+        settings, {item.name: item.region for item in candidates if item.aggregator}
+    )
     compute_threshold = compute_min_threshold if members_aggregate else compute_majority
     role_counts = Counter(role for member in members for role in member.roles)
     config = Config(
@@ -125,7 +144,7 @@ def assemble_draft(
         ),
         storage=choose_storage(members, settings.storage),
         group_keys=(),
-        version=2,
+        version=LEDGER_VERSION,
         members_aggregate=members_aggregate,
     ).replace_task(plan=settings.plan.list_entries())
     check_config(config)

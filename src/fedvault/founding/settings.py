@@ -1,11 +1,13 @@
 """The TOML configuration file. None means that the default applies; docs/configuration.md lists them."""
 
+import re
 import tomllib
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT
@@ -24,6 +26,7 @@ from fedvault.formats.encoding import Name, Text
 from fedvault.formats.plans import Plan
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.runtime.files import read_text_file
+from fedvault.runtime.hyperparameters import parse_hyperparameter
 from fedvault.runtime.setting_values import normalize_setting
 
 MAX_SETTINGS_BYTES = 2**20
@@ -45,7 +48,7 @@ class RoundSettings(Document, frozen=True):
 
 
 class AggregationSettings(Document, frozen=True):
-    rule: Rule = "clipped_mean"
+    rule: Rule = "scaled_clipped_mean"
     aggregators: tuple[Name, ...] | Literal["members"] | None = None
     threshold: Positive | None = None
     accept_exposed_updates: bool = False
@@ -114,6 +117,11 @@ def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     except msgspec.ValidationError as error:
         problem, _, location = str(error).replace(" | null", "").partition(" - at `$.")
         raise InvalidInputError(f"{location[:-1]}: {problem}" if location else problem) from error
+    hyperparameters = {
+        name: parse_hyperparameter(name, value, is_quoted=True)
+        for name, value in settings.plan.hyperparameters.items()
+    }
+    settings = replace(settings, plan=replace(settings.plan, hyperparameters=hyperparameters))
     settings.plan.list_entries()
     names = {f"members[{index}].name": member.name for index, member in enumerate(settings.members)}
     for key, name in names.items():
@@ -121,13 +129,15 @@ def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     check_unique("value", ((f"{key} ({name!r})", name.lower()) for key, name in names.items()))
     for index, member in enumerate(settings.members):
         _check_roles(member, f"members[{index}].")
-    trainers = [member for member in settings.members if member.allows_role("trainer")]
-    unweighted = [member.name for member in trainers if member.weight is None]
-    if 0 < len(unweighted) < len(trainers):
-        raise InvalidInputError(
-            f"members.weight is missing for {', '.join(unweighted)}, expected it for all members or for none"
-        )
     return settings
+
+
+def _parse_toml(text: str) -> dict[str, Any]:
+    """Also accept text that was copied from a page, with its no-break spaces and Markdown fence."""
+    try:
+        return tomllib.loads(re.sub(r"(?m)^```(toml)?(?=\s*$)", "", text.replace("\N{NO-BREAK SPACE}", " ")))
+    except tomllib.TOMLDecodeError as error:
+        raise InvalidInputError(f'{error}; a word or a unit needs quotes, as in "10m"') from error
 
 
 def read_settings(path: Path) -> ConsortiumSettings:
@@ -135,9 +145,7 @@ def read_settings(path: Path) -> ConsortiumSettings:
     try:
         if path.stat().st_size > MAX_SETTINGS_BYTES:
             raise InvalidInputError(f"expected a TOML file of at most {MAX_SETTINGS_BYTES} bytes")
-        return convert_settings(tomllib.loads(read_text_file(path)))
-    except tomllib.TOMLDecodeError as error:
-        raise InvalidInputError(f'{path}: {error}; a word or a unit needs quotes, as in "10m"') from error
+        return convert_settings(_parse_toml(read_text_file(path)))
     except UnicodeDecodeError as error:
         raise InvalidInputError(f"{path}: expected UTF-8 or UTF-16 text: {error}") from error
     except (OSError, ValueError, RecursionError, InvalidInputError) as error:

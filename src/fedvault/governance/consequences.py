@@ -76,9 +76,13 @@ def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequenc
 
 
 def add_accepted_risks(
-    previous: Config, round_config: Config, changes: Sequence[Change], accepts_risks: bool
+    previous: Config,
+    round_config: Config,
+    changes: Sequence[Change],
+    accepts_risks: bool,
+    history_risks: Sequence[Risk] = (),
 ) -> list[Change]:
-    """Return `changes`, followed by the risks that they add.
+    """Return `changes`, followed by the risks that they add. `history_risks` are those that no config shows.
 
     Raise InvalidInputError if the result is invalid, or if there is such a risk and not `accepts_risks`.
     """
@@ -91,7 +95,7 @@ def add_accepted_risks(
         check_config(config, previous)
     except InvalidInputError as error:
         raise InvalidInputError("; ".join([str(error), *hints])) from error
-    risks = [*_list_new_code_risks(previous, config, risks), *risks]
+    risks = [*history_risks, *_list_new_code_risks(previous, config, risks), *risks]
     if risks and not accepts_risks:
         if isinstance(exposure := risks[-1], Exposure):
             hints.insert(0, suggest_private_settings(config.for_task(exposure.task)))

@@ -15,7 +15,8 @@ from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
-from fedvault.governance.incident_drafts import draft_annulment, draft_dismissal, draft_erasures
+from fedvault.governance.incident_drafts import draft_annulment, draft_dismissals, draft_erasures
+from fedvault.governance.key_history import draft_auditor_approvals
 from fedvault.governance.own_keys import NewKey
 from fedvault.governance.plan_drafts import take_task_changes
 from fedvault.governance.task_drafts import NewTask, draft_task, list_participants
@@ -63,6 +64,8 @@ class Draft:
     paused_tasks: Sequence[str] = ()
     resumed_tasks: Sequence[str] = ()
     finished_tasks: Sequence[str] = ()
+    approved_auditors: Sequence[str] = ()
+    withheld_tasks: Sequence[str] = ()
 
 
 def _resolve_parameter_name(spelling: str, names: Collection[str]) -> str:
@@ -199,14 +202,14 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         _, entry = await locate_blob(ledger, round_number, member)
         changes.append(formats.RevokeUpdate(round_number, member, entry.fingerprint, ledger.task))
     changes += [await draft_annulment(ledger, *update) for update in draft.annulled]
-    changes += dict.fromkeys(
-        [item for update in draft.erased for item in await draft_erasures(ledger, *update)]
-    )
-    changes += [draft_dismissal(ledger.head.state, name) for name in draft.dismissed_auditors]
+    changes += await draft_erasures(ledger, draft.erased)
+    for name in draft.dismissed_auditors:
+        changes += draft_dismissals(ledger.head.state, name)
     if draft.rollback_round is not None:
         _, entry = await locate_blob(ledger, draft.rollback_round, MODEL_MEMBER)
         changes.append(formats.RollBack(draft.rollback_round, entry.fingerprint, ledger.task))
     changes += _list_task_states(draft)
+    changes += await draft_auditor_approvals(ledger, changes, draft.approved_auditors, draft.withheld_tasks)
     if not changes:
         raise InvalidInputError("the proposal has no change; see `fedvault governance propose --help`")
     return changes

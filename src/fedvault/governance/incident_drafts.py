@@ -1,21 +1,26 @@
 """The changes that follow an incident: erasures, annulments and dismissals of disputes."""
 
+from collections import defaultdict
+from collections.abc import Sequence
+
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.requests import BlobQuery, FingerprintQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import BlobEntry, FingerprintEntry, State
+from fedvault.ledger.audits import list_open_disputes
 from fedvault.ledger.config_rules import check_name
 from fedvault.remote.blob_lookup import check_stored, locate_blob
 from fedvault.remote.ledger_client import LedgerClient
 
 
-async def draft_erasures(ledger: LedgerClient, round_number: int, member: str) -> list[formats.EraseUpdate]:
+async def _draft_blob_erasures(
+    ledger: LedgerClient, round_number: int, member: str
+) -> list[formats.EraseUpdate]:
     """Return a change for each blob of the update, which any round on the same parent may certify again."""
     check_name(member, "the member of an erased update")
     head, named = await locate_blob(ledger, round_number, member)
-    check_stored(named)
     query = FingerprintQuery(member, named.fingerprint)
     latest: FingerprintEntry = await ledger.run_query(query, FingerprintEntry, head)
     head, changes = await ledger.read_barrier(), []
@@ -27,16 +32,37 @@ async def draft_erasures(ledger: LedgerClient, round_number: int, member: str) -
     return changes
 
 
+async def draft_erasures(
+    ledger: LedgerClient, updates: Sequence[tuple[int, str]]
+) -> list[formats.EraseUpdate]:
+    """Erase `updates`, as (round, member), and the further inputs that must hide them in a model."""
+    changes = dict.fromkeys(
+        [item for update in updates for item in await _draft_blob_erasures(ledger, *update)]
+    )
+    members_by_round = defaultdict(list)
+    for change in changes:
+        members_by_round[change.blob.header.round_number].append(change.blob.header.member)
+    # An update that version 2 erased alone has no change of its own.
+    for number in sorted({*members_by_round, *dict(updates)}):
+        query = formats.ErasureQuery(ledger.get_round_id(number), tuple(members_by_round[number]))
+        for member in await ledger.run_query(query, list[str], ledger.head):
+            changes |= dict.fromkeys(await _draft_blob_erasures(ledger, number, member))
+    if updates and not changes:
+        check_stored((await locate_blob(ledger, *updates[0]))[1])
+    return list(changes)
+
+
 async def draft_annulment(ledger: LedgerClient, round_number: int, member: str) -> formats.AnnulRevocation:
     check_name(member, "the member of a revoked update")
     _, entry = await locate_blob(ledger, round_number, member)
     return formats.AnnulRevocation(round_number, member, entry.fingerprint, ledger.task)
 
 
-def draft_dismissal(state: State, auditor: str) -> formats.DismissDispute:
-    for dispute in state.disputes:
-        if (dispute.task, dispute.auditor) == (state.task, auditor):
-            return formats.DismissDispute(dispute)
+def draft_dismissals(state: State, auditor: str) -> list[formats.DismissDispute]:
+    """Dismiss the auditor's open disputes in the task or, if it has none, those about abandoned models."""
+    for disputes in (list_open_disputes(state), state.disputes):
+        if named := [item for item in disputes if (item.task, item.auditor) == (state.task, auditor)]:
+            return list(map(formats.DismissDispute, named))
     raise RefusedError(
         f"{auditor!r} has no open dispute{describe_task(state.task)}; see `fedvault audit disputes`",
         "not_found",

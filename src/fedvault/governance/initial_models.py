@@ -5,10 +5,10 @@ import time
 
 from fedvault.aggregation.partitions import Machine, plan_partitions
 from fedvault.client.session import Session
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Config
-from fedvault.formats.encoding import ZERO_DIGEST
 from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
+from fedvault.remote.task_history import fetch_creation_digest
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -62,11 +62,8 @@ async def upload_initial_model(
 async def upload_model_again(session: Session, payload: memoryview) -> list[str]:
     """Like `upload_initial_model`, for the session's task while it is in round 0."""
     head = await session.ledger.read_barrier()
-    if head.state.round.number > 0 or head.config.task.definition is None:
-        raise RefusedError(
-            f"the task {head.state.task!r} does not wait for an upload of model 0", "round_closed"
-        )
+    proposal_digest = await fetch_creation_digest(session.ledger, head.state.round)
     head.config.get_active_member(session.home.name).check_role("validator")
     if (actual := compute_fingerprint(payload)) != (expected := session.definition.model_fingerprint):
         raise InvalidInputError(f"the model has the fingerprint {actual.hex()}, expected {expected.hex()}")
-    return await upload_initial_model(session, head.config, ZERO_DIGEST, payload)
+    return await upload_initial_model(session, head.config, proposal_digest, payload)

@@ -18,9 +18,10 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import Aggregator, Config, Endpoint, Member
 from fedvault.formats.encoding import Tag, decode_typed, encode
 from fedvault.formats.signatures import SigningKey
+from fedvault.home.addresses import check_server_address
 from fedvault.home.directory import Home, derive_public_key
 from fedvault.home.key_files import find_passphrase
-from fedvault.ledger.config_rules import check_address, check_name
+from fedvault.ledger.config_rules import check_name
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import (
     AGGREGATOR_DECRYPTION_KEY_NAME,
@@ -191,7 +192,7 @@ async def disable_submit_key(session: Session) -> int | None:
 
 async def set_address(session: Session, process: str, address: str) -> int:
     """`process` is that of a SetAddress, with or without the member's name as a prefix."""
-    check_address(address)
+    check_server_address(address)
     entry = await _read_own_entry(session)
     if process not in get_endpoints(entry):
         process = process.removeprefix(f"{entry.name}-")
@@ -202,7 +203,7 @@ async def add_storage_node(
     session: Session, address: str, index: int | None = None, new_key: NewKey | None = None
 ) -> tuple[str, int]:
     """Return the new node's key name and the record's ledger index. `index` defaults to the next one."""
-    check_address(address)
+    check_server_address(address)
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member):
         raise InvalidInputError(f"{entry.name!r} is an auditor, and only a member has storage nodes")
@@ -220,7 +221,7 @@ async def add_storage_node(
 
 async def register_validator(session: Session, address: str) -> int:
     """Create the key of a validator for a member that joined without one."""
-    check_address(address)
+    check_server_address(address)
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member) or entry.validator:
         raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered a validator")
@@ -233,7 +234,7 @@ async def register_validator(session: Session, address: str) -> int:
 
 async def register_aggregator(session: Session, address: str) -> int:
     """Create the keys of an aggregator for a member that joined without one."""
-    check_address(address)
+    check_server_address(address)
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member) or entry.aggregator:
         raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered an aggregator")

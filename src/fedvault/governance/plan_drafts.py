@@ -1,12 +1,12 @@
 """The `--set` options that a task's own changes carry: the plan's entries and `min_weight_share`."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.plans import HYPERPARAMETER_PREFIX, Plan, PlanValue, parse_plan
 from fedvault.ledger.config_rules import check_unique
+from fedvault.runtime.hyperparameters import parse_hyperparameter
 from fedvault.runtime.setting_values import fold_word, parse_number
 
 _PLAN_PREFIX = "plan."
@@ -14,17 +14,11 @@ _SHARE_NAME = "min_weight_share"
 
 
 def _parse_plan_value(name: str, text: str) -> PlanValue | None:
-    """A hyperparameter is a boolean or a number if it reads as one. Double quotes make it text."""
-    if (word := fold_word(text)) in ("none", "null"):
+    if fold_word(text) in ("none", "null"):
         return None
     if not name.startswith(HYPERPARAMETER_PREFIX):
         return parse_number(_PLAN_PREFIX + name, text)
-    if word in ("true", "false"):
-        return word == "true"
-    for number_type in (int, float):
-        with suppress(ValueError):
-            return number_type(text)
-    return text[1:-1] if len(text) > 1 and text[0] == text[-1] == '"' else text
+    return parse_hyperparameter(name.removeprefix(HYPERPARAMETER_PREFIX), text)
 
 
 def take_task_changes(

@@ -28,13 +28,17 @@ from fedvault.formats.thresholds import (
 )
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.initial_models import upload_initial_model
-from fedvault.governance.key_history import check_auditor_removal
+from fedvault.governance.key_history import list_withheld_tasks
 from fedvault.governance.own_keys import load_admin_key
 from fedvault.governance.task_drafts import NewTask
 from fedvault.ledger.approvals import Approvals, Tally, count_approvals
+from fedvault.ledger.auditor_access import list_key_losses
+from fedvault.ledger.config_rules import has_committee
 from fedvault.ledger.descriptions import describe_change
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.risks import list_restorations
+from fedvault.remote.keyring import fetch_auditor_access
 from fedvault.remote.ledger_client import Head, LedgerClient
 
 DEFAULT_LIFETIME_SECONDS = 14 * 86_400
@@ -56,6 +60,7 @@ class ProposalStatus:
     `closed` means withdrawn or expired. `approvals` has approvers only while the proposal is open.
 
     `due_groups` are the group keys that await rotation, once the proposal is executed.
+    `withheld_tasks` are the finished tasks that an open proposal leaves closed to an auditor that it admits.
     """
 
     number: int
@@ -64,6 +69,7 @@ class ProposalStatus:
     approvals: Approvals
     executed_index: int | None = None
     due_groups: tuple[str, ...] = ()
+    withheld_tasks: Sequence[str] = ()
 
     @property
     def approvers(self) -> list[str]:
@@ -90,6 +96,7 @@ class ProposalStatus:
             "participant_approvals": {
                 task: tally._asdict() for task, tally in self.approvals.participants.items()
             },
+            "withheld_tasks": list(self.withheld_tasks),
             "executed_index": self.executed_index,
         }
 
@@ -118,7 +125,8 @@ def _scale_aggregator_threshold(config: Config, result: Config) -> int | None:
 def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> list[formats.Change]:
     """Return `changes`, preceded by the thresholds that fit the resulting members and aggregators.
 
-    A SetParameters among `changes` comes later, and so overrides them.
+    A SetParameters among `changes` comes later, and so overrides them. A running task that falls below the
+    aggregators' threshold is paused, so that no participant of a small task can prevent its own suspension.
     """
     result = apply_changes(config, config, changes)
     voter_counts = len(config.voters), len(result.voters)
@@ -136,7 +144,13 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
         if isinstance(change, formats.SetParameters):
             overridden = [field for field in change.__struct_fields__ if getattr(change, field) is not None]
             parameters = replace(parameters, **dict.fromkeys(overridden))
-    return [*changes] if parameters == formats.SetParameters() else [parameters, *changes]
+    changes = [*changes] if parameters == formats.SetParameters() else [parameters, *changes]
+    return changes + [
+        formats.SetTaskState(item.task.name, "paused")
+        for item in map(apply_changes(config, config, changes).for_task, config.task_names)
+        if item.task.state == config.for_task(item.task.name).task.state == "running"
+        and not has_committee(item)
+    ]
 
 
 async def _get_status(ledger: LedgerClient, head: Head, number: int) -> ProposalStatus:
@@ -146,9 +160,9 @@ async def _get_status(ledger: LedgerClient, head: Head, number: int) -> Proposal
     proposal, no_approvals = record.proposal, Approvals(Tally([], head.config.governance_threshold), {})
     for entry in get_open_proposals(head.state):
         if entry.ledger_index == number:
-            return ProposalStatus(
-                number, proposal, "open", count_approvals(head.config, proposal.changes, entry.approvers)
-            )
+            approvals = count_approvals(head.config, proposal.changes, entry.approvers)
+            withheld_tasks = await list_withheld_tasks(ledger, head, proposal.changes)
+            return ProposalStatus(number, proposal, "open", approvals, withheld_tasks=withheld_tasks)
     index = await ledger.run_query(ProposalQuery(proposal.compute_digest()), int | None, head)
     if index is None:
         return ProposalStatus(number, proposal, "closed", no_approvals)
@@ -198,8 +212,14 @@ async def submit_proposal(
         round_count = min(round_count, MAX_PROPOSAL_ROUNDS)
     draft = formats.Proposal(name, secrets.token_bytes(32), head.state.period + round_count, reason, ())
     draft = _set_changes(draft, add_threshold_changes(head.config, changes))
+    result = apply_changes(head.config, head.round_config, draft.changes)
+    confirmed = (await fetch_auditor_access(ledger, head)).confirmed
+    history_risks: list[formats.Risk] = [
+        *list_restorations(head.state, changes),
+        *list_key_losses(head.config, result, confirmed),
+    ]
     proposal = _set_changes(
-        draft, add_accepted_risks(head.config, head.round_config, draft.changes, accepts_risks)
+        draft, add_accepted_risks(head.config, head.round_config, draft.changes, accepts_risks, history_risks)
     )
     for entry in get_open_proposals(head.state):
         if entry.approvers[0] == name:
@@ -207,9 +227,8 @@ async def submit_proposal(
             if status.proposal.changes == proposal.changes:
                 return status
     key = load_admin_key(session.home, head.config)
-    await check_auditor_removal(session, head, proposal.changes)
     if new_task:
-        config = apply_changes(head.config, head.round_config, proposal.changes).for_task(new_task.name)
+        config = result.for_task(new_task.name)
         await upload_initial_model(session, config, proposal.compute_digest(), new_task.payload)
     signature = key.sign(Tag.PROPOSAL, session.genesis.consortium_id, proposal)
     proof = await ledger.submit_record(formats.ProposalRecord(proposal, signature))
@@ -248,7 +267,6 @@ async def approve_proposal(session: Session, number: int) -> ProposalStatus:
             return status
         ledger.head.config.get_active_member(name)
         key = load_admin_key(session.home, ledger.head.config)
-        await check_auditor_removal(session, ledger.head, status.proposal.changes)
         signature = key.sign(Tag.APPROVAL, session.genesis.consortium_id, status.proposal)
         record = formats.ApprovalRecord(status.proposal, name, signature)
         with _explain_own_exit(name, status.proposal):

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Config, Task, TaskConfig, TaskParticipant
+from fedvault.formats.config import Config, RoundParameters, Task, TaskConfig, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import compute_default_min_updates
@@ -21,6 +21,16 @@ class NewTask:
     name: str
     spec: AdapterSpec
     payload: memoryview
+
+
+def depends_on_selected_task(change: formats.Change) -> bool:
+    """Return whether the options that gave `change` would give another one with another `--task`."""
+    if isinstance(change, formats.SetParameters):
+        task_fields = (*TaskConfig.__struct_fields__, *RoundParameters.__struct_fields__)
+        return any(getattr(change, field, None) is not None for field in task_fields)
+    return (
+        hasattr(change, "task") and not isinstance(change, formats.SetTaskState | formats.ApproveAuditors)
+    ) or isinstance(change, formats.EraseUpdate | formats.DismissDispute)
 
 
 def list_participants(

@@ -19,6 +19,7 @@ from fedvault.formats.config import (
 )
 from fedvault.formats.encoding import ZERO_DIGEST, Name, Signature, Tag
 from fedvault.formats.signatures import is_signature_valid
+from fedvault.home.addresses import check_server_address
 from fedvault.home.directory import (
     IDENTITY_FILE_NAME,
     KEY_DIRECTORY_VARIABLE,
@@ -28,7 +29,7 @@ from fedvault.home.directory import (
     read_json_file,
     write_json_file,
 )
-from fedvault.ledger.config_rules import check_address, check_name
+from fedvault.ledger.config_rules import check_name
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.runtime.files import populate_directory
 
@@ -111,7 +112,7 @@ def create_member_home(
         )
     for address in (validator_address, aggregator_address, *storage_addresses, *other_aggregator_addresses):
         if address is not None:
-            check_address(address)
+            check_server_address(address)
     with _stage_home(directory, HomeIdentity(1, name, "member")) as home:
 
         def create_endpoint(key_name: str, address: str) -> Endpoint:

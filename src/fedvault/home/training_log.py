@@ -1,89 +1,121 @@
-"""What a home has read and tried to submit, from which a client infers the parent of an update."""
+"""What a home remembers of its member's training: its tasks, named parents and last saved update."""
 
-from collections.abc import Sequence
-from contextlib import suppress
+import os
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
-from fedvault.errors import DurabilityError
+from fedvault.errors import DurabilityError, InvalidInputError, UnnamedTaskError
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.state import RollbackEntry
 from fedvault.home.directory import Home
-from fedvault.ledger.retractions import find_rollback_index
-from fedvault.runtime.files import create_directory, create_empty_file
+from fedvault.runtime.files import create_directory, create_empty_file, sync_descriptor, sync_directory
 
-_LAST_MODEL_NAME = "last-model"
-_PENDING_MODEL_NAME = "pending-model"
+# Release 0.2 also wrote this file at each read of a model.
+_READ_MARKER_NAME = "last-model"
+_SAVED_ROUND_NAME = "last-saved-round"
+
+
+def _open_or_create(path: str, flags: int) -> int:
+    return os.open(path, flags | os.O_CREAT, 0o666)
 
 
 class TrainingLog:
-    """A home's record of the models that it has read and the updates that it has attempted.
+    """Small files in a home about one task. A missing or damaged one reads as unknown.
 
-    A model is pending from its read until the next new update, which may have been trained from it.
-    Small files in a home, written without a sync. A missing or damaged one reads as unknown.
+    Only `record_attempt` reports a failed write, because a home that cannot be written signs no update.
     """
 
     def __init__(self, home: Home, task: str = DEFAULT_TASK) -> None:
-        suffix = "" if task == DEFAULT_TASK else f"-{task}"
-        self._directory = home.directory / "training" / (home.genesis.consortium_id.hex()[:16] + suffix)
+        self._default_directory = home.directory / "training" / home.genesis.consortium_id.hex()[:16]
+        self._directory = Path(f"{self._default_directory}{'' if task == DEFAULT_TASK else f'-{task}'}")
 
-    def _write_round(self, name: str, round_number: int) -> None:
+    def _write_text(self, path: Path, text: str, mode: str) -> bool:
+        """Return whether the write has succeeded. Another process may delete `path` at any time."""
         with suppress(OSError, DurabilityError):
-            create_directory(self._directory)
-            create_empty_file(self._directory / name)
-            # With a fixed width and no truncation, a concurrent reader never finds the file empty.
-            with (self._directory / name).open("r+") as file:
-                file.write(f"{round_number:020}")
+            create_directory(path.parent)
+            create_empty_file(path)
+            with open(path, mode, opener=_open_or_create) as file:
+                file.write(text)
+            return True
+        return False
+
+    def _write_round(self, name: str, round_number: int) -> bool:
+        # With a fixed width and no truncation, a concurrent reader never finds the file empty.
+        return self._write_text(self._directory / name, f"{round_number:020}", "r+")
 
     def _read_round(self, name: str) -> int | None:
         with suppress(OSError, ValueError):
             return abs(int((self._directory / name).read_text()))
         return None
 
-    def _delete_entry(self, name: str) -> None:
-        with suppress(OSError):
-            (self._directory / name).unlink()
+    def _get_parents_path(self, fingerprint: bytes) -> Path:
+        """Return one path for all tasks, because a refused call may have selected the wrong task."""
+        return self._default_directory / f"parents-{fingerprint.hex()}"
 
-    def record_read(self, round_number: int, rollbacks: Sequence[RollbackEntry], is_parent: bool) -> None:
-        """Record a read of that round's model. It replaces no abandoned model as the pending one."""
-        self._write_round(_LAST_MODEL_NAME, round_number)
-        if (pending := self.read_pending_round()) is None or find_rollback_index(rollbacks, pending) is None:
-            self._write_round(_PENDING_MODEL_NAME, round_number)
-        if rollbacks and is_parent:
-            create_empty_file(self._directory / f"rollback-{rollbacks[-1].ledger_index}")
+    def record_read(self, round_number: int) -> None:
+        self._write_round(_READ_MARKER_NAME, round_number)
 
-    def read_pending_round(self) -> int | None:
-        return self._read_round(_PENDING_MODEL_NAME)
+    def has_read_other_tasks(self) -> bool:
+        """Return whether the home has read a model of a task other than `default`."""
+        directory = self._default_directory
+        return any(directory.parent.glob(f"{directory.name}-*/{_READ_MARKER_NAME}"))
 
-    def delete_pending_round(self) -> None:
-        self._delete_entry(_PENDING_MODEL_NAME)
+    def record_saved_round(self, round_number: int) -> None:
+        self._write_round(_SAVED_ROUND_NAME, max(round_number, self.read_saved_round() or 0))
 
-    def read_last_model_round(self) -> int | None:
-        return self._read_round(_LAST_MODEL_NAME)
+    def read_saved_round(self) -> int | None:
+        """Return the last round for which a submission from this home returned a certificate."""
+        return self._read_round(_SAVED_ROUND_NAME)
 
-    def read_resume_time(self, rollback: RollbackEntry) -> float | None:
-        """Return the file time at which the home first read the current parent after `rollback`."""
-        with suppress(OSError):
-            return (self._directory / f"rollback-{rollback.ledger_index}").stat().st_mtime
-        return None
+    @contextmanager
+    def record_attempt(
+        self, fingerprint: bytes, round_number: int | None, parents: Iterable[bytes]
+    ) -> Iterator[None]:
+        """Remember the round or the `parents` that a call names for an update, until a block succeeds.
 
-    def record_attempt(self, fingerprint: bytes, round_number: int) -> None:
-        if self.read_attempted_round(fingerprint) is None:
-            self._write_round(f"attempt-{fingerprint.hex()}", round_number)
-            # A repeated submission to an earlier round says nothing about the current training.
-            if (pending := self.read_pending_round()) is not None and pending < round_number:
-                self.record_candidate_parent(fingerprint, pending)
-                self.delete_pending_round()
-
-    def record_candidate_parent(self, fingerprint: bytes, round_number: int) -> None:
-        self._write_round(f"parent-{fingerprint.hex()}", round_number)
-
-    def read_candidate_parent(self, fingerprint: bytes) -> int | None:
-        """Return the round of a model that an unsaved update may have been trained from."""
-        return self._read_round(f"parent-{fingerprint.hex()}")
+        From then on, the ledger has the update's parent. Only a failure waits for an fsync. If the record
+        cannot be written, raise InvalidInputError instead of running the block, which could refuse it.
+        """
+        attempt_name, parents_path = f"attempt-{fingerprint.hex()}", self._get_parents_path(fingerprint)
+        paths = (self._directory / attempt_name, parents_path)
+        is_first_attempt = self.read_attempted_round(fingerprint) is None
+        is_recorded = (
+            round_number is None or not is_first_attempt or self._write_round(attempt_name, round_number)
+        )
+        for parent in set(parents) - self.read_named_parents(fingerprint):
+            is_recorded &= self._write_text(parents_path, f"\n{parent.hex()}\n", "a")
+        if not is_recorded:
+            raise InvalidInputError(
+                f"cannot record the update's parent in {self._directory.parent}, so nothing was signed; "
+                "make the home writable, and repeat this call unchanged"
+            )
+        try:
+            yield
+        except BaseException as error:
+            if is_first_attempt and isinstance(error, UnnamedTaskError):
+                # Without its task, a round's number names no parent.
+                with suppress(OSError):
+                    paths[0].unlink()
+            for path in paths:
+                with suppress(OSError, DurabilityError), path.open() as file:
+                    sync_descriptor(file.fileno(), path)
+                    sync_directory(path.parent)
+            raise
+        for path in paths:
+            with suppress(OSError):
+                path.unlink()
 
     def read_attempted_round(self, fingerprint: bytes) -> int | None:
-        """Return the round that the update was first submitted to, if it is not saved."""
+        """Return the round that was first named for an update that is not saved."""
         return self._read_round(f"attempt-{fingerprint.hex()}")
 
-    def delete_attempt(self, fingerprint: bytes) -> None:
-        for prefix in ("attempt", "parent"):
-            self._delete_entry(f"{prefix}-{fingerprint.hex()}")
+    def read_named_parents(self, fingerprint: bytes) -> set[bytes]:
+        """Return the fingerprint of each model that was named as the parent of an unsaved update.
+
+        A record that exists but cannot be read raises OSError, because it may name an abandoned parent.
+        """
+        with suppress(FileNotFoundError, NotADirectoryError):
+            text = self._get_parents_path(fingerprint).read_text(errors="replace")
+            return set(map(bytes.fromhex, re.findall("[0-9a-f]{64}", text)))
+        return set()

@@ -6,8 +6,7 @@ import re
 import time
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import AbstractContextManager, closing, nullcontext
-from functools import partial
+from contextlib import ExitStack, closing, nullcontext, suppress
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
@@ -16,16 +15,18 @@ from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.client.results import Model
-from fedvault.errors import FedvaultError, InvalidInputError
+from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.flower_messages import FlowerNode
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.updates import Tensors, check_dependence, check_order, is_nearest_to_parent
+from fedvault.integrations.updates import RepeatedUpdateError, Tensors
 from fedvault.runtime.arguments import check_arguments
 
 if _HAS_PEFT := find_spec("peft") is not None:
-    from fedvault.integrations.model_observer import observe_models
+    from fedvault.integrations.model_observer import ModelObserver
+if _HAS_TORCH := find_spec("torch") is not None:
+    from fedvault.integrations.optimizers import clear_state_at_first_step
 
 _logger = logging.getLogger(__name__)
 
@@ -65,6 +66,17 @@ def _check_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> None:
         )
 
 
+def _check_layer_order(tensor_names: Sequence[str]) -> None:
+    """Refuse the order 1, 10, 2: it is that of Model.tensors and safetensors files, not that of a model."""
+    names = [normalize_name(name) for name in tensor_names]
+    padded_names = [re.sub(r"\d+", lambda number: number[0].zfill(20), name) for name in names]
+    if names == sorted(names) and padded_names != sorted(padded_names):
+        raise InvalidInputError(
+            "tensor_names is sorted as text, with layer 10 before layer 2, expected the order of the "
+            "client's own model. If the client sorts its arrays too, sort both by layer number"
+        )
+
+
 class _FlowerMember:
     """The rounds of one call of run_flower_client."""
 
@@ -74,12 +86,13 @@ class _FlowerMember:
         participant: Participant,
         tensor_names: Sequence[str],
         base_model_directory: str | os.PathLike[str] | None,
+        allow_unchecked_model: bool,
     ) -> None:
         _check_tensor_names(tensor_names, participant.spec)
         self._node, self._participant, self._tensor_names = node, participant, tensor_names
         self._base_model_directory = base_model_directory
-        self._previous_update: Tensors | None = None
-        self._is_client_checked = False
+        self._allow_unchecked_model = allow_unchecked_model
+        self._trained_round = 0
         self._evaluated_round: int | None = None
         self._step_seconds = 0.0
 
@@ -92,9 +105,22 @@ class _FlowerMember:
             )
             self._evaluated_round = model.round_number
 
-    def train_update(self, model: Model, config: Mapping[str, Any]) -> Tensors:
+    def complete_round(self, model: Model, config: Mapping[str, Any]) -> Model:
+        """Train from `model`, submit the result, and return the model to train from next."""
+        with ExitStack() as stack:
+            if self._participant.needs_state_reset(self._trained_round):
+                self._node.clear_state()
+                if _HAS_TORCH:
+                    stack.enter_context(clear_state_at_first_step())
+            self._trained_round, tensors = model.next_round, self._participant.start_tensors
+            while True:
+                tensors = self._train_update(model, config, tensors)
+                with suppress(RepeatedUpdateError):
+                    return self._participant.complete_round(model.next_round, tensors)
+
+    def _train_update(self, model: Model, config: Mapping[str, Any], start: Tensors) -> Tensors:
         """A client cannot be interrupted, so its config has the time and the steps that fit the deadline."""
-        start, seconds = self._participant.start_tensors, self._participant.read_training_seconds()
+        seconds = self._participant.read_training_seconds()
         values = dict(model.plan.hyperparameters)
         if steps := model.plan.steps:
             if steps * self._step_seconds > seconds:
@@ -102,43 +128,29 @@ class _FlowerMember:
                 _logger.warning("round %d: only %d steps fit before it closes", model.next_round, steps)
             values["steps"] = steps
         config = {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
-        with self._observe_models(start) as model_errors:
-            start_time = time.monotonic()
-            update = self._call_train(config, start)
+        start_time = time.monotonic()
+        update = self._call_train(config, start)
         self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
-        check_order(update, start)
-        if not self._is_client_checked and self._needs_dependence_check(model, start, update):
-            _logger.info(
-                "round %d: training again to check that the client loads the model", model.next_round
-            )
-            check_dependence(partial(self._call_train, config), start, update)
-            self._is_client_checked = True
-        if model_errors:
-            raise InvalidInputError(f"the Flower client's PeftModel: {model_errors[0]}")
-        self._previous_update = update
         return update
-
-    def _observe_models(self, start: Tensors) -> AbstractContextManager[list[str]]:
-        if not _HAS_PEFT:
-            return nullcontext([])
-        return observe_models(self._participant.spec, start, self._base_model_directory)
 
     def _order_tensors(self, tensors: Tensors) -> Tensors:
         return {name: tensors[normalize_name(name)] for name in self._tensor_names}
 
     def _call_train(self, config: Mapping[str, Any], start: Tensors) -> Tensors:
-        tensors, spec = self._node.train(self._order_tensors(start), config), self._participant.spec
-        return PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
-
-    def _needs_dependence_check(self, model: Model, start: Tensors, update: Tensors) -> bool:
-        """Return whether `update` may have started from other weights than `start`."""
-        previous = self._previous_update
-        try:
-            earlier_weights = [previous] if previous else self._participant.read_earlier_weights(model)
-        except FedvaultError as error:
-            _logger.warning("cannot read the weights of earlier rounds: %s", error)
-            return True
-        return not is_nearest_to_parent(update, start, earlier_weights)
+        spec = self._participant.spec
+        observer = ModelObserver(spec, start, self._base_model_directory) if _HAS_PEFT else None
+        with observer.observe_models() if observer else nullcontext():
+            tensors = self._node.train(self._order_tensors(start), config)
+        update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
+        if not (observer and observer.check_update(update)):
+            if not self._allow_unchecked_model:
+                raise InvalidInputError(
+                    "the Flower client trained no PeftModel on the calling thread, so its model cannot be "
+                    "checked. Pass allow_unchecked_model=True if it uses the task's base model and "
+                    "LoraConfig, and loads and returns every array in the order of tensor_names"
+                )
+            _check_layer_order(self._tensor_names)
+        return update
 
 
 @check_arguments
@@ -155,6 +167,7 @@ def run_flower_client(
     run_config: Mapping[str, Any] | None = None,
     node_config: Mapping[str, Any] | None = None,
     base_model_directory: str | os.PathLike[str] | None = None,
+    allow_unchecked_model: bool = False,
     timeout: float | None = None,
 ) -> Model:
     """Train `flower_client` until the task or `last_round` ends, and return the last global model.
@@ -164,17 +177,17 @@ def run_flower_client(
     It evaluates each global model, and the results `reported_metrics` are published, if any are named.
     `fit_config` is a strategy's on_fit_config_fn. `run_config` overrides that of the pyproject.toml in
     `app_directory`, and the plan overrides all three. `timeout` bounds each wait, in seconds.
+    A client that trains no PeftModel on the calling thread is refused without `allow_unchecked_model`.
     """
     check_metric_names(reported_metrics)
     node = FlowerNode(flower_client, node_config or {})
     run_config = _read_app_config(app_directory) | dict(run_config or {})
     with closing(Participant(home, task=task, timeout=timeout)) as participant:
-        member = _FlowerMember(node, participant, tensor_names, base_model_directory)
+        member = _FlowerMember(node, participant, tensor_names, base_model_directory, allow_unchecked_model)
         model = participant.join()
         while True:
             node.run_config = _override_values(run_config, model.plan.hyperparameters)
             member.report_metrics(model, reported_metrics)
             if model.is_final or (last_round is not None and model.next_round > last_round):
                 return model
-            update = member.train_update(model, fit_config(model.next_round))
-            model = participant.complete_round(model.next_round, update)
+            model = member.complete_round(model, fit_config(model.next_round))

@@ -38,6 +38,9 @@ class FlowerNode:
         self._node_config, self._state = dict(node_config), RecordDict()
         self.run_config: Mapping[str, Any] = {}
 
+    def clear_state(self) -> None:
+        self._state = RecordDict()
+
     def train(self, tensors: Mapping[str, Any], config: Mapping[str, Any]) -> dict[str, Any]:
         content = self._send_message("train", "fit", tensors, config)
         records = list(content.array_records.values())

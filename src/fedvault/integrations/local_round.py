@@ -14,28 +14,10 @@ from fedvault.integrations.optimizers import sample_elements
 
 # An optimizer creates a copy of the weights within its first steps; later the two can be far apart.
 _COPY_SEARCH_STEP_COUNT = 32
-# A step reverts if it has this cosine with the direction to the weights that the parent replaced, or to 0.
-_REVERTING_COSINE = 0.95
-# A step is large if its length is this fraction of the weights' norm.
-_LARGE_STEP_FRACTION = 0.05
-# A reverting or large step is an overwrite if it is this many times as long as every other step.
-_REVERTING_STEP_RATIO = 4
-_LARGE_STEP_RATIO = 20
-# A step with this cosine with the direction to the parent undoes steps of the same round, as Lookahead does.
-_BACKTRACK_COSINE = 0.5
-
-
-class Step(msgspec.Struct, frozen=True):
-    """The change of an adapter between the ends of two optimizer steps. `number` counts within the round."""
-
-    number: int = 0
-    length: float = 0.0
-    # If the step resembles an overwrite: how many times as long as every other step it may be.
-    max_ratio: int | None = None
 
 
 class Progress(msgspec.Struct):
-    """The state of a LocalRound, which checkpoints store. Lengths are norms of sampled elements."""
+    """The state of a LocalRound, which checkpoints store."""
 
     round_number: int = 0
     parent_fingerprint: str = ""
@@ -44,19 +26,7 @@ class Progress(msgspec.Struct):
     zero_gradient_step_count: int = 0
     overflow_step_count: int = 0
     max_learning_rate: float = 0.0
-    initial_displacement: float = 0.0
-    longest_step: Step = Step()
-    # The longest of the other steps, including those of earlier rounds.
-    reference_step_length: float = 0.0
     weight_copy_keys: set[str] = set()
-
-    def has_overwrite(self) -> bool:
-        step = self.longest_step
-        return step.max_ratio is not None and step.length > step.max_ratio * self.reference_step_length
-
-
-def _compute_cosine(first: Any, second: Any) -> float:
-    return float(torch.cosine_similarity(first, second, dim=0, eps=1e-30))
 
 
 class LocalRound:
@@ -88,28 +58,27 @@ class LocalRound:
         """Begin a round. Before a new run, the adapter may have changed without the optimizer."""
         optimizers.restore_training_weights(self._optimizer)
         self._find_weight_copies()
-        previous, keys = self.progress, self.progress.weight_copy_keys
         self._replaced_sample = sample_elements(self._parameters)
         self._load_tensors(tensors, keep_offsets=not is_new_run)
-        length = previous.reference_step_length
-        if not previous.has_overwrite():
-            length = max(length, previous.longest_step.length)
-        self.progress = Progress(
-            round_number, fingerprint, reference_step_length=length, weight_copy_keys=keys
-        )
+        self.progress = Progress(round_number, fingerprint, weight_copy_keys=self.progress.weight_copy_keys)
 
     def holds_parent(self) -> bool:
         """Return whether the adapter still has the weights of load_parent."""
         return bool(torch.equal(sample_elements(self._parameters), self._parent_sample))
 
-    def begin_step(self, start_tensors: Mapping[str, Array] | None) -> None:
+    def begin_step(self, start_tensors: Mapping[str, Array]) -> None:
         """`start_tensors` replace the parent only now, so evaluations and checkpoints have the parent."""
-        if self.progress.step_count == 0:
-            optimizers.restore_training_weights(self._optimizer)
-            self._sample = sample_elements(self._parameters)
-            self.progress.initial_displacement = float((self._sample - self._parent_sample).norm())
-            if start_tensors is not None:
-                self._load_tensors(start_tensors, keep_offsets=True)
+        if self.progress.step_count:
+            self._check_not_restored()
+            return
+        optimizers.restore_training_weights(self._optimizer)
+        # A change to the evaluation weights and back rounds them.
+        if not (self.holds_parent() or optimizers.has_evaluation_weights(self._optimizer)):
+            raise InvalidInputError(
+                f"round {self.progress.round_number}: the adapter was overwritten before its first step, "
+                "after the global model was loaded. Check the other callbacks"
+            )
+        self._load_tensors(start_tensors, keep_offsets=True)
 
     def check_gradients(self) -> None:
         for name, parameter in self._other_parameters.items():
@@ -130,36 +99,23 @@ class LocalRound:
                 self.progress.zero_gradient_step_count += 1
 
     def end_step(self) -> None:
-        progress = self.progress
-        progress.step_count += 1
-        if progress.step_count <= _COPY_SEARCH_STEP_COUNT:
+        """Call this directly after the optimizer's step."""
+        self.progress.step_count += 1
+        if self.progress.step_count <= _COPY_SEARCH_STEP_COUNT:
             self._find_weight_copies()
-        origin, self._sample = self._sample, sample_elements(self._parameters)
-        step = self._measure_step(origin)
-        if step.length > progress.longest_step.length:
-            step, progress.longest_step = progress.longest_step, step
-        progress.reference_step_length = max(progress.reference_step_length, step.length)
+        self._sample = sample_elements(self._parameters)
 
     def prepare_update(self) -> None:
         """Leave the result of the steps in the adapter, and check that it derives from the parent."""
         check_adapter_active(self.model, self._adapter_name)
+        # An optimizer may create its tensors in any step.
+        optimizers.check_optimizer(self._optimizer, self._parameters)
         progress = self.progress
         if not self._sample.isfinite().all():
             raise InvalidInputError(
                 f"round {progress.round_number}: the adapter has non-finite values. The training diverged"
             )
-        if progress.initial_displacement > progress.longest_step.length:
-            raise InvalidInputError(
-                f"round {progress.round_number}: the adapter was overwritten before its first step, after "
-                "the global model was loaded. Check the other callbacks"
-            )
-        if progress.has_overwrite():
-            raise InvalidInputError(
-                f"round {progress.round_number}: its step {progress.longest_step.number} moved the adapter "
-                f"by {progress.longest_step.length:.3g}, and no other step by more than "
-                f"{progress.reference_step_length:.3g}. The optimizer or a callback overwrites the global "
-                "model with its own copy of the weights, or the training diverged"
-            )
+        self._check_not_restored()
         optimizers.restore_training_weights(self._optimizer)
 
     def has_used_gradient(self) -> bool:
@@ -188,16 +144,11 @@ class LocalRound:
     def _find_weight_copies(self) -> None:
         self.progress.weight_copy_keys |= optimizers.find_weight_copy_keys(self._optimizer, self._parameters)
 
-    def _measure_step(self, origin: Any) -> Step:
-        change = self._sample - origin
-        number, length = self.progress.step_count, float(change.norm())
-        if _compute_cosine(change, self._parent_sample - origin) > _BACKTRACK_COSINE:
-            return Step(number, length)
-        is_large = length > _LARGE_STEP_FRACTION * float(origin.norm())
-        # Weight decay also leads to zero, in small steps.
-        targets = [self._replaced_sample, 0] if is_large else [self._replaced_sample]
-        if any(_compute_cosine(change, target - origin) > _REVERTING_COSINE for target in targets):
-            return Step(number, length, _REVERTING_STEP_RATIO)
-        # Some optimizers, such as LAMB, make one large step from the zeros of a new lora_B.
-        is_first = not (self.progress.longest_step.length or self.progress.reference_step_length)
-        return Step(number, length, _LARGE_STEP_RATIO if is_large and not is_first else None)
+    def _check_not_restored(self) -> None:
+        """The optimizer itself may return to the replaced weights, by repeating a round without a model."""
+        sample = sample_elements(self._parameters)
+        if torch.equal(sample, self._replaced_sample) and not torch.equal(sample, self._sample):
+            raise InvalidInputError(
+                f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
+                "was overwritten with the weights that the global model replaced. Check the other callbacks"
+            )

@@ -1,18 +1,22 @@
 """Checks the PeftModel inside training code that exposes only arrays, such as a Flower client."""
 
+import gc
 import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+from weakref import WeakSet
 
+import numpy as np
 import torch
 from peft import PeftModel
+from peft.tuners.tuners_utils import BaseTunerLayer
 from torch.nn.modules.module import register_module_forward_pre_hook
 
 from fedvault.adapters.base_weights import equals_after_rounding
 from fedvault.adapters.names import normalize_names
-from fedvault.adapters.peft_models import export_checked_tensors
+from fedvault.adapters.peft_models import export_checked_tensors, get_adapter_tensors
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.updates import Tensors
@@ -30,31 +34,75 @@ def _check_loaded_tensors(tensors: dict[str, Any], start: Tensors) -> None:
             )
 
 
-@contextmanager
-def observe_models(
-    spec: AdapterSpec, start: Tensors, base_model_directory: str | os.PathLike[str] | None
-) -> Iterator[list[str]]:
-    """Check each PeftModel at its first forward pass with gradients on this thread, and yield the errors.
+def _find_peft_models(module: Any) -> list[Any]:
+    """Return the PeftModels inside `module`, or else those that own its adapter layers."""
+    if models := [item for item in module.modules() if isinstance(item, PeftModel)]:
+        return models
+    if not (layers := {item for item in module.modules() if isinstance(item, BaseTunerLayer)}):
+        return []
+    # A module has no reference to its parent. isinstance would evaluate the lazy proxies of other libraries.
+    models = [item for item in gc.get_objects() if issubclass(type(item), PeftModel)]
+    return [model for model in models if not layers.isdisjoint(model.modules())]
 
-    The list is empty once one model passes, because a client may also run a teacher or a personal model.
+
+class ModelObserver:
+    """The checks of one training call, which received `start`.
+
+    One model must pass them. Others may fail, because a client may also run a teacher or a personal model.
     """
-    errors: list[str] = []
-    checked_ids, thread_id = set[int](), threading.get_ident()
 
-    def check_module(module: Any, inputs: Any) -> None:
-        if torch.compiler.is_compiling() or threading.get_ident() != thread_id or not torch.is_grad_enabled():
-            return
-        # The hook cannot run inside a compiled model, and DataParallel runs replicas on other threads.
-        model = getattr(module, "_orig_mod", getattr(module, "module", module))
-        if isinstance(model, PeftModel) and id(model) not in checked_ids:
-            checked_ids.add(id(model))
-            try:
-                _check_loaded_tensors(export_checked_tensors(model, spec, base_model_directory), start)
-            except InvalidInputError as error:
-                errors.append(str(error))
-            else:
-                errors.clear()
-                handle.remove()
+    def __init__(
+        self, spec: AdapterSpec, start: Tensors, base_model_directory: str | os.PathLike[str] | None
+    ) -> None:
+        self._spec, self._start, self._base_model_directory = spec, start, base_model_directory
+        self._errors: list[str] = []
+        self._model: Any = None
 
-    with register_module_forward_pre_hook(check_module) as handle:
-        yield errors
+    @contextmanager
+    def observe_models(self) -> Iterator[None]:
+        """Check each PeftModel when any part of its adapter first runs with gradients on this thread."""
+        seen_modules, thread_id = WeakSet[Any](), threading.get_ident()
+
+        def check_module(module: Any, inputs: Any) -> None:
+            if torch.compiler.is_compiling() or threading.get_ident() != thread_id:
+                return
+            if not torch.is_grad_enabled() or module in seen_modules:
+                return
+            seen_modules.update(module.modules())
+            for model in _find_peft_models(module):
+                seen_modules.update(model.modules())
+                try:
+                    tensors = export_checked_tensors(model, self._spec, self._base_model_directory)
+                    _check_loaded_tensors(tensors, self._start)
+                except InvalidInputError as error:
+                    self._errors.append(str(error))
+                else:
+                    self._model = model
+                    handle.remove()
+
+        with register_module_forward_pre_hook(check_module) as handle:
+            yield
+
+    def check_update(self, update: Tensors) -> bool:
+        """Return whether a PeftModel ran; raise InvalidInputError if it or the order of `update` is wrong.
+
+        `update` need not equal the model's tensors, because a mod may clip it or add noise.
+        """
+        if self._model is None:
+            if self._errors:
+                raise InvalidInputError(f"the Flower client's PeftModel: {self._errors[0]}")
+            return False
+        tensors = get_adapter_tensors(self._model, self._spec)
+        trained = {
+            name: tensors[key].float().cpu().numpy().tobytes()
+            for name, key in normalize_names(tensors).items()
+        }
+        names_by_content = {content: name for name, content in trained.items()}
+        for name, values in update.items():
+            content = values.astype(np.float32).tobytes()
+            if content != trained[name] and content in names_by_content:
+                raise InvalidInputError(
+                    f"the result has the values of tensor {names_by_content[content]} as {name}, expected "
+                    "the arrays in the order of tensor_names"
+                )
+        return True

@@ -1,11 +1,15 @@
 """Keeps a torch optimizer consistent with an adapter whose weights are replaced in each round."""
 
-from collections import defaultdict
+import inspect
+import threading
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
+from weakref import WeakSet
 
 import torch
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from fedvault.errors import InvalidInputError
 
@@ -13,6 +17,8 @@ _SAMPLED_ELEMENTS_PER_TENSOR = 256
 # The distance is relative to the weights' norm. Moments and other gradient statistics have a distance of
 # about 1 or more.
 _MAX_COPY_DISTANCE = 0.25
+# Subclasses of Tensor hold quantized moments.
+_PLAIN_TENSOR_TYPES = (torch.Tensor, torch.nn.Parameter)
 
 
 def sample_elements(tensors: Sequence[Any]) -> Any:
@@ -42,6 +48,84 @@ def check_optimizer(optimizer: Any, parameters: Sequence[Any]) -> None:
             "of DeepSpeed, so training would not start from the global model. Use DDP, and an optimizer of "
             "model.parameters()"
         )
+    _check_attributes(optimizer, parameters)
+
+
+def _find_matrices(value: Any) -> list[Any]:
+    """Return the matrices in `value`, in its nested containers and in those of its bound methods."""
+    found, seen_ids = [value], {id(value)}
+    for item in found:
+        container = getattr(item, "__self__", None) if inspect.isroutine(item) else item
+        if isinstance(container, dict):
+            container = list(container.values())
+        if isinstance(container, list | tuple | set | deque):
+            found += [child for child in container if id(child) not in seen_ids]
+            seen_ids.update(map(id, container))
+    tensors = (item for item in found if type(item) in _PLAIN_TENSOR_TYPES)
+    return [tensor for tensor in tensors if tensor.ndim > 1 and tensor.layout == torch.strided]
+
+
+def _check_attributes(optimizer: Any, parameters: Sequence[Any]) -> None:
+    """Only entries of optimizer.state move to each round's parent, and are cleared after a rollback."""
+    optimizers, shapes = _list_optimizers(optimizer), {parameter.shape for parameter in parameters}
+    known = _find_matrices([*parameters, *((item.state, item.param_groups) for item in optimizers)])
+    known_addresses = {tensor.data_ptr() for tensor in known}
+    for item in optimizers:
+        for name, value in vars(item).items():
+            addresses = {tensor.data_ptr() for tensor in _find_matrices(value) if tensor.shape in shapes}
+            if not addresses <= known_addresses:
+                raise InvalidInputError(
+                    f"{type(item).__name__}.{name} has tensors with the adapter's shapes outside "
+                    "optimizer.state, so they would not follow the global model or a rollback. Keep them in "
+                    "optimizer.state[parameter]"
+                )
+
+
+def _list_optimizers(optimizer: Any) -> list[Any]:
+    """Return `optimizer` and those that it wraps, as Accelerate, Lookahead and layer-wise optimizers do."""
+    found = [optimizer]
+    for wrapper in found:
+        for value in vars(wrapper).values():
+            items = (
+                value.values() if isinstance(value, dict) else value if isinstance(value, list) else [value]
+            )
+            found += [item for item in items if isinstance(item, torch.optim.Optimizer) and item not in found]
+    return found
+
+
+def clear_state(optimizer: Any) -> None:
+    """Delete the moments and copies of the weights. The next step initializes them, as the first one did.
+
+    Some optimizers keep counters and sums in their groups. Unlike hyperparameters, no constructor takes them.
+    """
+    for item in _list_optimizers(optimizer):
+        item.state.clear()
+        names = {name for base in type(item).__mro__[:-1] for name in inspect.signature(base).parameters}
+        # A wrapper shares the groups of an optimizer with another constructor.
+        if len(_list_optimizers(item)) == 1:
+            for group in item.param_groups:
+                group.pop("step", None)
+                group |= {name: value for name, value in item.defaults.items() if name not in names}
+    restore_training_weights(optimizer)
+
+
+@contextmanager
+def clear_state_at_first_step() -> Iterator[None]:
+    """Clear the state of each optimizer that the body runs on this thread, before its first step."""
+    cleared, thread_id = WeakSet[Any](), threading.get_ident()
+
+    def clear_once(optimizer: Any, *arguments: Any) -> None:
+        if threading.get_ident() == thread_id and optimizer not in cleared:
+            cleared.add(optimizer)
+            clear_state(optimizer)
+
+    with register_optimizer_step_pre_hook(clear_once):
+        yield
+
+
+def has_evaluation_weights(optimizer: Any) -> bool:
+    """Accelerate's wrapper has `eval`, whether or not the optimizer inside it has."""
+    return any(hasattr(item, "eval") for item in _list_optimizers(getattr(optimizer, "optimizer", optimizer)))
 
 
 def restore_training_weights(optimizer: Any) -> None:
@@ -54,8 +138,7 @@ def _list_state_tensors(optimizer: Any, parameters: Sequence[Any]) -> Iterator[t
     """Yield the key, parameter and value of each entry of optimizer.state that has its parameter's shape."""
     for parameter in parameters:
         for key, value in optimizer.state.get(parameter, {}).items():
-            # Subclasses of Tensor hold quantized moments.
-            is_plain = type(value) in (torch.Tensor, torch.nn.Parameter)
+            is_plain = type(value) in _PLAIN_TENSOR_TYPES
             if is_plain and value.is_floating_point() and value.shape == parameter.shape:
                 yield str(key), parameter, value
 

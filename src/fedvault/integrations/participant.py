@@ -5,7 +5,9 @@ import math
 import os
 import shutil
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -15,15 +17,20 @@ from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client.api import Client
 from fedvault.client.results import Model
-from fedvault.client.task_selection import select_task
-from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.plans import Plan, parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
-from fedvault.home.training_log import TrainingLog
 from fedvault.integrations.deadlines import Deadline, RoundTime
-from fedvault.integrations.updates import Tensors, add_momentum, check_changed
+from fedvault.integrations.updates import (
+    RepeatedUpdateError,
+    Tensors,
+    add_momentum,
+    check_changed,
+    check_range,
+)
 from fedvault.ledger.heads import Head
+from fedvault.ledger.retractions import list_ancestor_rounds
 from fedvault.runtime.arguments import RoundNumber, check_arguments
 from fedvault.runtime.files import create_directory
 
@@ -37,6 +44,9 @@ _RETRY_DELAY_SECONDS = 1.0
 # Training continues without the results of these requests.
 _POLL_TIMEOUT_SECONDS = 10.0
 _REPORT_TIMEOUT_SECONDS = 120.0
+MOMENTUM_TIMEOUT_SECONDS = 60.0
+# Each earlier run of the same script causes one refusal. Training that no longer changes causes all of them.
+_MAX_REPLAY_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -63,11 +73,11 @@ class Participant:
     ) -> None:
         self._timeout = timeout
         self._before_attempt = before_attempt
-        # Each update starts from this task's model, so the client need not infer the task.
-        self._client = Client(home, task=select_task(task))
+        self._client = Client(home, task=task)
         suffix = "" if self._client.task == DEFAULT_TASK else f"-{self._client.task}"
         self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
+        self._replay_counts = Counter[int]()
         self.start_tensors: Tensors = {}
         self.deadline = Deadline(self._read_round_time)
 
@@ -88,13 +98,17 @@ class Participant:
         """Return the model to train from, after completing the round that an earlier process trained for.
 
         This waits until the task runs a round for which the member is eligible, or has finished.
+        Raises InvalidInputError if the member must name its task and has not.
         """
+        if self._parent is None:
+            self._retry(lambda timeout: self._client.check_task_named(timeout=timeout))
         while True:
             model = self._retry(partial(self._client.wait_for_parent, min_round))
             if model.is_final or not self._get_pending_path(model.next_round).is_dir():
                 break
             _logger.info("round %d: submitting the update of an earlier process", model.next_round)
-            self._submit_pending_update(model.next_round)
+            with suppress(RepeatedUpdateError):
+                self._submit_pending_update(model)
             if self._get_pending_path(model.next_round).is_dir():
                 min_round = model.next_round + 1
         self._remove_pending_updates(math.inf if model.is_final else model.next_round)
@@ -102,15 +116,21 @@ class Participant:
         self.deadline.begin_round(model.next_round)
         return model
 
-    def read_earlier_weights(self, parent: Model) -> list[Tensors]:
-        """Return what a new process may have loaded instead of `parent`: model 0 and the member's input."""
-        if parent.round_number == 0:
-            return []
-        member = self._client.home.name
-        weights: list[Tensors] = [self._client.get_model(0).tensors]
-        if any(item.member == member for item in parent.manifest.inputs):
-            weights.append(self._client.get_update(parent.round_number, member).tensors)
-        return weights
+    def count_abandoned_rounds(self) -> int:
+        """Return how many rounds before the current one a rollback has removed from its ancestry."""
+        assert self._parent is not None
+        rounds = list_ancestor_rounds(self._parent.ancestry.rollbacks, self._parent.next_round)
+        return self._parent.next_round + 1 - sum(map(len, rounds))
+
+    def needs_state_reset(self, trained_round: int) -> bool:
+        """Return and log whether the optimizer's state of `trained_round` holds retracted training.
+
+        Its moments would add that training to the next update. A state of unknown age has `trained_round` 0.
+        """
+        if cause := self._find_retraction(trained_round):
+            level = logging.WARNING if trained_round else logging.INFO
+            _logger.log(level, "%s, so the optimizer's state is cleared", cause)
+        return cause is not None
 
     def read_training_seconds(self) -> float:
         """Return how long the member can train for the current round without interruption."""
@@ -134,7 +154,8 @@ class Participant:
 
         A late update is discarded: it derives from an outdated model, so no later round may use it.
         Raises InvalidInputError, and signs nothing, unless the last returned model is the parent of
-        `round_number`, and `tensors` differs from it and from `start_tensors`.
+        `round_number`, and `tensors` differs from it and from `start_tensors`. Raises RepeatedUpdateError
+        instead of waiting for a round that still lacks the member's update.
         """
         if self._parent is None or self._parent.next_round != round_number:
             raise InvalidInputError(
@@ -143,15 +164,34 @@ class Participant:
             )
         start_time = time.monotonic()
         payload = build_payload(tensors, self.spec)
+        update = PayloadLayout(self.spec).get_tensors(payload)
+        check_range(update, self._parent.tensors)
         for untrained in (self._parent.tensors, self.start_tensors):
-            check_changed(PayloadLayout(self.spec).get_tensors(payload), untrained)
+            check_changed(update, untrained)
         pending_path = self._get_pending_path(round_number)
         if not pending_path.is_dir():
             create_directory(self._pending_directory, 0o700)
             save_adapter(pending_path, payload, self.spec)
-        self._submit_pending_update(round_number)
+        self._submit_pending_update(self._parent)
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
+
+    def _find_retraction(self, trained_round: int) -> str | None:
+        parent = self._parent
+        assert parent is not None
+        for rollback in reversed(parent.ancestry.rollbacks):
+            if rollback.ended_round >= trained_round:
+                return f"a rollback in round {rollback.ended_round} restored model {rollback.restored_round}"
+        is_input = any(item.member == self._client.home.name for item in parent.manifest.inputs)
+        if trained_round and not (is_input and parent.round_number == trained_round):
+            # The member may have no update in that round.
+            with suppress(RefusedError):
+                outcome = self._retry(
+                    lambda timeout: self._client.get_outcome(trained_round, timeout=timeout)
+                )
+                if outcome.state == "revoked":
+                    return f"the update of round {trained_round} was revoked"
+        return None
 
     def _read_head(self, timeout: float) -> Head:
         return self._client.run(self._client.session.ledger.read_barrier(), timeout)
@@ -169,15 +209,17 @@ class Participant:
             return model.tensors
         previous = self._parent
         if previous is None or previous.fingerprint != model.manifest.parent:
+            self._before_attempt()
             try:
-                previous = self._retry(partial(self._read_parent_of_model, model))
-            except RefusedError as error:
-                # A member cannot read the models from before it joined.
+                previous = self._read_parent_of_model(model)
+            except FedvaultError as error:
+                # That model may be lost, or date from before the member joined.
                 _logger.warning("round %d starts without momentum: %s", model.next_round, error)
                 return model.tensors
         return add_momentum(model.tensors, previous.tensors, model.plan.momentum)
 
-    def _read_parent_of_model(self, model: Model, timeout: float) -> Model:
+    def _read_parent_of_model(self, model: Model) -> Model:
+        timeout = min(MOMENTUM_TIMEOUT_SECONDS, self._timeout or math.inf)
         round_number = self._client.get_round(model.round_number, timeout=timeout).parent_round
         return self._client.get_model(round_number, timeout=timeout)
 
@@ -191,20 +233,23 @@ class Participant:
             if number.isdecimal() and int(number) < next_round:
                 shutil.rmtree(path, ignore_errors=True)
 
-    def _submit_pending_update(self, round_number: int) -> None:
-        path = self._get_pending_path(round_number)
-        # The update starts from the round's parent, whichever model an earlier process was training.
-        TrainingLog(self._client.home, self._client.task).delete_pending_round()
+    def _submit_pending_update(self, parent: Model) -> None:
+        round_number, path = parent.next_round, self._get_pending_path(parent.next_round)
+        submit = partial(self._client.submit_update, path, parent=parent, max_round=round_number)
         try:
-            self._retry(lambda timeout: self._client.submit_update(path, round_number, timeout=timeout))
+            self._retry(lambda timeout: submit(timeout=timeout))
             _logger.info("round %d: the update is saved", round_number)
         except RefusedError as error:
-            if error.code not in ("round_closed", "conflict", "replay", "task_finished"):
-                raise
-            _logger.warning("round %d continues without this update: %s", round_number, error)
             if error.code == "replay":
                 # No retry can save this copy, and it would keep a restarted process from training another.
                 shutil.rmtree(path)
+                self._replay_counts[round_number] += 1
+                if self._replay_counts[round_number] <= _MAX_REPLAY_COUNT:
+                    _logger.warning("round %d needs further training: %s", round_number, error)
+                    raise RepeatedUpdateError(str(error), error.code) from error
+            if error.code not in ("round_closed", "conflict", "task_finished"):
+                raise
+            _logger.warning("round %d continues without this update: %s", round_number, error)
 
     def _retry(self, request: Callable[[float], T]) -> T:
         deadline = time.monotonic() + (float("inf") if self._timeout is None else self._timeout)

@@ -1,28 +1,19 @@
-"""Application of a task's plan to the arguments, optimizer and scheduler of a Trainer."""
+"""Application of a task's plan to the arguments and the optimizer of a Trainer."""
 
 import logging
-from typing import Annotated, Any
+import math
+from typing import Any
 
 import msgspec
-from msgspec import Meta
-from torch.optim.lr_scheduler import LambdaLR
 from transformers import SchedulerType
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.plans import Plan
+from fedvault.formats.plans import NUMERIC_TYPES, OPTIMIZER_TYPES, Plan
 
-_NonNegative = Annotated[float, Meta(ge=0)]
-_Beta = Annotated[float, Meta(ge=0, lt=1)]
 # Other members decide the plan, so it sets no other argument: some name paths, or upload the model.
-_SCHEDULE_TYPES = {"lr_scheduler_type": SchedulerType, "warmup_steps": _NonNegative}
-_OPTIMIZER_TYPES = {
-    "learning_rate": Annotated[float, Meta(gt=0)],
-    "weight_decay": _NonNegative,
-    "adam_beta1": _Beta,
-    "adam_beta2": _Beta,
-    "adam_epsilon": _NonNegative,
-    "max_grad_norm": _NonNegative,
-}
+_SCHEDULE_TYPES = {"lr_scheduler_type": SchedulerType, "warmup_steps": NUMERIC_TYPES["warmup_steps"]}
+# The Trainer fixes its loop's length before training, and a proposal may raise last_round afterwards.
+_UNBOUNDED_ROUND_COUNT = 10**9
 _CONSTRUCTOR_HINT = "pass the callback as Trainer(..., callbacks=[callback]) instead of with add_callback"
 
 _logger = logging.getLogger(__name__)
@@ -40,20 +31,27 @@ def _convert_values(plan: Plan, types: dict[str, Any]) -> dict[str, Any]:
 
 def configure_arguments(args: Any, plan: Plan, steps_per_round: int | None) -> None:
     """Set the TrainingArguments from which a Trainer builds its optimizer, its schedule and its loop."""
-    for name, value in _convert_values(plan, _SCHEDULE_TYPES | _OPTIMIZER_TYPES).items():
+    for name, value in _convert_values(plan, _SCHEDULE_TYPES | OPTIMIZER_TYPES).items():
         setattr(args, name, value)
     if plan.last_round is not None:
-        # One spare interval, for a round that continues because its first interval trained nothing.
-        args.num_train_epochs = plan.last_round + 1
+        args.num_train_epochs = _UNBOUNDED_ROUND_COUNT
         args.max_steps = args.num_train_epochs * steps_per_round if steps_per_round else -1
 
 
 def check_length(state: Any, round_count: int, steps_per_round: int | None) -> None:
-    """Raise InvalidInputError unless a new run of the Trainer lasts for `round_count` rounds."""
+    """Raise InvalidInputError unless the Trainer's run lasts for `round_count` more rounds."""
     if steps_per_round:
-        name, actual, expected = "max_steps", state.max_steps, round_count * steps_per_round
+        name, actual, expected = (
+            "max_steps",
+            state.max_steps,
+            state.global_step + round_count * steps_per_round,
+        )
     else:
-        name, actual, expected = "num_train_epochs", state.num_train_epochs, round_count
+        name, actual, expected = (
+            "num_train_epochs",
+            state.num_train_epochs,
+            math.ceil(state.epoch) + round_count,
+        )
     if actual < expected:
         raise InvalidInputError(
             f"the Trainer has {name}={actual}, expected {expected} for the plan's remaining {round_count} "
@@ -87,12 +85,12 @@ def _scale_learning_rates(optimizer: Any, scheduler: Any, learning_rate: float) 
 def apply_hyperparameters(plan: Plan, args: Any, optimizer: Any, scheduler: Any) -> None:
     """Apply a round's values; raise InvalidInputError if the Trainer was built with a different fixed one."""
     for name, value in plan.hyperparameters.items():
-        if name not in _OPTIMIZER_TYPES and getattr(args, name, value) != value:
+        if name not in OPTIMIZER_TYPES and getattr(args, name, value) != value:
             hint = f", or {_CONSTRUCTOR_HINT}" if name in _SCHEDULE_TYPES else ""
             raise InvalidInputError(
                 f"TrainingArguments.{name} differs from the plan's {value!r}. Restart with that value{hint}"
             )
-    values = _convert_values(plan, _OPTIMIZER_TYPES)
+    values = _convert_values(plan, OPTIMIZER_TYPES)
     for name, value in values.items():
         setattr(args, name, value)
     if "learning_rate" in values:
@@ -105,14 +103,3 @@ def apply_hyperparameters(plan: Plan, args: Any, optimizer: Any, scheduler: Any)
             group["eps"] = values["adam_epsilon"]
         if betas := group.get("betas"):
             group["betas"] = tuple(values.get(f"adam_beta{i}", beta) for i, beta in enumerate(betas, 1))
-
-
-def align_schedule(plan: Plan, round_number: int, max_steps: int, scheduler: Any) -> None:
-    """Give a member that was slow, absent or restarted the same learning rate as the others."""
-    if not (plan.steps and plan.last_round and isinstance(scheduler, LambdaLR)):
-        return
-    if round_number <= plan.last_round and plan.last_round * plan.steps <= max_steps:
-        scheduler.last_epoch = (round_number - 1) * plan.steps
-        groups = zip(scheduler.optimizer.param_groups, scheduler.base_lrs, scheduler.lr_lambdas, strict=True)
-        for group, base_rate, compute_factor in groups:
-            group["lr"] = base_rate * compute_factor(scheduler.last_epoch)

@@ -16,12 +16,13 @@ from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import Plan
 from fedvault.formats.spec import AdapterSpec
-from fedvault.integrations import trainer_plan
+from fedvault.integrations import optimizers, trainer_plan
 from fedvault.integrations.local_round import LocalRound, Progress
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.ranks import SharedParticipant
-from fedvault.integrations.updates import Tensors, UnchangedUpdateError
+from fedvault.integrations.trainer_schedule import Schedule
+from fedvault.integrations.updates import RepeatedUpdateError, Tensors, UnchangedUpdateError
 from fedvault.runtime.arguments import check_arguments
 
 # The entry of TrainerState.stateful_callbacks. Under the callback's class name, the Trainer would use it to
@@ -47,6 +48,7 @@ class _Parent:
     start_tensors: Tensors
     plan: Plan
     is_final: bool
+    abandoned_round_count: int
 
     @classmethod
     def from_model(cls, model: Model, participant: Participant) -> "_Parent":
@@ -58,6 +60,7 @@ class _Parent:
             participant.start_tensors,
             model.plan,
             model.is_final,
+            participant.count_abandoned_rounds(),
         )
 
 
@@ -74,10 +77,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     """A callback that loads the global model, and after each round submits the adapter and loads the next.
 
     A round is one interval: the plan's steps, else `steps_per_round` optimizer steps, else an epoch. It ends
-    earlier at the deadline, and continues past an interval that trained nothing or that a resume entered
-    midway. Training stops with the task, or after `last_round`. Each global model is evaluated, and the
-    results `reported_metrics` are published, if any are named. `timeout` bounds each wait for the
-    consortium, in seconds. Only rank 0 reads `home`.
+    earlier at the deadline. It continues past an interval that trained nothing, that repeated an earlier
+    update, or that a resume entered midway. Training stops with the task, or after `last_round`. Each global
+    model is evaluated, and the results `reported_metrics` are published, if any are named. `timeout` bounds
+    each wait for the consortium, in seconds. Only rank 0 reads `home`.
     """
 
     @check_arguments
@@ -105,12 +108,17 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._spec: AdapterSpec
         self._parent: _Parent
         self._round: LocalRound
+        self._schedule: Schedule
+        # The plan's latest last_round, if that replaces the script's own length.
+        self._planned_last_round: int | None = None
+        self._has_own_scheduler = False
         self._args: Any = None
         self._optimizer: Any = None
         self._scheduler: Any = None
         self._interval_state: _IntervalState = "empty"
         self._origin_step = 0
-        self._weight_copy_keys: set[str] = set()
+        # A second call of Trainer.train has a new TrainerState and the same optimizer.
+        self._last_progress = Progress()
         self._evaluated_round: int | None = None
         # The parent's evaluation results and example count, from its request until the next step.
         self._evaluation: dict[str, Any] | None = None
@@ -121,6 +129,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         with closing(self._consortium):
             self.plan = self._consortium.run_request(Participant.read_plan)
         trainer_plan.configure_arguments(args, self.plan, self._steps_per_round)
+        self._planned_last_round = self.plan.last_round
+        self._has_own_scheduler = kwargs["lr_scheduler"] is not None
 
     def on_train_begin(
         self, args: Any, state: Any, control: Any, *, model: Any, optimizer: Any, **kwargs: Any
@@ -138,10 +148,15 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         with self._handle_event(state):
             saved = msgspec.convert(state.stateful_callbacks.get(_STATE_KEY, {}), _SavedState)
             progress = saved.progress
-            # A second call of Trainer.train has a new `state` and the same optimizer.
-            progress.weight_copy_keys |= self._weight_copy_keys
+            progress.weight_copy_keys |= self._last_progress.weight_copy_keys
+            progress.round_number = progress.round_number or self._last_progress.round_number
             self._round = LocalRound(unwrap_model(model), optimizer, progress)
             self._args, self._optimizer, self._scheduler = args, optimizer, kwargs["lr_scheduler"]
+            self._schedule = Schedule(
+                args, optimizer, self._scheduler, kwargs["train_dataloader"], state.max_steps
+            )
+            if self._planned_last_round and not self._has_own_scheduler:
+                self._schedule.check_resizable()
             self._interval_state, self._origin_step = saved.interval_state, saved.origin_step
             self._spec = self._consortium.run_request(lambda participant: participant.spec)
             check_model(self._round.model, self._spec)
@@ -173,11 +188,18 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._report_metrics()
             if self._round.progress.step_count == 0:
                 self._consortium.run_request(lambda participant: participant.deadline.begin_training())
-            self._round.begin_step(self._parent.start_tensors if self.plan.momentum else None)
+            self._round.begin_step(self._parent.start_tensors)
+            if self._planned_last_round:
+                # The Trainer would stop at max_steps, before the callback knows whether a round follows.
+                state.max_steps = max(state.max_steps, state.global_step + 2)
 
     def on_pre_optimizer_step(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
             self._round.check_gradients()
+
+    def on_optimizer_step(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        with self._handle_event(state):
+            self._round.end_step()
 
     def on_step_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
@@ -185,7 +207,6 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 # The Trainer runs one step before it reads should_training_stop.
                 self._load_parent(state, control)
                 return
-            self._round.end_step()
             if self._interval_state == "empty":
                 self._interval_state = "whole"
             if control.should_training_stop or (self._steps_per_round and self._is_at_boundary(state)):
@@ -207,6 +228,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 self._end_interval(state, control)
         self._consortium.close()
         if round_count := self._count_planned_rounds():
+            if state.global_step >= state.max_steps:
+                trainer_plan.check_length(state, round_count, self._steps_per_round)
             _logger.warning(
                 "training ended, but the plan has %d more rounds; restart the script", round_count
             )
@@ -219,7 +242,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 step_count,
             )
         # An evaluation mixes a schedule-free optimizer's copy into the adapter.
-        if (step_count or self._weight_copy_keys) and not is_adapter_replaced:
+        if (step_count or self._round.progress.weight_copy_keys) and not is_adapter_replaced:
             self._load_parent(state, control)
         self._evaluation = None
 
@@ -236,13 +259,13 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._consortium.close()
             self._evaluation = None
             raise
-        self._weight_copy_keys = self._round.progress.weight_copy_keys
+        self._last_progress = self._round.progress
         saved = _SavedState(self._round.progress, self._interval_state, self._origin_step)
         state.stateful_callbacks[_STATE_KEY] = msgspec.to_builtins(saved)
 
     def _is_finished(self) -> bool:
-        parent = self._parent
-        return parent.is_final or (self._last_round is not None and parent.round_number > self._last_round)
+        limits = [limit for limit in (self._last_round, self._planned_last_round) if limit is not None]
+        return self._parent.is_final or any(self._parent.round_number > limit for limit in limits)
 
     def _count_planned_rounds(self) -> int:
         """Return how many more rounds this script must train for; 0 if the plan has no last round."""
@@ -264,6 +287,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         is_exhausted = state.global_step >= state.max_steps
         is_at_boundary = is_exhausted or self._is_at_boundary(state)
         if is_current and progress.step_count and not self._is_finished():
+            self._follow_plan(state, progress.step_count)
             # The checkpoint of an epoch's last step precedes on_epoch_end, which a resume does not repeat.
             if is_at_boundary:
                 self._end_interval(state, control)
@@ -292,6 +316,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     def _end_interval(self, state: Any, control: Any) -> None:
         """Submit the adapter and load the next parent, unless the round needs another interval."""
         interval_state, self._interval_state = self._interval_state, "empty"
+        if interval_state == "partial":
+            self._follow_plan(state)
         if interval_state != "whole":
             return
         self._round.prepare_update()
@@ -300,9 +326,15 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
 
         def complete_round(participant: Participant) -> _Parent | None:
             if self._round.has_used_gradient():
-                with suppress(UnchangedUpdateError):
+                try:
                     model = participant.complete_round(self._parent.round_number, tensors)
                     return _Parent.from_model(model, participant)
+                except RepeatedUpdateError:
+                    if control.should_training_stop:
+                        raise
+                    return None
+                except UnchangedUpdateError:
+                    pass
             if self._round.progress.step_count >= _MAX_UNTRAINED_STEP_COUNT:
                 raise InvalidInputError(self._round.describe_untrained_round())
             _logger.warning("not submitting yet: %s", self._round.describe_untrained_round())
@@ -312,18 +344,43 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._origin_step = state.global_step
             self._set_parent(parent)
             self._load_parent(state, control)
+        elif self._round.progress.max_learning_rate:
+            # The next interval repeats the round's learning rates, unless a warmup kept them all at 0.
+            self._follow_plan(state)
 
     def _set_parent(self, parent: _Parent) -> None:
         self._parent, self.plan = parent, parent.plan
+        self._planned_last_round = self._planned_last_round and (
+            self.plan.last_round or self._planned_last_round
+        )
+        trained_round = self._round.progress.round_number
+        if self._consortium.run_request(lambda participant: participant.needs_state_reset(trained_round)):
+            optimizers.clear_state(self._optimizer)
         if not self._is_finished():
             trainer_plan.apply_hyperparameters(self.plan, self._args, self._optimizer, self._scheduler)
+
+    def _follow_plan(self, state: Any, completed_step_count: int = 0) -> None:
+        """Set the schedule and the run's length. Both omit abandoned rounds, and ignore missed steps.
+
+        So a member that was slow, absent or restarted has the same learning rate as the others.
+        """
+        parent, steps = self._parent, self._steps_per_round or self._schedule.steps_per_epoch
+        last_round = self.plan.last_round or self._planned_last_round
+        if not (steps and last_round) or self._is_finished():
+            return
+        step = (parent.round_number - 1 - parent.abandoned_round_count) * steps + completed_step_count % steps
+        step_count = (last_round - parent.abandoned_round_count) * steps
+        self._schedule.align_position(step, step_count)
+        if self._planned_last_round:
+            state.compute_steps(self._args, step_count)
+            state.max_steps = state.global_step + step_count - step
 
     def _load_parent(self, state: Any, control: Any, *, is_new_run: bool = False) -> None:
         parent = self._parent
         self._round.load_parent(
             parent.round_number, parent.fingerprint, parent.tensors, is_new_run=is_new_run
         )
-        trainer_plan.align_schedule(self.plan, parent.round_number, state.max_steps, self._scheduler)
+        self._follow_plan(state)
         if self._reported_metrics and self._evaluated_round != parent.model_round:
             self._evaluation, self._example_count, self._evaluated_round = {}, 0, parent.model_round
             control.should_evaluate = True

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
-from fedvault.formats.governance import Change, Exposure
+from fedvault.formats.governance import ApproveAuditors, Change, Exposure
 from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.ledger.readers import list_proposer_keys, list_readers
@@ -72,8 +72,14 @@ def _create_tally(approvers: Iterable[str], eligible: Collection[str], threshold
 
 
 def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequence[str]) -> Approvals:
+    trainers: dict[str, Collection[str]] = {
+        change.task: remaining
+        for change in changes
+        if isinstance(change, ApproveAuditors)
+        and (remaining := config.all_trainers.keys() & change.participants) != config.voters.keys()
+    }
+    trainers |= {item.task.name: item.trainers for item in _list_widened_tasks(config, changes)}
     participants = {
-        item.task.name: _create_tally(approvers, item.trainers, -(-2 * len(item.trainers) // 3))
-        for item in _list_widened_tasks(config, changes)
+        task: _create_tally(approvers, names, -(-2 * len(names) // 3)) for task, names in trainers.items()
     }
     return Approvals(_create_tally(approvers, config.voters, config.governance_threshold), participants)

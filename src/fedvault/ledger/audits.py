@@ -18,7 +18,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
 from fedvault.formats.state import State
-from fedvault.ledger.retractions import find_rollback_index
+from fedvault.ledger.retractions import find_rollback_index, list_ancestor_rounds
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
 
@@ -36,14 +36,54 @@ def _put_disputes(transition: Transition, disputes: Iterable[Dispute]) -> None:
     transition.state = replace(transition.state, disputes=tuple(disputes))
 
 
+def get_rollback_prefix(ledger_index: int) -> str:
+    """Return how the detail of a dispute begins that an auditor repeats after the task's latest rollback.
+
+    Version 2 deleted the disputes of abandoned models, which that rollback may have restored.
+    """
+    return f"after rollback {ledger_index}: "
+
+
+def _is_abandoned(state: State, task: str, round_number: int) -> bool:
+    return find_rollback_index(state.list_rollbacks(task), round_number) is not None
+
+
 def _open_dispute(transition: Transition, audit: Audit) -> None:
-    """An auditor has one range in each task, so a lying one cannot enlarge the state."""
-    disputes = {(item.task, item.auditor): item for item in transition.state.disputes}
-    key, numbers = (audit.task, audit.member), [audit.round_number]
-    if earlier := disputes.get(key):
-        numbers += earlier.first_round, earlier.last_round
-    disputes[key] = Dispute(*key, min(numbers), max(numbers))
+    """An auditor has one range between two rollbacks of a task, so a lying one cannot enlarge the state.
+
+    Version 2 had one range in each task, and ignored abandoned rounds.
+    """
+    state, is_current_version = transition.state, transition.config.version > 2
+    if not is_current_version and _is_abandoned(state, audit.task, audit.round_number):
+        return
+
+    def build_range_key(item: Dispute) -> tuple[str, str, int]:
+        rollbacks = state.list_rollbacks(item.task) if is_current_version else ()
+        return item.task, item.auditor, sum(entry.ended_round < item.first_round for entry in rollbacks)
+
+    disputes, number = {build_range_key(item): item for item in state.disputes}, audit.round_number
+    added = Dispute(audit.task, audit.member, number, number)
+    earlier = disputes.get(key := build_range_key(added), added)
+    disputes[key] = replace(
+        earlier, first_round=min(earlier.first_round, number), last_round=max(earlier.last_round, number)
+    )
     _put_disputes(transition, disputes.values())
+
+
+def _claim_result(transition: Transition, audit: Audit) -> None:
+    """Raise DuplicateRecordError if the auditor has a result for the round that is at least as final."""
+    subject, rollbacks = _get_subject(audit.member, audit.result), transition.state.list_rollbacks(audit.task)
+    if (
+        transition.config.version > 2
+        and audit.result == "disputed"
+        and rollbacks
+        and audit.detail.startswith(get_rollback_prefix(rollbacks[-1].ledger_index))
+    ):
+        transition.claim_unique(audit.round_id, f"{subject}/{rollbacks[-1].ledger_index}")
+    else:
+        for result in reversed(AUDIT_RESULTS[AUDIT_RESULTS.index(audit.result) :]):
+            transition.check_unique(audit.round_id, _get_subject(audit.member, result))
+    transition.put_unique(audit.round_id, subject)
 
 
 def _advance_audited_round(transition: Transition, audit: Audit) -> None:
@@ -64,20 +104,17 @@ def apply_audit(transition: Transition, record: AuditRecord) -> None:
     ended = transition.find_round(audit.round_id)
     if transition.has_history and (ended is None or ended.end_index is None):
         raise RefusedError(f"round {audit.round_id} has not ended", "not_found")
-    for result in reversed(AUDIT_RESULTS[AUDIT_RESULTS.index(audit.result) :]):
-        transition.check_unique(audit.round_id, _get_subject(audit.member, result))
-    transition.put_unique(audit.round_id, _get_subject(audit.member, audit.result))
+    _claim_result(transition, audit)
     entry = AuditEntry(audit, transition.ledger_index)
     transition.tables.put(build_key(Table.AUDIT, audit.round_id, entry.ledger_index), entry)
     if audit.result != "incomplete":
         _advance_audited_round(transition, audit)
-    rollback_index = find_rollback_index(transition.state.list_rollbacks(audit.task), audit.round_number)
-    if audit.result == "disputed" and rollback_index is None:
+    if audit.result == "disputed":
         _open_dispute(transition, audit)
 
 
 def close_abandoned_disputes(transition: Transition, task: str, restored_round: int) -> None:
-    """Remove the rounds that a rollback to `restored_round` abandons from the task's disputes."""
+    """Remove the rounds that a rollback to `restored_round` abandons from the disputes, as version 2 does."""
     disputes = (
         replace(item, last_round=min(item.last_round, restored_round)) if item.task == task else item
         for item in transition.state.disputes
@@ -97,10 +134,20 @@ def dismiss_dispute(transition: Transition, dismissed: Dispute) -> None:
     _put_disputes(transition, (item for item in transition.state.disputes if not is_dismissed(item)))
 
 
+def list_open_disputes(state: State) -> list[Dispute]:
+    """Return the disputes that affect the current or final model of any task."""
+    return [item for item in state.disputes if not _is_abandoned(state, item.task, item.first_round)]
+
+
 def list_model_disputes(state: State, round_id: RoundId) -> list[Dispute]:
-    """Return the open disputes about the round, or about an earlier one of its task."""
+    """Return the disputes about the round or one of its ancestors, also if a rollback has abandoned it."""
     task, number = split_round_id(round_id)
-    return [item for item in state.disputes if item.task == task and item.first_round <= number]
+    ancestors = list_ancestor_rounds(state.list_rollbacks(task), number)
+    return [
+        item
+        for item in state.disputes
+        if item.task == task and any(item.first_round in rounds for rounds in ancestors)
+    ]
 
 
 def check_confirmed(transition: Transition, round_id: RoundId) -> None:

@@ -4,12 +4,14 @@ from collections.abc import Sequence
 from functools import lru_cache
 from itertools import pairwise
 
+from blake3 import blake3
+
 from fedvault.aggregation.outcome import is_model_due
 from fedvault.aggregation.partitions import Partition
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Config, Group, StorageNode
-from fedvault.formats.encoding import Tag
+from fedvault.formats.encoding import Tag, encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.state import FingerprintEntry, RoundState, State
@@ -198,7 +200,7 @@ def check_manifest(
         return
     # After an upgrade in round 0, only a reader of model 0 can compare it with the version 1 fingerprint.
     definition = genesis.get_definition(round_config)
-    is_comparable = definition is not genesis or genesis.version == round_config.version
+    is_comparable = definition is not genesis or (genesis.version == 1) == (round_config.version == 1)
     if parent is None and is_comparable and model.fingerprint != definition.model_fingerprint:
         raise InvalidInputError(
             "model 0 does not have the fingerprint that the genesis or its proposal names"
@@ -224,12 +226,20 @@ def _check_node_receipt(
 
 
 @lru_cache(maxsize=2 * MAX_MEMBER_COUNT)
+def _get_valid_shard_indexes(digest: bytes) -> list[int]:
+    """Return the mutable cache entry of `digest`. A key of the receipts themselves would retain 3 kB."""
+    return []
+
+
 def _check_blob_receipts(
     consortium_id: bytes, nodes: tuple[StorageNode | None, ...], blob: Blob, receipts: tuple[Receipt, ...]
 ) -> None:
     """Each commit checks pending updates again, and a burst can exceed the cache of single signatures."""
+    valid_indexes = _get_valid_shard_indexes(blake3(encode((consortium_id, nodes, blob, receipts))).digest())
     for shard_index, (node, receipt) in enumerate(zip(nodes, receipts, strict=True)):
-        _check_node_receipt(consortium_id, node, ReceiptClaim(blob, shard_index, 0), receipt)
+        if shard_index not in valid_indexes:
+            _check_node_receipt(consortium_id, node, ReceiptClaim(blob, shard_index, 0), receipt)
+            valid_indexes.append(shard_index)
 
 
 def check_receipts(

@@ -49,6 +49,9 @@ class Budget:
 
 # Each change stores a whole config. The largest member can declare every node lost and reinstate it.
 CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
+# The account is a storage node, whose change stores only the nodes' states.
+# The refill, two a day, is what the longest wait lets it use.
+NODE_CHANGES = Budget("changes of its own state", capacity=32, refill=1, refill_periods=72)
 # A validator key starts an epoch, which every client verifies. The other keys start a generation.
 KEY_ROTATIONS = Budget(
     "rotations of validator, aggregator and decryption keys", capacity=16, refill=1, refill_periods=144

@@ -18,14 +18,15 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record
 from fedvault.formats.state import State
 from fedvault.ledger import executor, proofs
+from fedvault.ledger.config_rows import find_config, put_config_row
 from fedvault.ledger.executor import Snapshot, build_history_key
 from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.heads import ChainHead, create_head
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, Tables, build_key
-from fedvault.ledger.transition import Transition, find_config, put_config_row
-from fedvault.ledger.v1.upgrade import check_upgraded
+from fedvault.ledger.transition import Transition
+from fedvault.ledger.upgrades import check_upgraded
 
 
 class Checkpoint(Struct, frozen=True):
@@ -53,7 +54,7 @@ class Ledger:
     """The committed chain in `store`, and uncommitted snapshots on top of `head`.
 
     A snapshot is usable only while `head` is among its ancestors. `head_commit` proves `head` unless
-    `is_catching_up`; then it proves a descendant, and the ledger cannot create proofs.
+    `is_catching_up`; then the ledger lacks committed blocks, and cannot create proofs.
     """
 
     def __init__(self, genesis: Genesis, store: LedgerStore) -> None:
@@ -74,6 +75,8 @@ class Ledger:
         self.verifier = proofs.Verifier(genesis)
         self.verifier.advance_epochs(store.read_epoch_proofs(0))
         self._stored_epoch_count = self.verifier.epoch
+        # The operator knows that every earlier epoch has ended, so no quorum of one proves a block.
+        self.trusted_epoch = 0
 
     def _store_genesis(self) -> bytes:
         header, state = proofs.create_genesis_header(self.genesis), proofs.create_genesis_state(self.genesis)
@@ -86,7 +89,8 @@ class Ledger:
 
     @property
     def is_catching_up(self) -> bool:
-        return self.head_commit.header.height != self.head.header.height
+        is_proven = self.head_commit.header.height == self.head.header.height
+        return not is_proven or self.head.state.epoch < self.trusted_epoch
 
     def read_block(self, height: int) -> Block:
         data = next(self.store.read_blocks(height), None)
@@ -172,7 +176,7 @@ class Ledger:
         """
         first_height, head_height = batch.blocks[0].header.height, self.head.header.height
         verifier, anchor = self.verifier, batch.anchor.commit.header
-        if self.head.state.epoch <= anchor.epoch < verifier.epoch:
+        if max(self.head.state.epoch, self.trusted_epoch) <= anchor.epoch < verifier.epoch:
             # One faulty peer may have proven the end of an epoch that the correct ones have yet to commit,
             # and they may need this validator's vote for that.
             if anchor.height > verifier.epoch_proofs[anchor.epoch].commit.header.height:

@@ -205,11 +205,18 @@ def _check_counts(config: Config) -> None:
     _check_range("the aggregator count", len(config.aggregators), 0, MAX_MEMBER_COUNT)
 
 
+def has_committee(config: Config) -> bool:
+    """Return whether the task has the threshold of aggregators. Only a paused or finished one may lack it."""
+    return len(config.active_aggregators) >= config.aggregator_threshold
+
+
 def _check_task(config: Config) -> None:
     suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
     _check_range(f"the count of active participants{suffix}", trainer_count, 1, MAX_MEMBER_COUNT)
     if merge_plan((), config.task.plan) != config.task.plan:
         raise InvalidInputError(f"expected a plan{suffix} with distinct entries, sorted by name")
+    is_known = config.version >= 3 or config.rule != "scaled_clipped_mean"
+    _require(is_known, f"aggregation.rule{suffix}", config.rule, f"a rule of ledger version {config.version}")
     _check_range(f"rounds.min_updates{suffix}", rounds.min_updates, 1, trainer_count)
     _require(
         rounds.deadline_seconds > 0,
@@ -219,7 +226,7 @@ def _check_task(config: Config) -> None:
     )
     count, threshold = len(config.active_aggregators), config.aggregator_threshold
     _require(
-        count >= threshold,
+        has_committee(config) or (config.version > 2 and config.task.state == "paused"),
         f"the count of participants that aggregate{suffix}",
         count,
         f"at least {threshold}",

@@ -100,7 +100,7 @@ def _describe_task_parameters(change: formats.SetTaskParameters) -> list[str]:
 def describe_change(change: formats.Change) -> list[str]:
     """Return a summary, followed by any details."""
     summary, *details = _describe_change(change)
-    names_task = isinstance(change, formats.SetTaskState | formats.SetTaskParameters | formats.Exposure)
+    names_task = isinstance(change, formats.SetTaskState | formats.SetTaskParameters | formats.Risk)
     return [summary + ("" if names_task else describe_task(getattr(change, "task", DEFAULT_TASK))), *details]
 
 
@@ -169,9 +169,17 @@ def _describe_change(change: formats.Change) -> list[str]:
                 f"permanently erase update {fingerprint.hex()} of {header.member} in round {header.round_id}",
                 "a model that used it can then no longer be recomputed",
             ]
+        case formats.ApproveAuditors(_, auditors, task_participants):
+            return [
+                f"let {', '.join(auditors)} read every update and model",
+                f"it has finished, and its participants are {', '.join(task_participants)}",
+            ]
         case formats.DismissDispute(dispute):
             return [f"dismiss a dispute: {dispute.describe()}"]
         case formats.RollBack(round_number, fingerprint):
-            return [f"end the current round, and continue from model {round_number}, {fingerprint.hex()}"]
-        case formats.Redundancy() | formats.Exposure():
+            return [
+                f"end the current round, and continue from model {round_number}, {fingerprint.hex()}",
+                "if the task has finished, this only becomes its final model",
+            ]
+        case _:
             return [f"RISK: {describe_risk(change)}"]

@@ -1,6 +1,6 @@
 """Rules for evidence: signed proof that a member or an aggregator misbehaved.
 
-Only a current key's signatures count, because a replaced key may have been stolen.
+A replaced key may have been stolen, so its signatures count only for the rounds in which it was in force.
 """
 
 from collections import Counter
@@ -9,12 +9,13 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.config import Member
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, PartitionEvidenceRecord
 from fedvault.formats.state import EvidenceEntry
 from fedvault.formats.statements import CertificationRequest, Manifest
 from fedvault.ledger.authorization import check_aggregator_signatures
+from fedvault.ledger.round_keys import KeyName, find_signing_key, read_round_keys
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
 
@@ -24,8 +25,8 @@ def _put_evidence(transition: Transition, entry: EvidenceEntry) -> None:
     transition.tables.put(build_key(Table.EVIDENCE, entry.ledger_index), entry)
 
 
-def record_conflict(transition: Transition, record: EvidenceRecord, signers: Sequence[Member]) -> None:
-    """`signers` are the config entries of the accused member whose keys count."""
+def record_conflict(transition: Transition, record: EvidenceRecord, keys: Sequence[bytes | None]) -> None:
+    """`keys` are those of the accused member that count."""
     if not transition.has_history:
         return
     first, second = record.first.statement, record.second.statement
@@ -35,7 +36,6 @@ def record_conflict(transition: Transition, record: EvidenceRecord, signers: Seq
         raise InvalidInputError("the statements have the same fingerprint")
     if first.round_number > transition.get_task(first.task)[0].round.number:
         raise RefusedError(f"round {first.round_id} is not open yet", "round_not_open")
-    keys = [member.submit_key for member in signers]
     for signed in (record.first, record.second):
         transition.check_signature(keys, *signed.get_signed_value(), signed.signature)
     entry = EvidenceEntry("conflicting_updates", first.member, first.round_id, transition.ledger_index)
@@ -43,9 +43,9 @@ def record_conflict(transition: Transition, record: EvidenceRecord, signers: Seq
 
 
 def record_wrong_attestation(
-    transition: Transition, record: AttestationEvidenceRecord, signers: Sequence[Member]
+    transition: Transition, record: AttestationEvidenceRecord, keys: Sequence[bytes | None]
 ) -> None:
-    """`signers` are the config entries of the accused member whose keys count."""
+    """`keys` are those of the accused member that count."""
     if not transition.has_history:
         return
     manifest, name = record.manifest, record.attestation.member
@@ -58,20 +58,29 @@ def record_wrong_attestation(
         or certified[1] != manifest.unreadable_members
     ):
         raise InvalidInputError("the attestation does not contradict the certified manifest")
-    keys = [member.aggregator.endpoint.public_key for member in signers if member.aggregator]
     transition.check_signature(keys, Tag.ATTESTATION, manifest, record.attestation.signature)
     entry = EvidenceEntry("conflicting_attestation", name, manifest.round_id, transition.ledger_index)
     _put_evidence(transition, entry)
 
 
-def _list_current_entries(transition: Transition, name: str) -> list[Member]:
-    return [member for member in transition.config.members if member.name == name]
+def _list_accused_keys(
+    transition: Transition, round_id: RoundId, name: str, key_name: KeyName
+) -> list[bytes | None]:
+    """Return the current key and, for a round that began under version 3, every key of that round."""
+    keys = [find_signing_key(transition.config.members_by_name.get(name), key_name)]
+    if (round_config := transition.find_round_config(round_id)) and round_config.version > 2:
+        keys.append(find_signing_key(round_config.members_by_name.get(name), key_name))
+        keys += read_round_keys(transition.tables, round_id, name, key_name)
+    return list(dict.fromkeys(keys))
 
 
 def apply_evidence(transition: Transition, record: EvidenceRecord) -> None:
     if not all(isinstance(signed, CertificationRequest) for signed in (record.first, record.second)):
         raise InvalidInputError("an upload authorization is no evidence; expected two certification requests")
-    record_conflict(transition, record, _list_current_entries(transition, record.first.statement.member))
+    statement = record.first.statement
+    record_conflict(
+        transition, record, _list_accused_keys(transition, statement.round_id, statement.member, "submit")
+    )
 
 
 def _check_disputed_manifest(transition: Transition, manifest: Manifest) -> None:
@@ -89,7 +98,8 @@ def _check_disputed_manifest(transition: Transition, manifest: Manifest) -> None
 
 def apply_attestation_evidence(transition: Transition, record: AttestationEvidenceRecord) -> None:
     _check_disputed_manifest(transition, record.manifest)
-    record_wrong_attestation(transition, record, _list_current_entries(transition, record.attestation.member))
+    keys = _list_accused_keys(transition, record.manifest.round_id, record.attestation.member, "aggregator")
+    record_wrong_attestation(transition, record, keys)
 
 
 def apply_partition_evidence(transition: Transition, record: PartitionEvidenceRecord) -> None:
@@ -104,8 +114,9 @@ def apply_partition_evidence(transition: Transition, record: PartitionEvidenceRe
         raise InvalidInputError("the attestation does not contradict the witnesses")
     if transition.verify_signatures:
         check_aggregator_signatures(transition.genesis, config, Tag.PARTITION, claim, record.witnesses)
-    accused = config.active_aggregators.get(record.member)
-    keys = [accused.endpoint.public_key] if accused else []
+    keys = _list_accused_keys(transition, record.round_id, record.member, "aggregator")
+    if transition.config.version == 2 and record.member not in config.active_aggregators:
+        keys = []
     wrong_claim = replace(claim, rows_hash=record.wrong_hash)
     transition.check_signature(keys, Tag.PARTITION, wrong_claim, record.attestation.signature)
     entry = EvidenceEntry("conflicting_attestation", record.member, record.round_id, transition.ledger_index)

@@ -24,6 +24,9 @@ def record_former_task_readers(previous: Config, config: Config) -> Config:
     """Return `config` with the members that have stopped reading the updates of another task."""
     # An aggregator also has the keys of the finished tasks.
     members = previous.all_aggregators.keys() - config.all_aggregators.keys()
+    if config.version > 2:
+        # So may a trainer. Repairs already avoid one that is suspended or removed.
+        members |= (previous.all_trainers.keys() - config.all_trainers.keys()) & config.active_members.keys()
     for name in set(previous.task_names) - {DEFAULT_TASK}:
         members |= list_reading_members(previous.for_task(name)) - list_reading_members(config.for_task(name))
     return config.replace_tasks(former_readers=tuple(sorted(members.union(config.tasks.former_readers))))

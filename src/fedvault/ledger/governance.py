@@ -10,13 +10,13 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Config, Member
 from fedvault.formats.encoding import Tag, compute_digest
-from fedvault.formats.round_ids import build_round_id
+from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.round_records import Revocation
-from fedvault.formats.state import ModelReference, OpenProposal, RollbackEntry, State
-from fedvault.ledger import audits, budgets, governance_checks, revocations
+from fedvault.formats.state import AFTER_LAST_ROUND, ModelReference, OpenProposal, RollbackEntry, State
+from fedvault.ledger import auditor_access, audits, budgets, erasures, governance_checks, revocations
 from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.authorization import check_unfinished
-from fedvault.ledger.config_rules import check_config, count_missing_slots
+from fedvault.ledger.config_rules import check_config, count_missing_slots, has_committee
 from fedvault.ledger.former_readers import (
     list_reading_members,
     record_former_readers,
@@ -28,8 +28,8 @@ from fedvault.ledger.governance_changes import (
     get_organization,
     get_public_keys,
 )
-from fedvault.ledger.readers import request_due_rotations
-from fedvault.ledger.risks import check_risks_accepted, list_added_risks
+from fedvault.ledger.readers import list_left_groups, request_due_rotations
+from fedvault.ledger.risks import check_risks_accepted, list_added_risks, list_restorations
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.ledger.tags import tag_model
 from fedvault.ledger.tasks import start_task
@@ -63,6 +63,18 @@ def _close_proposal(transition: Transition, digest: bytes, outcome: str) -> None
     )
 
 
+def _request_round_rotations(transition: Transition, config: Config) -> None:
+    """Let each open round without an update await new generations if `config` drops a reader."""
+    for name in transition.iterate_tasks():
+        current = transition.state.round
+        if (
+            current.phase == "open"
+            and not current.updates
+            and (groups := list_left_groups(transition.config, config.for_task(name)))
+        ):
+            transition.put_round_config(transition.round_config.request_rotation(*groups))
+
+
 def _put_config(transition: Transition, config: Config) -> None:
     """Check and adopt `config`. What a removed member or a replaced admin key signed no longer counts."""
     check_config(config, transition.config)
@@ -82,20 +94,29 @@ def _put_config(transition: Transition, config: Config) -> None:
         previous_readers = list_reading_members(transition.config)
         config = record_former_readers(config, previous_readers, transition.state.round.number)
         config = record_former_task_readers(transition.config, config)
+    if config.version > 2:
+        _request_round_rotations(transition, config)
     transition.put_config(request_due_rotations(transition.config, config))
 
 
 def _roll_back(transition: Transition, change: formats.RollBack) -> None:
-    check_unfinished(transition.state.round)
+    """A finished task opens no round. Once it has left the state, `set_final_model` applies the rollback."""
     transition.check_model(build_round_id(change.task, change.round_number), change.fingerprint)
+    if transition.config.version < 3:
+        transition.select_task(change.task)
+        check_unfinished(transition.state.round)
+        audits.close_abandoned_disputes(transition, change.task, change.round_number)
+    state, model = transition.state, ModelReference(change.round_number, change.fingerprint)
+    current = state.current_rounds.get(change.task)
+    ended_round = current.number if current and current.phase != "ended" else AFTER_LAST_ROUND
     if transition.config.version > 1:
-        state = transition.state
-        rollback = RollbackEntry(
-            transition.ledger_index, state.round.number, change.round_number, change.task
-        )
+        rollback = RollbackEntry(transition.ledger_index, ended_round, change.round_number, change.task)
         transition.state = replace(state, all_rollbacks=(*state.all_rollbacks, rollback))
-    audits.close_abandoned_disputes(transition, change.task, change.round_number)
-    transition.end_round(ModelReference(change.round_number, change.fingerprint))
+    if ended_round != AFTER_LAST_ROUND:
+        transition.select_task(change.task)
+        transition.end_round(model)
+    elif current:
+        transition.put_round(replace(current, parent=model))
 
 
 def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
@@ -105,12 +126,21 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
         # A decided model counts as disclosed, so its round is the last to end with one.
         transition.end_round(round_state.parent)
         return
-    # `check_config` skips a finished task, and an aggregator cannot plan a round without a committee.
-    if len(config.active_aggregators) < config.aggregator_threshold:
-        raise RefusedError(
-            f"too few aggregators remain for the decided model of round {round_state.round_id}; "
-            "retry once it is certified, or add a rollback"
-        )
+    had_committee = round_state.parent is None or has_committee(previous.for_task(round_state.task))
+    if not has_committee(config):
+        # The task is finished or paused, and an aggregator cannot plan a round without a committee.
+        if transition.state.decision or round_state.parent is None:
+            raise RefusedError(
+                f"too few aggregators remain for the model of round {round_state.round_id}; retry once it "
+                f"is certified, or {'add a rollback' if round_state.parent else 'finish the task'}"
+            )
+        if had_committee:
+            transition.end_round(round_state.parent)
+        return
+    if not had_committee:
+        # The round opened with too few participants, and has been paused since.
+        transition.put_round_config(config)
+        return
     missing_slot_count = count_missing_slots(config, round_config.storage)
     if round_state.parent is None:
         if missing_slot_count > count_missing_slots(previous, round_config.storage):
@@ -138,7 +168,20 @@ def _check_last_round(state: State, change: formats.SetPlan) -> None:
         )
 
 
-def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> None:
+def _update_auditor_access(transition: Transition, previous: Config, proposal: formats.Proposal) -> None:
+    if not transition.has_history:
+        return
+    auditor_access.record_admissions(transition, previous)
+    confirmed = auditor_access.list_auditor_access(transition, DEFAULT_TASK).confirmed
+    check_risks_accepted(
+        auditor_access.list_key_losses(previous, transition.config, confirmed), proposal.changes
+    )
+    for change in proposal.changes:
+        if isinstance(change, formats.ApproveAuditors):
+            auditor_access.approve_auditors(transition, change)
+
+
+def _execute_proposal(transition: Transition, proposal: formats.Proposal, proposal_index: int) -> None:
     """A rollback comes last, so that the round it opens has the proposal's other changes."""
     previous, rollbacks = transition.config, dict[str, formats.RollBack]()
     for change in proposal.changes:
@@ -149,10 +192,12 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
         elif isinstance(change, formats.SetPlan):
             _check_last_round(transition.state, change)
         elif isinstance(change, formats.RevokeUpdate):
+            round_id = build_round_id(change.task, change.round_number)
+            revocation = Revocation(round_id, change.member, change.fingerprint, proposal.reason)
+            if previous.version > 2:
+                revocations.check_no_later_copy(transition, revocation, proposal_index)
             # The sender may have revoked the update since the proposal was made.
             with suppress(DuplicateRecordError):
-                round_id = build_round_id(change.task, change.round_number)
-                revocation = Revocation(round_id, change.member, change.fingerprint, proposal.reason)
                 revocations.revoke_update(transition, revocation)
         elif isinstance(change, formats.AnnulRevocation):
             revocations.annul_revocation(transition, change, proposal.reason)
@@ -161,13 +206,16 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
         _put_config(transition, config)
     if config.version > 1:
         check_risks_accepted(list_added_risks(previous, transition.round_config, config), proposal.changes)
+    if config.version > 2:
+        check_risks_accepted(list_restorations(transition.state, proposal.changes), proposal.changes)
+        _update_auditor_access(transition, previous, proposal)
     for name in sorted(set(config.task_names).difference(previous.task_names)):
         start_task(transition, name)
     for name in sorted({*config.task_names, *rollbacks}):
-        transition.select_task(name)
         if name in rollbacks:
             _roll_back(transition, rollbacks[name])
-        elif config.version > 1 and not transition.state.is_finished:
+        elif config.version > 1 and not transition.state.for_task(name).is_finished:
+            transition.select_task(name)
             _end_unfinishable_round(transition, previous)
     # The following changes depend on the rounds that the proposal has ended, and on the auditors that it has
     # suspended.
@@ -179,13 +227,15 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal) -> Non
     for change in proposal.changes:
         if isinstance(change, formats.TagModel):
             tag_model(transition, change)
+    if config.version > 2 and transition.has_history:
+        erasures.check_erased_inputs_hidden(transition, proposal.changes)
 
 
 def _execute_if_approved(transition: Transition, entry: OpenProposal, proposal: formats.Proposal) -> bool:
     if not count_approvals(transition.config, proposal.changes, entry.approvers).is_complete:
         return False
     _close_proposal(transition, entry.digest, "executed")
-    _execute_proposal(transition, proposal)
+    _execute_proposal(transition, proposal, entry.ledger_index)
     return True
 
 
@@ -212,7 +262,8 @@ def apply_proposal(transition: Transition, record: formats.ProposalRecord) -> No
     _put_proposals(transition, (*proposals, entry))
     if not _execute_if_approved(transition, entry, proposal):
         # A dry run refuses an inapplicable proposal before anyone is asked to approve it.
-        _execute_proposal(replace_dataclass(transition, tables=transition.tables.create_overlay()), proposal)
+        dry_run = replace_dataclass(transition, tables=transition.tables.create_overlay())
+        _execute_proposal(dry_run, proposal, entry.ledger_index)
 
 
 def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> None:

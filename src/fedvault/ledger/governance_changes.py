@@ -162,7 +162,7 @@ def _add_organization(config: Config, organization: Organization, node_ids: Iter
     if isinstance(organization, Auditor):
         return replace(config, auditors=(*config.auditors, organization))
     nodes = tuple(
-        replace(node, node_id=next(node_ids), state="active", reinstatement_count=0)
+        replace(node, node_id=next(node_ids), state="active", reinstatement_count=0, loss_history=None)
         for node in organization.storage_nodes
     )
     member = _check_node_count(replace(organization, storage_nodes=nodes))
@@ -171,7 +171,7 @@ def _add_organization(config: Config, organization: Organization, node_ids: Iter
 
 def _drain_nodes(member: Member) -> Member:
     nodes = [replace(n, state="draining") if n.state == "active" else n for n in member.storage_nodes]
-    return replace(member, storage_nodes=tuple(nodes))
+    return replace(member, storage_nodes=tuple(replace(node, loss_history=None) for node in nodes))
 
 
 def _get_member(config: Config, name: str) -> Member:

@@ -3,11 +3,19 @@
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.config import ROUND_KEYS_BYTES, Config, GroupKey, KeyId, WrappedSecret
+from fedvault.formats.config import (
+    GROUP_KEY_VERSION,
+    ROUND_KEYS_BYTES,
+    Config,
+    GroupKey,
+    KeyId,
+    WrappedSecret,
+)
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import compute_record_digest
 from fedvault.formats.round_ids import build_round_id
+from fedvault.ledger.auditor_access import list_auditor_access, select_approved_auditors
 from fedvault.ledger.authorization import check_aggregator_signatures, check_unfinished
 from fedvault.ledger.budgets import SHARE_BYTES, measure_record
 from fedvault.ledger.readers import (
@@ -19,9 +27,13 @@ from fedvault.ledger.readers import (
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 
+# Any member can add invalid secrets to a generation. Further rows keep each reply, and each write, small.
+MAX_ROW_SECRETS = 2048
 
-def build_group_key_row(key_id: KeyId) -> bytes:
-    return build_key(Table.GROUP_KEY, key_id.generation, f"{key_id.group}/{key_id.task}")
+
+def build_group_key_row(key_id: KeyId, row_index: int = 0) -> bytes:
+    suffix = f"/{row_index}" if row_index else ""
+    return build_key(Table.GROUP_KEY, key_id.generation, f"{key_id.group}/{key_id.task}{suffix}")
 
 
 def put_group_keys(tables: Tables, *keys: GroupKey) -> None:
@@ -29,20 +41,46 @@ def put_group_keys(tables: Tables, *keys: GroupKey) -> None:
         tables.put(build_group_key_row(key.key_id), key)
 
 
-def find_parent_key_id(transition: Transition) -> KeyId | None:
-    """Return the generation that encrypts the current round's parent."""
-    parent = transition.state.round.parent
-    config = parent and transition.find_round_config(
-        build_round_id(transition.state.task, parent.round_number)
-    )
-    return config.get_group_key("models").key_id if config else None
+def _list_recipients(transition: Transition, key_id: KeyId) -> dict[int | None, set[bytes]]:
+    """Return `list_recipients_by_round` for a generation of any task, also of a finished one."""
+    task = key_id.task
+    state, config = transition.get_task(task)
+    if config.version < 3:
+        check_unfinished(state.round)
+    if state.is_finished:
+        config = select_approved_auditors(config, list_auditor_access(transition, task))
+    parent = state.round.parent
+    parent_config = parent and transition.find_round_config(build_round_id(task, parent.round_number))
+    is_parent_key = bool(parent_config and parent_config.get_group_key("models").key_id == key_id)
+    round_config = transition.round_configs.get(task, config)
+    return list_recipients_by_round(config, round_config, state.round.number, key_id, is_parent_key)
+
+
+def _append_secrets(transition: Transition, key_id: KeyId, wrapped_secrets: list[WrappedSecret]) -> None:
+    tables, counter_key = transition.tables, build_key(Table.SHARE, compute_digest(Tag.SECRET_SHARES, key_id))
+    row_index = tables.get(counter_key, int) or 0
+    if (key := tables.get(build_group_key_row(key_id, row_index), GroupKey)) is None:
+        raise RefusedError(f"task {key_id.task!r} has no {_describe_generation(key_id)}", "not_found")
+    if not set(key.wrapped_secrets).isdisjoint(wrapped_secrets):
+        raise RefusedError(f"a recipient already has {_describe_generation(key_id)}", "replay")
+    if transition.config.version > 2 and len(key.wrapped_secrets) >= MAX_ROW_SECRETS:
+        row_index, key = row_index + 1, replace(key, wrapped_secrets=(), round_keys=b"")
+        tables.put(counter_key, row_index)
+    extended = replace(key, wrapped_secrets=(*key.wrapped_secrets, *wrapped_secrets))
+    tables.put(build_group_key_row(key_id, row_index), extended)
+
+
+def _describe_generation(key_id: KeyId) -> str:
+    return f"generation {key_id.generation} of the {key_id.group} key"
 
 
 def check_next_generation(config: Config, key: GroupKey) -> None:
     """Check that `key` is due after `config`, and is wrapped to exactly the group's readers."""
     current = config.get_group_key(key.group)
-    if key.needs_rotation or key.version != config.version:
-        raise InvalidInputError(f"a new generation must have version {config.version}, and need no rotation")
+    if key.needs_rotation or key.version != GROUP_KEY_VERSION:
+        raise InvalidInputError(
+            f"a new generation must have version {GROUP_KEY_VERSION}, and need no rotation"
+        )
     if len(key.round_keys) != (expected := ROUND_KEYS_BYTES if key.group == "updates" else 0):
         raise InvalidInputError(f"round_keys has {len(key.round_keys)} bytes, expected {expected}")
     if not current.needs_rotation or key.key_id != replace(current.key_id, generation=current.generation + 1):
@@ -85,23 +123,9 @@ def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> N
     additions: dict[KeyId, list[WrappedSecret]] = {}
     for share in record.shares:
         additions.setdefault(share.key_id, []).append(share.wrapped)
-    parent_key_ids = {name: find_parent_key_id(transition) for name in transition.iterate_tasks()}
     for key_id, wrapped_secrets in additions.items():
-        # A finished task's participants could not approve a later reader, so its keys are never shared.
-        transition.select_task(key_id.task)
-        check_unfinished(transition.state.round)
-        config = transition.config
-        round_config = transition.round_config
-        parent_key_id = parent_key_ids[key_id.task]
-        subject = f"generation {key_id.generation} of the {key_id.group} key"
-        key = transition.tables.get(build_group_key_row(key_id), GroupKey)
-        if key is None:
-            raise RefusedError(f"task {key_id.task!r} has no {subject}", "not_found")
-        recipients = list_recipients_by_round(
-            config, round_config, transition.state.round.number, key_id, key_id == parent_key_id
-        )
-        if not set(key.wrapped_secrets).isdisjoint(wrapped_secrets):
-            raise RefusedError(f"a recipient already has {subject}", "replay")
+        recipients = _list_recipients(transition, key_id)
+        _append_secrets(transition, key_id, wrapped_secrets)
         for item in wrapped_secrets:
             slot_id = key_id, item.round_number, item.reader_key, signer.name
             slot = build_key(Table.SHARE, compute_digest(Tag.SECRET_SHARES, slot_id))
@@ -109,9 +133,7 @@ def apply_secret_shares(transition: Transition, record: SecretSharesRecord) -> N
                 slot
             ):
                 raise RefusedError(
-                    f"a recipient may not have {subject}, or has it from {signer.name}", "replay"
+                    f"a recipient may not have {_describe_generation(key_id)}, or has it from {signer.name}",
+                    "replay",
                 )
             transition.tables.put(slot, transition.ledger_index)
-        put_group_keys(
-            transition.tables, replace(key, wrapped_secrets=(*key.wrapped_secrets, *wrapped_secrets))
-        )

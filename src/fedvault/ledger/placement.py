@@ -1,7 +1,8 @@
 """Which storage nodes hold a blob's shards: rendezvous hashing within the member and region caps."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+from statistics import median_high
 
 from blake3 import blake3
 
@@ -11,25 +12,31 @@ from fedvault.formats.round_ids import RoundId
 
 
 def rank_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: str) -> list[int]:
-    """Return the active nodes' ids, best first, for the blob of (round_id, member)."""
+    """Return the active nodes' ids, best first, for the blob of (round_id, member).
+
+    A member registers nodes without an approval, so those beyond the median member's count rank last.
+    """
     seed = compute_digest(Tag.PLACEMENT, (consortium_id, round_id, member))
     # A node's score is the 8 bytes at offset 8 * node_id of the seed's BLAKE3 output stream.
     scores = blake3(seed).digest(8 * (max(config.nodes, default=0) + 1))
-    node_ids = [node.node_id for node in config.nodes.values() if node.state == "active"]
-    return sorted(node_ids, key=lambda node_id: scores[8 * node_id : 8 * node_id + 8])
+    owned_scores = defaultdict(list)
+    for node_id, node in config.nodes.items():
+        if node.state == "active":
+            owned_scores[config.node_owners[node_id].name].append(
+                (scores[8 * node_id : 8 * node_id + 8], node_id)
+            )
+    limit = median_high(list(map(len, owned_scores.values())) or [0])
+    regular, surplus = [], []
+    for entries in owned_scores.values():
+        # The scores' low bytes, which barely affect the rank, select other surplus nodes for each blob.
+        entries.sort(key=lambda entry: entry[0][4:])
+        regular += entries[:limit]
+        surplus += entries[limit:]
+    return [node_id for _, node_id in sorted(regular) + sorted(surplus)]
 
 
 def count_by_owner(config: Config, node_ids: Iterable[int]) -> Counter[str]:
     return Counter(config.node_owners[node_id].name for node_id in node_ids)
-
-
-def sort_by_owner_failures(config: Config, ranking: list[int], failed_nodes: Iterable[int]) -> None:
-    """Sort `ranking` stably, so that the members with the fewest of `failed_nodes` come first.
-
-    A faulty member can register dozens of nodes, and let each fail in turn.
-    """
-    failure_counts = count_by_owner(config, failed_nodes)
-    ranking.sort(key=lambda node_id: failure_counts[config.node_owners[node_id].name])
 
 
 def select_nodes(

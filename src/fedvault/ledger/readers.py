@@ -33,17 +33,30 @@ def list_proposer_keys(config: Config) -> list[bytes]:
     return [item.endpoint.public_key for item in config.active_aggregators.values()]
 
 
+def _reads_final_model(last_config: Config, reader: Reader) -> bool:
+    """`last_config` is that of the finish. Only `default` can gain a trainer afterwards.
+
+    The voters alone admit one, so that counts as the participants' approval only if they are the same.
+    """
+    if reader.role != "member":
+        return reader.role == "auditor"
+    member = last_config.members_by_name.get(reader.name)
+    was_trainer = member is not None and "trainer" in member.roles
+    return was_trainer or last_config.trainers.keys() == last_config.voters.keys()
+
+
 def list_entitled_readers(
     config: Config, round_config: Config, key_id: KeyId, is_parent_key: bool
 ) -> list[Reader]:
     """Return the readers with which an existing generation may be shared.
 
     Auditors get every generation, and nobody else one of `updates`, because it also opens earlier rounds.
-    `is_parent_key` is for the parent model of the round that has `round_config`.
+    `is_parent_key` is for the parent model of the round that has `round_config`, or for the final model.
     """
     readers, round_key = list_readers(config, key_id.group), round_config.get_group_key(key_id.group)
     if key_id.group == "models" and (is_parent_key or key_id.generation >= round_key.generation):
-        return readers
+        is_finished = round_config.task.state == "finished"
+        return [reader for reader in readers if not is_finished or _reads_final_model(round_config, reader)]
     return [reader for reader in readers if reader.role == "auditor"]
 
 
@@ -53,7 +66,7 @@ def list_round_recipients(config: Config, round_config: Config, key_id: KeyId) -
     They belong to the aggregators that neither have nor may get its `updates` generation, `key_id`.
     """
     key = round_config.get_group_key("updates")
-    if key.key_id != key_id or key.needs_rotation:
+    if key.key_id != key_id or key.needs_rotation or round_config.task.state == "finished":
         return set()
     return {item.decryption_key for item in config.active_aggregators.values()}.difference(
         (item.reader_key for item in key.wrapped_secrets),
@@ -85,22 +98,24 @@ def request_due_rotations(previous: Config, config: Config) -> Config:
     )
 
 
-def _request_task_rotations(previous: Config, config: Config) -> Config:
-    """Both configs select the task.
-
-    A group rotates when a reader, its key or a proposer's key leaves. `updates` also rotates for a new reader
-    other than an auditor, because the generation in force opens earlier rounds.
-    """
+def list_left_groups(previous: Config, config: Config) -> list[Group]:
+    """Return the groups that a reader, its key or a proposer's key has left. Both configs select the task."""
     if config.version > 1 and set(list_proposer_keys(previous)).difference(list_proposer_keys(config)):
-        return config.request_rotation(*GROUPS)
+        return list(GROUPS)
+    return [group for group in GROUPS if _subtract_readers(previous, config, group)]
+
+
+def _subtract_readers(config: Config, other: Config, group: Group) -> set[bytes]:
+    """Return the keys of the readers that only `config` has. Version 1 compared only the keys."""
+    keys = {item.key for item in set(list_readers(config, group)).difference(list_readers(other, group))}
+    return keys if config.version > 1 else keys.difference(list_reader_keys(other, group))
+
+
+def _request_task_rotations(previous: Config, config: Config) -> Config:
+    """`updates` also rotates for a new reader other than an auditor, because it opens earlier rounds."""
     auditor_keys = {auditor.decryption_key for auditor in config.auditors}
-    for group in GROUPS:
-        before, after = set(list_readers(previous, group)), set(list_readers(config, group))
-        left, joined = {item.key for item in before - after}, {item.key for item in after - before}
-        if config.version == 1:
-            # Version 1 compared only the keys, which were distinct.
-            left, joined = left - joined, joined - left
-        has_new_reader = joined - auditor_keys or previous.update_readers != config.update_readers
-        if left or (group == "updates" and has_new_reader):
-            config = config.request_rotation(group)
+    has_new_reader = _subtract_readers(config, previous, "updates") - auditor_keys
+    config = config.request_rotation(*list_left_groups(previous, config))
+    if has_new_reader or previous.update_readers != config.update_readers:
+        return config.request_rotation("updates")
     return config

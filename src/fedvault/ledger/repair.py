@@ -1,4 +1,4 @@
-"""Rules for node states and relocations. Validators and repairing storage nodes share them."""
+"""Rules for relocations. Validators and repairing storage nodes share them."""
 
 from collections.abc import Iterable, Sequence
 
@@ -6,25 +6,19 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import ReceiptClaim
-from fedvault.formats.config import Config, Member
+from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.repair import (
     MAX_RECORD_MOVES,
-    LossClaim,
     Move,
-    NodeLossRecord,
-    NodeState,
-    NodeStateRecord,
     Relocation,
     RelocationRecord,
 )
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.v1 import Version1RelocationRecord
 from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.budgets import CONFIG_CHANGES
-from fedvault.ledger.config_rules import check_config
+from fedvault.ledger.node_states import get_node_owner
 from fedvault.ledger.placement import count_by_owner, select_nodes
-from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.repairers import select_repairers
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
@@ -35,80 +29,6 @@ MAX_DEPARTURES_PER_SLOT = 4
 # This higher limit applies while no member below the first limit has a slot. Disk replacements lead to that
 # state in a small consortium.
 MAX_FORCED_DEPARTURES_PER_SLOT = 32
-
-
-def get_node_owner(config: Config, node_id: int) -> Member:
-    if node_id not in config.node_owners:
-        raise RefusedError(f"no storage node has node_id={node_id}", "not_found")
-    return config.node_owners[node_id]
-
-
-def _replace_node_state(config: Config, node_id: int, state: NodeState, sequence: int) -> Config:
-    owner, node = config.node_owners[node_id], config.nodes[node_id]
-    is_reinstated = state == "active" and node.state != "active"
-    node = replace(node, state=state, reinstatement_count=node.reinstatement_count + is_reinstated)
-    nodes = tuple(node if item.node_id == node_id else item for item in owner.storage_nodes)
-    changed = replace(owner, storage_nodes=nodes, sequence=sequence)
-    return replace(config, members=tuple(changed if item is owner else item for item in config.members))
-
-
-def change_node_state(transition: Transition, record: NodeStateRecord) -> None:
-    change, config = record.change, transition.config
-    owner = get_node_owner(config, change.node_id)
-    transition.check_signature([owner.admin_key], Tag.NODE_STATE, change, record.signature)
-    transition.claim_unique(0, f"node_state/{change.node_id}/{change.sequence}/{change.state}")
-    if change.sequence != owner.sequence:
-        raise RefusedError(f"the change has sequence={change.sequence}, expected {owner.sequence}", "replay")
-    if owner.state == "removed" and change.state != "lost":
-        raise RefusedError(f"{owner.name!r} is removed, so it can only declare its nodes lost")
-    if change.state == "active":
-        owner.check_role("storage")
-    CONFIG_CHANGES.charge(transition, owner.name)
-    changed = _replace_node_state(config, change.node_id, change.state, owner.sequence + 1)
-    if change.state != "lost" and config.nodes[change.node_id].state == "lost":
-        # Another process may have taken the lost node's address.
-        check_config(changed, config)
-    transition.put_config(changed)
-
-
-def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
-    """Only a reinstatement voids the votes that declared a node lost, so no other change may follow them."""
-    previous = transition.config
-    change_node_state(transition, record)
-    node = previous.nodes[record.change.node_id]
-    if (node.state, record.change.state) == ("lost", "draining"):
-        raise RefusedError(f"{node.name} is lost, so its shards are already being rebuilt elsewhere")
-
-
-def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:
-    """Return what validators sign to declare the node lost; raise RefusedError if they must not.
-
-    After an outage of much of the store, automatic declarations would otherwise leave too few active nodes
-    for a new blob, also once the outage has ended.
-    """
-    owner, node = get_node_owner(config, node_id), config.nodes[node_id]
-    if node.state == "lost":
-        raise RefusedError(f"{node.name} is already lost", "replay")
-    others = [item.node_id for item in config.nodes.values() if item.state == "active" and item is not node]
-    shard_count = config.storage.code.shard_count
-    if len(select_nodes(config, config.storage, (), others, shard_count)) < shard_count:
-        raise RefusedError(
-            f"without {node.name}, the active nodes cannot hold {shard_count} shards of a blob"
-        )
-    return LossClaim(node_id, epoch, owner.sequence if config.version == 1 else node.reinstatement_count)
-
-
-def apply_node_loss(transition: Transition, record: NodeLossRecord) -> None:
-    claim, config = record.claim, transition.config
-    suffix = "" if config.version == 1 else f"/{claim.epoch}"
-    transition.claim_unique(0, f"node_loss/{claim.node_id}/{claim.sequence}{suffix}")
-    if claim != create_loss_claim(config, transition.state.epoch, claim.node_id):
-        raise RefusedError(f"the votes against node {claim.node_id} are outdated", "replay")
-    if transition.verify_signatures:
-        consortium_id = transition.genesis.consortium_id
-        verify_quorum(config.validator_keys, Tag.NODE_LOSS, consortium_id, claim, record.votes)
-    owner = config.node_owners[claim.node_id]
-    transition.put_config(_replace_node_state(config, claim.node_id, "lost", owner.sequence))
 
 
 def find_movable_shards(config: Config, entry: BlobEntry) -> list[int]:
@@ -122,6 +42,13 @@ def select_new_holder(
     """Return the first of `candidates` that can replace the holder of `shard_index` within the caps."""
     others = [node_id for index, node_id in enumerate(holders) if index != shard_index]
     return next(iter(select_nodes(config, config.storage, others, candidates, 1)), None)
+
+
+def is_shard_movable(config: Config, entry: BlobEntry, shard_index: int) -> bool:
+    """Return whether the caps leave an active node that could take the shard from its holder."""
+    active = (node_id for node_id, node in config.nodes.items() if node.state == "active")
+    candidates = (node_id for node_id in active if node_id not in entry.holders)
+    return select_new_holder(config, entry.holders, shard_index, candidates) is not None
 
 
 def find_recipient(config: Config, entry: BlobEntry, excluded_members: set[str]) -> str | None:

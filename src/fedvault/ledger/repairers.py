@@ -18,6 +18,11 @@ def is_former_reader(config: Config, member: str, header: BlobHeader) -> bool:
     return is_foreign_update and header.round_number <= config.last_read_rounds.get(member, -1)
 
 
+def list_former_readers(config: Config, header: BlobHeader) -> set[str]:
+    members = (*config.last_read_rounds, *config.tasks.former_readers)
+    return {member for member in members if is_former_reader(config, member, header)}
+
+
 def select_repairers(
     config: Config, entry: BlobEntry, shard_indexes: Iterable[int], first_shard: int = 0
 ) -> list[int]:

@@ -86,15 +86,24 @@ def find_erasures(entries: Iterable[RevocationEntry], round_id: RoundId) -> dict
     return {item.member: item for item in entries if (item.kind, item.round_id) == ("erasure", round_id)}
 
 
-def _is_abandoned(rollbacks: Sequence[RollbackEntry], round_number: int) -> bool:
-    """Follow the current model's ancestors, which skip the rounds that each rollback on the way undid."""
-    ancestor = None
+def list_ancestor_rounds(rollbacks: Sequence[RollbackEntry], round_number: int) -> list[range]:
+    """Return the rounds of that round's model and of its ancestors, newest range first.
+
+    `rollbacks` are those of its task. The ranges also have the rounds between them that had no model.
+    """
+    ranges = []
     for rollback in reversed(rollbacks):
-        if ancestor is None or rollback.ended_round < ancestor:
-            if round_number > rollback.restored_round:
-                return round_number <= rollback.ended_round
-            ancestor = rollback.restored_round
-    return False
+        if rollback.ended_round < round_number:
+            ranges.append(range(rollback.ended_round + 1, round_number + 1))
+            round_number = rollback.restored_round
+    return [*ranges, range(round_number + 1)]
+
+
+def _is_abandoned(rollbacks: Sequence[RollbackEntry], round_number: int) -> bool:
+    if not rollbacks or round_number > rollbacks[-1].ended_round:
+        return False
+    ancestors = list_ancestor_rounds(rollbacks, rollbacks[-1].restored_round)
+    return not any(round_number in rounds for rounds in ancestors)
 
 
 def find_rollback_index(rollbacks: Sequence[RollbackEntry], round_number: int) -> int | None:

@@ -83,8 +83,25 @@ def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
     revoke_update(transition, revocation)
 
 
-def _find_blob(transition: Transition, round_id: RoundId, member: str) -> BlobEntry | None:
+def find_blob(transition: Transition, round_id: RoundId, member: str) -> BlobEntry | None:
     return transition.tables.get(build_key(Table.BLOB, round_id, member), BlobEntry)
+
+
+def check_no_later_copy(transition: Transition, revocation: Revocation, proposal_index: int) -> None:
+    """Raise RefusedError if the member may have repeated a version 1 update since the proposal to revoke it.
+
+    The copy has another fingerprint, so only a proposer that reads both can compare them.
+    """
+    entry, current = find_blob(transition, revocation.round_id, revocation.member), transition.state.round
+    later, revoked_round = current.find_update(revocation.member), transition.find_round(revocation.round_id)
+    if not (entry and revoked_round and later and isinstance(entry.blob.header.size, int)):
+        return
+    if revoked_round.parent == current.parent and later.ledger_index > proposal_index:
+        raise RefusedError(
+            f"since the proposal, {revocation.member!r} may have submitted that adapter again in round "
+            f"{current.round_id}; withdraw the proposal, and make it again",
+            "conflict",
+        )
 
 
 def annul_revocation(transition: Transition, change: AnnulRevocation, reason: str) -> None:
@@ -102,7 +119,7 @@ def annul_revocation(transition: Transition, change: AnnulRevocation, reason: st
     assert round_state
     if entry not in round_state.get_input_set():
         raise RefusedError(f"{subject} was revoked before round {round_id} closed, which is final")
-    if (blob := _find_blob(transition, round_id, change.member)) and blob.is_erased:
+    if (blob := find_blob(transition, round_id, change.member)) and blob.is_erased:
         raise RefusedError(f"{subject} in round {round_id} is erased, which is final", "erased")
     _put_revoked_index(transition, round_state, entry, None)
 
@@ -124,7 +141,7 @@ def erase_update(transition: Transition, change: EraseUpdate, reason: str) -> No
         revocation = Revocation(header.round_id, header.member, change.fingerprint, reason)
         revoke_update(transition, revocation, "erasure")
     if transition.has_history:
-        entry = _find_blob(transition, header.round_id, header.member)
+        entry = find_blob(transition, header.round_id, header.member)
         if entry is None or entry.blob != change.blob:
             raise RefusedError(f"the blob is not that of the update of {header.member!r}", "not_found")
         erased = replace(entry, holders=(), generations=(), former_holders=())

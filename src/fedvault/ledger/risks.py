@@ -1,4 +1,4 @@
-"""What a config costs in redundancy and privacy. A proposal that adds to it must state and accept that."""
+"""What a proposal costs in redundancy, availability and privacy, which it must state and accept."""
 
 from collections.abc import Iterable, Sequence
 
@@ -7,9 +7,20 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import Config, Member
-from fedvault.formats.governance import Change, Exposure, Redundancy, Risk
+from fedvault.formats.governance import (
+    AggregatorTolerance,
+    Change,
+    Exposure,
+    KeyLoss,
+    Redundancy,
+    Restoration,
+    Risk,
+    RollBack,
+)
 from fedvault.formats.round_ids import describe_task
+from fedvault.formats.state import State
 from fedvault.ledger.config_rules import count_missing_slots
+from fedvault.ledger.retractions import find_rollback_index
 
 # With fewer inputs, a member that subtracts its own update from the model gets another's exactly.
 MIN_PRIVATE_INPUT_COUNT = 3
@@ -28,21 +39,53 @@ def compute_redundancy(config: Config, code: Code) -> Redundancy:
     return Redundancy(code, missing_count, member_losses, spare_count // storage.region_cap)
 
 
+def compute_max_hidden_weight(other_weights: Sequence[int]) -> int:
+    """Return the largest weight of an update that a sum with inputs of `other_weights` does not expose."""
+    other_weight = sum(other_weights)
+    residual_weight = other_weight - max(other_weights, default=0)
+    return min(MAX_WEIGHT_RATIO * other_weight, MAX_RESIDUAL_WEIGHT_RATIO * residual_weight)
+
+
+def map_input_weights(config: Config, members: Iterable[str]) -> dict[str, int]:
+    return {name: 1 if config.rule == "trimmed_mean" else config.weights[name] for name in members}
+
+
 def compute_exposure(config: Config, input_count: int | None = None) -> Exposure:
     """Return the members whose update a model of `input_count` inputs, by default min_updates, can reveal."""
     input_count = input_count or config.rounds.min_updates
-    weights = {name: 1 if config.rule == "trimmed_mean" else config.weights[name] for name in config.trainers}
+    weights = map_input_weights(config, config.trainers)
     # A member among the lightest is exposed only by `input_count`, so it need not be left out of these sums.
     lightest = sorted(weights.values())[: input_count - 1]
-    other_weight, residual_weight = sum(lightest), sum(lightest[:-1])
-    max_weight = min(MAX_WEIGHT_RATIO * other_weight, MAX_RESIDUAL_WEIGHT_RATIO * residual_weight)
+    other_weight, max_weight = sum(lightest), compute_max_hidden_weight(lightest)
     exposed = {name: weight for name, weight in weights.items() if weight > max_weight}
     percents = (-(-100 * weight // (weight + other_weight)) for weight in exposed.values())
     return Exposure(tuple(exposed), max(percents, default=0), config.task.name)
 
 
+def list_aggregator_tolerances(config: Config) -> list[AggregatorTolerance]:
+    """Return the tasks that tolerate fewer failed aggregators than a committee of the whole consortium does.
+
+    A task with too few for any round is paused, and tolerates none once it has enough.
+    """
+    threshold = config.aggregator_threshold
+    return [
+        AggregatorTolerance(item.task.name, max(len(item.active_aggregators) - threshold, 0))
+        for item in config.list_tasks()
+        if item.task.state != "finished"
+        and len(item.active_aggregators) < min(len(config.all_aggregators), 2 * threshold - 1)
+    ]
+
+
 def is_risk_within(risk: Risk, bound: Change) -> bool:
     """Return whether `bound` is a risk of the same kind and subject that is at least as large."""
+    if isinstance(risk, Restoration | KeyLoss):
+        return risk == bound
+    if isinstance(risk, AggregatorTolerance):
+        return (
+            isinstance(bound, AggregatorTolerance)
+            and risk.task == bound.task
+            and risk.failure_count >= bound.failure_count
+        )
     if isinstance(risk, Exposure):
         return (
             isinstance(bound, Exposure)
@@ -84,6 +127,7 @@ def list_added_risks(previous: Config, round_config: Config, config: Config) -> 
         exposures = (compute_exposure(task) for task in item.list_tasks() if task.task.state != "finished")
         return [
             *(compute_redundancy(item, code) for code in stored_codes),
+            *(list_aggregator_tolerances(item) if item.version > 2 else ()),
             *(exposure for exposure in exposures if exposure.members),
         ]
 
@@ -91,7 +135,31 @@ def list_added_risks(previous: Config, round_config: Config, config: Config) -> 
     return [risk for risk in list_risks(config) if not any(is_risk_within(risk, bound) for bound in bounds)]
 
 
+def list_restorations(state: State, changes: Iterable[Change]) -> list[Restoration]:
+    """Return the abandoned models that the rollbacks among `changes` restore."""
+    return [
+        Restoration(change.task, change.round_number, index)
+        for change in changes
+        if isinstance(change, RollBack)
+        and (index := find_rollback_index(state.list_rollbacks(change.task), change.round_number)) is not None
+    ]
+
+
 def describe_risk(risk: Risk) -> str:
+    if isinstance(risk, KeyLoss):
+        return (
+            f"the decryption key of {risk.auditor} is replaced while no other auditor has confirmed that it "
+            "reads every round, so earlier rounds depend on the old key or on former aggregators"
+        )
+    if isinstance(risk, AggregatorTolerance):
+        return (
+            f"rounds{describe_task(risk.task)} stop if {risk.failure_count + 1} of their aggregators fail(s)"
+        )
+    if isinstance(risk, Restoration):
+        return (
+            f"model {risk.round_number}{describe_task(risk.task)} is in force again, although the rollback "
+            f"at ledger index {risk.rollback_index} abandoned it"
+        )
     if isinstance(risk, Exposure):
         return (
             f"members can recover the update of {', '.join(risk.members)} from a model of min_updates "

@@ -20,6 +20,7 @@ from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, 
 from fedvault.formats.statements import CertificationRequest, PublishedManifest
 from fedvault.ledger import authorization
 from fedvault.ledger.proofs import verify_votes
+from fedvault.ledger.round_keys import check_submit_key_count
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 
@@ -59,6 +60,7 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
         raise ConflictError(member, statement.round_id, existing.ledger_index)
     authorization.check_statement(transition.genesis, round_state, transition.round_config, statement)
     authorization.check_running(transition.config)
+    check_submit_key_count(tables, statement.round_id, transition.config.members_by_name[member])
     fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
     if earlier := tables.get(fingerprint_key, FingerprintEntry):
         authorization.check_replay(earlier, transition.state, member, fingerprint)

@@ -7,18 +7,25 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats import round_records
 from fedvault.formats.audits import AuditRecord
-from fedvault.formats.evaluations import EvaluationRecord
-from fedvault.formats.key_records import KeyGenerationRecord, SecretSharesRecord
+from fedvault.formats.evaluations import EvaluationRecord, EvaluationWithdrawalRecord
+from fedvault.formats.key_records import KeyConfirmationRecord, KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind, get_record_round
-from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, RelocationRecord
+from fedvault.formats.repair import (
+    NodeStateRecord,
+    OwnNodeStateRecord,
+    RelocationRecord,
+    TimedNodeLossRecord,
+)
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger import (
+    auditor_access,
     audits,
     decisions,
     evaluations,
     evidence,
     governance,
     group_keys,
+    node_states,
     repair,
     restarts,
     revocations,
@@ -28,9 +35,10 @@ from fedvault.ledger import (
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
+from fedvault.ledger.v2.rules import VERSION_2_RULES
 
-# The kinds of record that every version has, with their rules in version 2.
-_COMMON_RULES: dict[type, Rule] = {
+# The current rule of each kind of record, by the version that introduced the kind.
+_VERSION_1_KINDS: dict[type, Rule] = {
     round_records.UpdateRecord: rounds.apply_update,
     round_records.RevocationRecord: revocations.apply_revocation,
     round_records.ExclusionRecord: decisions.apply_exclusion,
@@ -38,25 +46,34 @@ _COMMON_RULES: dict[type, Rule] = {
     round_records.EvidenceRecord: evidence.apply_evidence,
     round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
     round_records.RestartRecord: restarts.apply_restart,
-    NodeStateRecord: repair.apply_node_state,
-    NodeLossRecord: repair.apply_node_loss,
+    NodeStateRecord: node_states.apply_node_state,
     **governance.RULES,
 }
+_VERSION_2_KINDS: dict[type, Rule] = {
+    round_records.TimedCloseRecord: rounds.apply_close,
+    round_records.AbsenceRecord: decisions.apply_absence,
+    round_records.DecisionRecord: decisions.apply_decision,
+    round_records.PartitionEvidenceRecord: evidence.apply_partition_evidence,
+    round_records.TickRecord: tasks.apply_tick,
+    EvaluationRecord: evaluations.apply_evaluation,
+    AuditRecord: audits.apply_audit,
+    RelocationRecord: repair.apply_relocation,
+    KeyGenerationRecord: group_keys.apply_key_generation,
+    SecretSharesRecord: group_keys.apply_secret_shares,
+}
+_VERSION_3_KINDS: dict[type, Rule] = {
+    EvaluationWithdrawalRecord: evaluations.apply_withdrawal,
+    KeyConfirmationRecord: auditor_access.apply_key_confirmation,
+    TimedNodeLossRecord: node_states.apply_node_loss,
+    OwnNodeStateRecord: node_states.apply_own_node_state,
+    round_records.OverdueRecord: decisions.apply_overdue,
+}
+_ALL_VERSION_2_RULES = _VERSION_1_KINDS | _VERSION_2_KINDS | VERSION_2_RULES
 RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
-    1: _COMMON_RULES | VERSION_1_RULES,
-    2: {
-        **_COMMON_RULES,
-        round_records.TimedCloseRecord: rounds.apply_close,
-        round_records.AbsenceRecord: decisions.apply_absence,
-        round_records.DecisionRecord: decisions.apply_decision,
-        round_records.PartitionEvidenceRecord: evidence.apply_partition_evidence,
-        round_records.TickRecord: tasks.apply_tick,
-        EvaluationRecord: evaluations.apply_evaluation,
-        AuditRecord: audits.apply_audit,
-        RelocationRecord: repair.apply_relocation,
-        KeyGenerationRecord: group_keys.apply_key_generation,
-        SecretSharesRecord: group_keys.apply_secret_shares,
-    },
+    1: {kind: rule for kind, rule in _ALL_VERSION_2_RULES.items() if kind in _VERSION_1_KINDS}
+    | VERSION_1_RULES,
+    2: _ALL_VERSION_2_RULES,
+    3: _VERSION_1_KINDS | _VERSION_2_KINDS | _VERSION_3_KINDS,
 }
 # The rules of these records run with the task of their round selected, which must not have finished.
 RUNNING_TASK_TYPES = (
@@ -64,6 +81,7 @@ RUNNING_TASK_TYPES = (
     round_records.CloseRecord,
     round_records.ExclusionRecord,
     round_records.AbsenceRecord,
+    round_records.OverdueRecord,
     round_records.DecisionRecord,
     round_records.ModelRecord,
 )

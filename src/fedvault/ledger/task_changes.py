@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.formats.config import GROUPS, Config, GroupKey, TaskConfig, TaskParticipant
+from fedvault.formats.config import GROUP_KEY_VERSION, GROUPS, Config, GroupKey, TaskConfig, TaskParticipant
 from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
@@ -39,6 +39,9 @@ def _check_spec(spec: AdapterSpec) -> None:
 
 
 def _put_weights(config: Config, weights: Mapping[str, int]) -> Config:
+    if config.version > 2 and config.task.name != DEFAULT_TASK:
+        members = {*config.tasks.past_participants, *config.weights, *weights}
+        config = config.replace_tasks(past_participants=tuple(sorted(members)))
     participants = tuple(TaskParticipant(*item) for item in sorted(weights.items()))
     return config.replace_task(participants=participants)
 
@@ -66,7 +69,7 @@ def create_task(config: Config, added: TaskConfig) -> Config:
             "expected a running task with a definition and participants, and no group key"
         )
     _check_spec(task.definition.spec)
-    keys = tuple(GroupKey(group, 0, bytes(32), (), True, config.version, task.name) for group in GROUPS)
+    keys = tuple(GroupKey(group, 0, bytes(32), (), True, GROUP_KEY_VERSION, task.name) for group in GROUPS)
     config = config.add_task(replace(added, group_keys=keys)).for_task(task.name)
     return _add_participants(config, {}, task.participants)
 

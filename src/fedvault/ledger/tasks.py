@@ -6,7 +6,11 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.round_records import TickRecord
-from fedvault.formats.state import FinishedTask, RoundState, TaskState
+from fedvault.formats.state import (
+    FinishedTask,
+    RoundState,
+    TaskState,
+)
 from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.tables import Table, build_key

@@ -1,9 +1,8 @@
 """The context in which one record is applied."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import Any, ClassVar, TypeAlias
 
 from msgspec.structs import asdict, replace
@@ -11,13 +10,23 @@ from msgspec.structs import asdict, replace
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import GROUPS, MAX_UPDATES_ROTATION_ROUNDS, Config, Identity
-from fedvault.formats.encoding import Tag, decode
+from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id, split_round_id
 from fedvault.formats.signatures import is_signature_valid
-from fedvault.formats.state import BlobEntry, FinishedTask, ModelReference, RoundState, State, TaskState
+from fedvault.formats.state import (
+    BlobEntry,
+    FinishedTask,
+    ModelReference,
+    RollbackEntry,
+    RoundState,
+    State,
+    TaskState,
+)
 from fedvault.ledger.authorization import check_unfinished
+from fedvault.ledger.config_rows import find_config, put_config_row
+from fedvault.ledger.round_keys import record_replaced_keys
 from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
 
@@ -32,23 +41,24 @@ class DuplicateRecordError(FedvaultError):
         self.ledger_index = ledger_index
 
 
-@lru_cache(maxsize=32)
-def _decode_config(data: bytes) -> Config:
-    return decode(data, Config)
-
-
-def find_config(tables: Tables, digest: bytes) -> Config | None:
-    data = tables.read_value(build_key(Table.CONFIG, digest))
-    return None if data is None else _decode_config(data)
-
-
-def put_config_row(tables: Tables, config: Config) -> None:
-    tables.put(build_key(Table.CONFIG, config.digest), config.for_task(DEFAULT_TASK))
-
-
 def find_finished_task(tables: Tables, name: str) -> FinishedTask | None:
     """Return the finished task whose name equals `name` but for letter case."""
     return tables.get(build_key(Table.TASK, name.lower()), FinishedTask)
+
+
+def set_final_model(
+    tables: Tables, finished: FinishedTask, rollbacks: Iterable[RollbackEntry]
+) -> FinishedTask:
+    """Return `finished`, whose row never changes, with the final model that `rollbacks` of any task leave."""
+    last = finished.state.round
+    for rollback in rollbacks:
+        if rollback.task == last.task and rollback.ledger_index > finished.ledger_index:
+            round_id = build_round_id(last.task, rollback.restored_round)
+            entry = tables.get(build_key(Table.BLOB, round_id, MODEL_MEMBER), BlobEntry)
+            if entry is None:
+                raise AssertionError(f"a rollback restored model {round_id}, which has no row")
+            last = replace(last, parent=ModelReference(rollback.restored_round, entry.fingerprint))
+    return replace(finished, state=replace(finished.state, round=last))
 
 
 @dataclass(slots=True)
@@ -117,6 +127,7 @@ class Transition:
         """Return the state and config that select any task, also a finished one; raise RefusedError."""
         state, config = self.state, self.config
         if name not in self.round_configs and (finished := find_finished_task(self.tables, name)):
+            finished = set_final_model(self.tables, finished, state.all_rollbacks)
             state, config = state.add_task(finished.state), config.add_task(finished.config)
         return state.for_task(name), config.for_task(name)
 
@@ -169,6 +180,10 @@ class Transition:
         if (config.validator_keys, config.version) != (self.config.validator_keys, self.config.version):
             epoch += 1
             self.tables.put(build_key(Table.EPOCH, epoch), config.validator_keys)
+        # Under version 2, a correct member could sign a second update after it had replaced its key.
+        rounds = self.state.current_rounds.items()
+        round_ids = [item.round_id for task, item in rounds if self.round_configs[task].version > 2]
+        record_replaced_keys(self.tables, round_ids, self.config, config)
         self.config = config
         self.state = replace(self.state, epoch=epoch, config_digest=config.digest)
         put_config_row(self.tables, config)
@@ -193,6 +208,8 @@ class Transition:
         if config.task.state == "finished":
             opened = replace(opened, phase="ended")
         self.state = replace(self.state, **asdict(TaskState(opened, last_close_ms=self.state.last_close_ms)))
+        overdue_rounds = tuple(item for item in self.state.overdue_rounds if item != ended.round_id)
+        self.state = replace(self.state, overdue_rounds=overdue_rounds)
         self.round_configs = {**self.round_configs, ended.task: config}
         self.put_round(ended)
         if config.version > 1 and opened.number % config.rounds.key_rotation_rounds == 0:

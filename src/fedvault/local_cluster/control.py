@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
+from pathlib import Path
 
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Endpoint
@@ -99,7 +100,7 @@ class StatusProbe:
         # The key is not pinned because it may be in rotation. Another consortium's server refuses our key.
         with suppress(FedvaultError):
             endpoint = Endpoint(process.address, ANY_SERVER_KEY)
-            return await self._pool.call(endpoint, GetStatus(), Status, timeout=timeout)
+            return await self._pool.call(endpoint, GetStatus(reports_usage=True), Status, timeout=timeout)
         return None
 
     async def aclose(self) -> None:
@@ -215,10 +216,19 @@ def signal_processes(cluster: ClusterDirectory, names: Sequence[str], signal_num
                 os.kill(pid, signal_number)
 
 
-def wait_for_exit(cluster: ClusterDirectory, names: Sequence[str], timeout: float) -> list[str]:
-    """Return those of `names` that still run after `timeout` seconds."""
+def _has_exited(pid: int) -> bool:
+    """Return whether every thread has ended. An exiting process releases its lock before its sockets."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
+
+
+def _wait_for_exit(pids: dict[str, int], timeout: float) -> list[str]:
+    """Return the names in `pids` whose processes still run after `timeout` seconds."""
     deadline = time.monotonic() + timeout
-    while (running := [name for name in names if cluster.get_pid(name)]) and time.monotonic() < deadline:
+    while (running := [name for name in pids if not _has_exited(pids[name])]) and time.monotonic() < deadline:
         time.sleep(POLL_INTERVAL_SECONDS / 5)
     return running
 
@@ -229,12 +239,15 @@ def stop_processes(
     """Stop all or the named processes, with SIGKILL after `grace_seconds`. Return those that were running."""
     cluster.read_processes()
     with cluster.lock_launching(fcntl.LOCK_EX):
-        running = [item.name for item in cluster.select_processes(names) if cluster.get_pid(item.name)]
+        pids = {
+            item.name: pid for item in cluster.select_processes(names) if (pid := cluster.get_pid(item.name))
+        }
+    running = list(pids)
     if grace_seconds:
         signal_processes(cluster, running, signal.SIGTERM)
         # A paused process handles SIGTERM only once it continues.
         signal_processes(cluster, running, signal.SIGCONT)
-    signal_processes(cluster, wait_for_exit(cluster, running, grace_seconds), signal.SIGKILL)
-    if remaining := wait_for_exit(cluster, running, KILL_TIMEOUT_SECONDS):
+    signal_processes(cluster, _wait_for_exit(pids, grace_seconds), signal.SIGKILL)
+    if remaining := _wait_for_exit(pids, KILL_TIMEOUT_SECONDS):
         raise UnavailableError(f"still running after SIGKILL: {', '.join(remaining)}", "timeout")
     return running

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import struct
+import subprocess
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -82,6 +83,10 @@ class ClusterDirectory:
 
     def get_data_directory(self, name: str) -> Path:
         return self.directory / "data" / name
+
+    def sync_file_system(self) -> None:
+        """Unlike `os.sync`, this neither waits for nor writes to the machine's other file systems."""
+        subprocess.run(["sync", "-f", self.directory], check=True)
 
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from statistics import median_high, median_low
 from typing import TypeAlias
 
 import numpy as np
@@ -18,10 +19,26 @@ Tensors: TypeAlias = Mapping[str, Array]
 ABSOLUTE_TOLERANCE = 1e-13
 
 
+def _compute_bound(size: int, others: list[tuple[float, int]]) -> float:
+    """`others` has the nonzero norm and the size of each other input."""
+    if not (norms := [norm for norm, _ in others]):
+        return math.inf
+    predicted: float = median_high(norm * (size / other_size) ** 0.75 for norm, other_size in others)
+    return 2 * min(max(predicted, median_low(norms)), 32 * median_high(norms))
+
+
 def compute_clipped_mean(
-    parent: Tensors, weights: Mapping[str, int], get_update: Callable[[str], Tensors], thread_count: int = 1
+    parent: Tensors,
+    weights: Mapping[str, int],
+    get_update: Callable[[str], Tensors],
+    thread_count: int = 1,
+    *,
+    scales_bounds: bool = False,
 ) -> dict[str, Array]:
-    """Return the model for the members in `weights`. Each thread holds one update at a time."""
+    """Return the model for the members in `weights`. Each thread holds one update at a time.
+
+    With `scales_bounds`, the weights are also the sizes of "scaled_clipped_mean".
+    """
     result = {name: tensor.astype(np.float64) for name, tensor in parent.items()}
     total_weight, locks = sum(weights.values()), {name: threading.Lock() for name in result}
 
@@ -37,9 +54,10 @@ def compute_clipped_mean(
 
     with ThreadPoolExecutor(thread_count) as executor:
         norms = dict(zip(weights, executor.map(partial(add_update, factor=1.0), weights), strict=True))
-    nonzero_norms = sorted(norm for norm in norms.values() if norm)
-    bound = 2 * nonzero_norms[(len(nonzero_norms) - 1) // 2] if nonzero_norms else math.inf
+    sizes = weights if scales_bounds else dict.fromkeys(weights, 1)
     for member, norm in norms.items():
+        others = [(norms[other], sizes[other]) for other in norms if other != member and norms[other]]
+        bound = _compute_bound(sizes[member], others)
         if norm > bound:
             add_update(member, bound / norm - 1)
     return result

@@ -110,8 +110,9 @@ def detect_lost_nodes(observation: Observation) -> Iterator[Finding]:
             and node != previous.nodes.get(node_id)
             and node.name not in running
         ):
+            command = "" if node.is_temporarily_lost else f" and run `fedvault node reinstate {node.name}`"
             fix = (
-                f"Start it and run `fedvault node reinstate {node.name}`. If it is gone for good, replace it "
+                f"Start it{command}. If it is gone for good, replace it "
                 f"with `fedvault governance add-node`, and run {ACKNOWLEDGE_COMMAND}"
             )
             yield Condition.NODE_DECLARED_LOST.create_finding(

@@ -1,14 +1,13 @@
 """The status page's learning curves: the members' median for each model, between their quartiles."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import groupby
 from xml.etree.ElementTree import Element
 
-from fedvault.client.curves import CurvePoint, compute_curves
+from fedvault.client.curves import CurvePoint, compute_curves, describe_omissions
 from fedvault.client.results import MetricsReport
-from fedvault.ledger.retractions import find_rollback_index
-from fedvault.monitor.elements import Content, create_element, create_note, create_section
+from fedvault.monitor.elements import Content, create_element, create_note, create_section, format_commands
 from fedvault.monitor.round_sections import UNKNOWN_TEXT
-from fedvault.remote.ledger_client import Head
 
 WIDTH, HEIGHT = 330, 130
 LEFT, RIGHT, TOP, BOTTOM = 62, 322, 8, 108
@@ -65,15 +64,22 @@ def _render_curve(name: str, points: Sequence[CurvePoint]) -> Element:
     return create_element("figure", caption, chart)
 
 
-def render_curves(head: Head, reports: Sequence[MetricsReport] | None) -> Content:
-    """Abandoned models are left out, because later ones do not descend from them."""
+def _describe_statuses(reports: Sequence[MetricsReport]) -> Iterator[str]:
+    """Yield a sentence for each run of models with the same status. `reports` is sorted by round."""
+    for status, group in groupby(reports, MetricsReport.describe_status):
+        first, last = (items := list(group))[0], items[-1]
+        if status:
+            numbers = " to ".join(map(str, sorted({first.round_number, last.round_number})))
+            yield f"Model {numbers}{', not drawn' * (first.rolled_back_index is not None)}: {status}"
+
+
+def render_curves(reports: Sequence[MetricsReport] | None) -> Content:
+    """Abandoned models are only listed, because later ones do not descend from them."""
     if reports is None:
         return create_section("curves", "Evaluations", create_note(UNKNOWN_TEXT))
-    abandoned = {
-        number
-        for number in {item.round_number for item in reports}
-        if find_rollback_index(head.state.rollbacks, number) is not None
-    }
-    curves = compute_curves(item for item in reports if item.round_number not in abandoned)
+    current = [item for item in reports if item.rolled_back_index is None]
+    curves = compute_curves(current)
     figures = create_element("div", *(_render_curve(*item) for item in curves.items()), css="curves")
-    return create_section("curves", "Evaluations", figures) if curves else None
+    notes = [*_describe_statuses(reports), *describe_omissions(current, curves)]
+    content = (create_note(*format_commands(note)) for note in notes)
+    return create_section("curves", "Evaluations", figures, *content) if reports else None

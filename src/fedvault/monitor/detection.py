@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import get_args
 
-from fedvault.monitor import change_detectors, round_detectors, server_detectors
+from fedvault.monitor import ancestry_detectors, change_detectors, round_detectors, server_detectors
 from fedvault.monitor.conditions import Condition, Finding, Level
 from fedvault.monitor.observation import Observation, UnknownValueError
 
@@ -23,6 +23,7 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
         Condition.DISK_ALMOST_FULL,
         Condition.STORAGE_ALMOST_FULL,
         Condition.SHARDS_DAMAGED,
+        Condition.STORAGE_DATA_LOST,
     ),
     server_detectors.detect_clock_skew: (Condition.CLOCK_SKEW,),
     server_detectors.detect_peer_failures: (
@@ -31,10 +32,12 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
         Condition.TOO_FEW_AGGREGATORS,
     ),
     server_detectors.detect_missing_shards: (Condition.BLOBS_UNREADABLE, Condition.BLOBS_DEGRADED),
+    server_detectors.detect_parity_failures: (Condition.PARITY_CHECK_FAILED,),
     round_detectors.detect_overdue_rounds: (Condition.ROUND_OVERDUE,),
     round_detectors.detect_overdue_models: (Condition.MODEL_OVERDUE,),
     round_detectors.detect_missed_rounds: (Condition.ROUNDS_MISSED, Condition.PEER_ROUNDS_MISSED),
     round_detectors.detect_disputes: (Condition.MODEL_DISPUTED,),
+    ancestry_detectors.detect_retracted_models: (Condition.INPUT_REVOKED, Condition.MODEL_RETRACTED),
     round_detectors.detect_audit_lag: (Condition.AUDIT_LAGGING,),
     change_detectors.detect_outdated_client_key: (Condition.CLIENT_KEY_OUTDATED,),
     change_detectors.detect_open_proposals: (Condition.PROPOSAL_OPEN,),

@@ -54,7 +54,7 @@ class History:
         self._ledger = ledger
         self._rounds: OrderedDict[RoundId, tuple[object, RoundSummary]] = OrderedDict()
         self._tasks: list[Head] = []
-        self._tasks_digest = b""
+        self._tasks_key = b"", 0
         self._tags: dict[str, tuple[int, dict[str, int]]] = {}
         self._recent_audits: dict[str, tuple[int, list[results.Audit]]] = {}
         self._reports: _CachedReports | None = None
@@ -93,9 +93,9 @@ class History:
 
     async def list_tasks(self, head: Head) -> list[Head]:
         """Return `head` with each task selected, also each finished one."""
-        if self._tasks_digest != head.config.digest:
-            self._tasks, self._tasks_digest = await list_task_heads(self._ledger, head), head.config.digest
-        # A finished task changes only by revocations, which the head's own state has.
+        # A finished task changes only by rollbacks, and by revocations, which the head's own state has.
+        if self._tasks_key != (key := (head.config.digest, len(head.state.all_rollbacks))):
+            self._tasks, self._tasks_key = await list_task_heads(self._ledger, head), key
         return [
             head.find_task(item.state.task)
             or head.restore_task(FinishedTask(0, item.config.selected_task, item.state.selected_task))

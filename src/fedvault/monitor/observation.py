@@ -10,6 +10,7 @@ from fedvault.client import results
 from fedvault.client.storage_status import StorageStatus
 from fedvault.formats.config import Config
 from fedvault.formats.thresholds import compute_fault_limit
+from fedvault.ledger.ancestry import Ancestry
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import Probe
@@ -65,6 +66,16 @@ class TaskObservation:
 
 
 @dataclass(frozen=True, slots=True)
+class ModelObservation:
+    """The model with `tag`, or without one the task's latest model."""
+
+    task: str
+    round_number: int
+    tag: str | None
+    ancestry: Ancestry
+
+
+@dataclass(frozen=True, slots=True)
 class BlobCount:
     """The latest count of healthy and degraded blobs.
 
@@ -106,6 +117,7 @@ class Observation:
     lost_probes: list[Probe] = field(default_factory=list)
     unreachable: list[str] | None = None
     tasks: list[TaskObservation] | None = None
+    models: list[ModelObservation] | None = None
     blobs: BlobCount | None = None
     evidence: list[results.Evidence] | None = None
     baseline: Baseline | None = None

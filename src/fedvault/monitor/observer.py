@@ -22,11 +22,12 @@ from fedvault.monitor.history import History, fetch_optional
 from fedvault.monitor.observation import (
     Baseline,
     BlobCount,
+    ModelObservation,
     Observation,
     TaskObservation,
     compute_validator_median,
 )
-from fedvault.remote.ledger_client import Head
+from fedvault.remote.ledger_client import Head, LostBlocksError
 from fedvault.remote.status_probes import (
     PROBE_TIMEOUT_SECONDS,
     Probe,
@@ -183,25 +184,49 @@ class Observer:
             ),
         )
 
+    async def _observe_models(self, head: Head) -> list[ModelObservation]:
+        """Return the latest and the tagged models of every task, once anything has been retracted."""
+        models: list[ModelObservation] = []
+        has_retractions = head.state.last_revocation or head.state.all_rollbacks
+        for task in await self.history.list_tasks(head) if has_retractions else ():
+            if parent := task.state.round.parent:
+                await self.session.ancestries.refresh(task)
+                tags = await self.history.get_tags(task)
+                models += (
+                    ModelObservation(
+                        task.state.task, number, tag, self.session.ancestries.get_ancestry(task, number)
+                    )
+                    for tag, number in ((None, parent.round_number), *tags.items())
+                )
+        return models
+
     async def _observe_servers(self, config: Config) -> tuple[list[Probe], BlobCount | None]:
         probes = await self._probe(list_servers(config))
         return probes, await self._blob_counter.get_count(config, probes, self._count_timeout)
 
     async def _fetch_observation(self) -> Observation:
-        head, has_quorum = await fetch_head(self._ledger, self._step_timeout)
+        errors: dict[str, str] = {}
+        try:
+            head, has_quorum = await fetch_head(self._ledger, self._step_timeout)
+        except LostBlocksError as error:
+            head, has_quorum, errors["head"] = self._ledger.head, False, str(error)
         confirmed_time = self._update_confirmed_time(has_quorum)
         observation = Observation(time.time(), self.session.home.name, head, has_quorum, confirmed_time, [])
         if not has_quorum:
             probes = await self._probe(list_servers(head.config))
-            return replace(observation, probes=probes, refusal=_find_refusal(head.config, probes))
-        errors: dict[str, str] = {}
-        (probes, blobs), tasks, lost_probes, unreachable, evidence, baseline = await asyncio.gather(
+            return replace(
+                observation, probes=probes, refusal=_find_refusal(head.config, probes), errors=errors
+            )
+        (probes, blobs), tasks, models, lost_probes, unreachable, (evidence, baseline) = await asyncio.gather(
             self._observe_servers(head.config),
             gather_all(self._observe_task(item, errors) for item in head.list_tasks()),
+            self._fetch_field("models", self._observe_models(head), errors),
             self._probe_lost_nodes(head.config),
             self._fetch_unreachable(head.config),
-            self._fetch_field("evidence", self.history.list_evidence(head), errors),
-            self._fetch_field("baseline", self._fetch_baseline(), errors),
+            asyncio.gather(
+                self._fetch_field("evidence", self.history.list_evidence(head), errors),
+                self._fetch_field("baseline", self._fetch_baseline(), errors),
+            ),
         )
         return replace(
             observation,
@@ -210,6 +235,7 @@ class Observer:
             lost_probes=lost_probes,
             unreachable=unreachable,
             tasks=tasks,
+            models=models,
             blobs=blobs,
             evidence=evidence,
             baseline=baseline,

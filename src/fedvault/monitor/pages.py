@@ -5,6 +5,8 @@ from collections.abc import Iterable
 from http import HTTPStatus
 from typing import NamedTuple
 
+from fedvault.client.evaluations import add_statuses
+from fedvault.client.results import MetricsReport
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.monitor import round_sections, server_sections
 from fedvault.monitor.curve_section import render_curves
@@ -51,6 +53,16 @@ class Pages:
         )
         return dict(zip(indexes, reasons, strict=True))
 
+    async def _list_reports(self, head: Head, last_number: int) -> list[MetricsReport]:
+        return await add_statuses(
+            self._observer.session, head, await self._history.list_reports(head, last_number)
+        )
+
+    async def _list_warnings(self, head: Head, round_number: int) -> list[str]:
+        ancestries = self._observer.session.ancestries
+        await ancestries.refresh(head)
+        return ancestries.get_ancestry(head, round_number).list_warnings()
+
     async def create_missing_page(self) -> Page:
         observation = await self._observer.get_observation()
         section = create_section("absent", "No such page", create_element("a", "Overview", href="/"))
@@ -84,7 +96,7 @@ class Pages:
         heads, tags, reports, rounds, reasons = await asyncio.gather(
             self._list_tasks(observation),
             fetch_optional(self._history.get_tags(head), PROBE_TIMEOUT_SECONDS),
-            fetch_optional(self._history.list_reports(head, last_number), PROBE_TIMEOUT_SECONDS),
+            fetch_optional(self._list_reports(head, last_number), PROBE_TIMEOUT_SECONDS),
             fetch_optional(
                 self._history.list_rounds(head, last_number, round_sections.PAGE_ROUND_COUNT + 1),
                 PROBE_TIMEOUT_SECONDS,
@@ -100,7 +112,7 @@ class Pages:
                 head, await self._history.get_round(head, head.state.round.number), task
             ),
             round_sections.render_rounds(head, last_number, rounds if is_known else None, tags),
-            render_curves(head, reports if observation.has_quorum else None),
+            render_curves(reports if observation.has_quorum else None),
             round_sections.render_tags(head, tags if observation.has_quorum else None),
             round_sections.render_rollbacks(name, head.state.rollbacks, reasons),
             server_sections.render_servers(observation),
@@ -123,10 +135,11 @@ class Pages:
                 "p", "It has not opened. The latest one is ", create_round_link(name, current_number), "."
             )
             return self._create_absence_page(observation, title, text, create_round_form(name))
-        summary, audits, tags = await asyncio.gather(
+        summary, audits, tags, warnings = await asyncio.gather(
             fetch_optional(self._history.get_round(head, number), PROBE_TIMEOUT_SECONDS),
             fetch_optional(self._history.list_audits(head, number), PROBE_TIMEOUT_SECONDS),
             fetch_optional(self._history.get_tags(head), PROBE_TIMEOUT_SECONDS),
+            fetch_optional(self._list_warnings(head, number), PROBE_TIMEOUT_SECONDS),
         )
         if summary is None:
             return self._create_unknown_page(observation, title)
@@ -134,4 +147,7 @@ class Pages:
         reasons = await self._fetch_reasons(
             [value.rolled_back_index, *(entry.revoked_index for entry in value.updates)]
         )
-        return self._create_page(observation, title, render_round(head, summary, reasons, tags, audits))
+        section = render_round(
+            head, summary, reasons, tags, audits, warnings if observation.has_quorum else None
+        )
+        return self._create_page(observation, title, section)

@@ -56,7 +56,9 @@ def render_round(
     reasons: Mapping[int, str | None],
     tags: Mapping[str, int] | None,
     audits: Sequence[Audit] | None,
+    warnings: Sequence[str] | None,
 ) -> Element:
+    """`warnings` are those of the model's ancestry, or None if they are unknown."""
     name, value = head.state.task, summary.round
     model, number = value.model, value.round_number
     facts: dict[str, list[Content]] = {"State": [create_badge(value.state)]}
@@ -64,6 +66,9 @@ def render_round(
         facts["Closed"] = [format_time(value.closed_at)]
     if model and model.fingerprint:
         facts["Model"] = [render_result(head, value, tags)]
+        facts["Warnings"] = [create_element("div", text, css="disputed") for text in warnings or ()] or [
+            "unknown" if warnings is None else "none"
+        ]
     elif value.state == "ended":
         facts["Model"] = ["none: too few usable updates, or a proposal ended the round"]
     if value.rolled_back_index is not None:

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from fedvault.client import results
 from fedvault.formats.config import Config
-from fedvault.ledger.audits import get_auditor_keys
+from fedvault.ledger.audits import get_auditor_keys, list_open_disputes
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Observation, TaskObservation
@@ -111,7 +111,7 @@ def detect_missed_rounds(observation: Observation) -> Iterator[Finding]:
 def detect_disputes(observation: Observation) -> Iterator[Finding]:
     """A dispute concerns certified models, so it is also reported for a task that is paused or finished."""
     observation.require_quorum()
-    for dispute in observation.head.state.disputes:
+    for dispute in list_open_disputes(observation.head.state):
         fix = "Stop using these models, and see 'A round is disputed' in docs/audit.md"
         yield Condition.MODEL_DISPUTED.create_finding(
             f"{dispute.task}/{dispute.auditor}", dispute.describe(), fix

@@ -6,7 +6,8 @@ from xml.etree.ElementTree import Element
 
 from fedvault.client.results import Round
 from fedvault.client.tasks import TaskSummary
-from fedvault.formats.state import RollbackEntry
+from fedvault.formats.state import AFTER_LAST_ROUND, RollbackEntry
+from fedvault.ledger.audits import list_open_disputes
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.monitor.elements import (
     Content,
@@ -118,7 +119,7 @@ def render_result(head: Head, value: Round, tags: Mapping[str, int] | None) -> C
     if value.model is None or value.model.fingerprint is None:
         return create_badge("no model", "missing") if value.state == "ended" else create_badge(value.state)
     marks = [] if value.rolled_back_index is None else [create_badge("abandoned")]
-    disputes = (item for item in head.state.disputes if item.task == head.state.task)
+    disputes = (item for item in list_open_disputes(head.state) if item.task == head.state.task)
     if any(item.first_round <= value.round_number <= item.last_round for item in disputes):
         marks.append(create_badge("disputed"))
     fingerprint = create_fingerprint(value.model.fingerprint)
@@ -183,7 +184,9 @@ def render_rollbacks(
 ) -> Content:
     rows = [
         (
-            create_round_link(task, entry.ended_round),
+            "no round"
+            if entry.ended_round == AFTER_LAST_ROUND
+            else create_round_link(task, entry.ended_round),
             create_round_link(task, entry.restored_round, f"model {entry.restored_round}"),
             entry.ledger_index,
             render_reason(reasons, entry.ledger_index),

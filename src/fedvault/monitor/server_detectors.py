@@ -6,18 +6,22 @@ from rich.filesize import decimal
 
 from fedvault.formats.config import Config
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
+from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Observation
 from fedvault.network.pool import UnexpectedServerKeyError
+from fedvault.remote.head_cache import BOOTSTRAP_ADVICE
 from fedvault.remote.status_probes import Probe
+from fedvault.runtime.dates import format_time
 from fedvault.runtime.text import format_duration, join_names
 
 MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20
 MIN_FREE_BYTES = 10**9
 MIN_FREE_FRACTION = 0.1
+DATA_LOSS_ALERT_SECONDS = 86_400
 # The characters shown of a text that another member's server chose.
 MAX_QUOTED_LENGTH = 200
 
@@ -54,10 +58,16 @@ def detect_quorum_loss(observation: Observation) -> Iterator[Finding]:
     probes = observation.select_probes("validator")
     failed = [probe for probe in probes if probe.state != "ready"]
     details = f"; not {_list_names(failed)}" if failed else ""
+    if message := observation.errors.get("head"):
+        fix = "Stop the validators, and ask their operators which data directories they have restored"
+        yield Condition.NO_QUORUM.create_finding(None, message, fix)
+        return
     if not observation.has_quorum:
         ready_count, quorum = len(probes) - len(failed), compute_quorum(len(probes))
         message = f"{ready_count} validators are ready, expected {quorum}"
         fix = "Check this machine's route to the validators, then ask their operators to start them"
+        if not ready_count:
+            fix += f"; {BOOTSTRAP_ADVICE}"
         if ready_count >= quorum:
             message = (
                 f"{ready_count} validators claim to be ready, but {quorum} do not confirm the ledger in time"
@@ -121,9 +131,17 @@ def detect_unreachable_servers(observation: Observation) -> Iterator[Finding]:
 
 def detect_running_lost_nodes(observation: Observation) -> Iterator[Finding]:
     observation.require_quorum()
-    for name in (probe.server.name for probe in observation.lost_probes if probe.status):
+    config = observation.head.config
+    running = {probe.server.name for probe in observation.lost_probes if probe.status}
+    for node in (node for node in config.nodes.values() if node.name in running):
+        name = node.name
         message = f"{name} runs, but is declared lost, so it takes no shards"
         fix = f"Run `fedvault node reinstate {name}`, or stop it if it is retired"
+        if (due_time := compute_reinstatement_time(config, node)) is not None:
+            fix = (
+                f"It reinstates itself from {format_time(due_time)}, once it can write and its missing "
+                "shards have moved. If it does not, see its log"
+            )
         yield Condition.LOST_NODE_RUNNING.create_finding(name, message, fix)
 
 
@@ -158,6 +176,10 @@ def detect_disk_problems(observation: Observation) -> Iterator[Finding]:
             message = f"{name} has {damaged_count:.0f} missing or corrupt shards"
             fix = "They are repaired automatically. Check that its disk is the right one, and has no faults"
             yield Condition.SHARDS_DAMAGED.create_finding(name, message, fix)
+        if gauges.get("seconds_since_data_loss", DATA_LOSS_ALERT_SECONDS) < DATA_LOSS_ALERT_SECONDS:
+            message = f"{name} started with an empty data directory, although it had shards"
+            fix = "Unless you replaced its disk, stop it, empty the directory, and mount the disk there"
+            yield Condition.STORAGE_DATA_LOST.create_finding(name, message, fix)
 
 
 def detect_clock_skew(observation: Observation) -> Iterator[Finding]:
@@ -235,6 +257,16 @@ def _detect_aggregator_shortage(observation: Observation, config: Config) -> Ite
         message += f"expected {config.aggregator_threshold}; not {_list_names(failed)}"
         fix = "Have their operators start them, or propose `--add-aggregator`"
         yield Condition.TOO_FEW_AGGREGATORS.create_finding(config.task.name, message, fix)
+
+
+def detect_parity_failures(observation: Observation) -> Iterator[Finding]:
+    for node in observation.require_value(observation.blobs, "blobs").status.nodes:
+        if node.parity_reporters:
+            message = (
+                f"{node.name} fails parity checks, according to {join_names(list(node.parity_reporters))}"
+            )
+            fix = "It lacks its shards, or others lie; see 'A parity check failed' in docs/storage.md"
+            yield Condition.PARITY_CHECK_FAILED.create_finding(node.name, message, fix)
 
 
 def detect_missing_shards(observation: Observation) -> Iterator[Finding]:

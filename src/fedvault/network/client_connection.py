@@ -1,6 +1,7 @@
-"""The client side of one connection: its pending calls, and what its failure says about the server."""
+"""The client side of one session: its pending calls, and what its failure says about the server."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -9,11 +10,16 @@ from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
-from fedvault.network.connection import Connection, report_exception
-from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
-from fedvault.network.limits import Limits
+from fedvault.network.body_sender import OutgoingBody
+from fedvault.network.callbacks import report_exception
+from fedvault.network.connection import Connection
+from fedvault.network.data_connections import DataConnectionLimit, DataConnections
+from fedvault.network.frames import get_byte_view
+from fedvault.network.incoming_body import IncomingBody
+from fedvault.network.limits import SEGMENT_BYTES, Limits
 from fedvault.network.proxy import find_proxy, open_tunnel
 from fedvault.network.resolver import Resolver
+from fedvault.network.session import ControlConnection
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import TlsContext
 from fedvault.network.turns import TurnQueue
@@ -25,6 +31,8 @@ ANY_SERVER_KEY = b"any server key"
 MAX_TUNNEL_ROUND_TRIP_SECONDS = 0.3
 # The client has asked for a reply's body, so its download is charged only as far as it costs more than this.
 FREE_SECONDS_PER_BODY_BYTE = 1e-8
+# A server answers within one `ping_interval`. After this many, it counts as down until it answers.
+SUSPICION_INTERVAL_COUNT = 3
 
 
 class UnexpectedServerKeyError(UnavailableError):
@@ -51,6 +59,9 @@ class Peer:
     is_down: bool = False
     backoff: float = 0.0
     reconnect_time: float = 0.0
+    # Cumulative counts of distinct body bytes, over all connections.
+    received_body_bytes: int = 0
+    sent_body_bytes: int = 0
 
 
 class PendingCall(asyncio.Future[bytes]):
@@ -58,8 +69,10 @@ class PendingCall(asyncio.Future[bytes]):
 
     connection: "ClientConnection"
     call_id: int
-    into: memoryview | None
+    # The length of the request's body and of the reply's.
+    body_bytes: int
     payload: bytes | None
+    reply_time: float
 
     def cancel(self, msg: Any = None) -> bool:
         # Task.cancel calls this synchronously, so the buffers are free before the task has resumed.
@@ -67,7 +80,7 @@ class PendingCall(asyncio.Future[bytes]):
         return super().cancel(msg)
 
 
-class ClientConnection(Connection):
+class ClientConnection(ControlConnection):
     def __init__(
         self,
         context: TlsContext,
@@ -76,38 +89,97 @@ class ClientConnection(Connection):
         switch_key: Callable[[Peer], bool],
         resolver: Resolver,
         turns: TurnQueue,
+        data_limit: DataConnectionLimit,
     ) -> None:
         super().__init__(context, limits, turns, peer.address)
-        self._switch_key = switch_key
+        self._switch_key, self._resolver = switch_key, resolver
         self.call_slots = asyncio.Semaphore(limits.max_client_calls)
         self.handshake_ended = asyncio.Event()
         self.close_error: FedvaultError | None = None
-        self.connect_task = self.loop.create_task(self._connect(resolver))
+        self.connect_task = self.loop.create_task(self.open_socket(self))
+        self.server_key = b""
+        self.opener = DataConnections(self, data_limit)
+        self._data_limit = data_limit
+        # The sum of `body_bytes` over `_calls`.
+        self._body_bytes = 0
         self._peer = peer
         self._calls: dict[int, PendingCall] = {}
         self._last_call_id = 0
-        self._start_time = self.loop.time()
+        self._start_time = self._use_time = self.loop.time()
+        # The pool sets this for each use but an echo, and the next check of the peer clears it.
+        self.is_used = False
         # When a proxy opened the tunnel, and the duration of the TLS handshake through it.
         self._tunnel_time: float | None = None
         self._tunnel_round_trip = 0.0
+        # A second connection to a silent server, and the checks since its handshake.
+        self._probe: ClientConnection | None = None
+        self._probe_check_count = 0
 
     @property
     def is_idle(self) -> bool:
         return self.is_established and not self._calls and not self.queued_bytes
 
-    async def _connect(self, resolver: Resolver) -> None:
+    @property
+    def has_bodies(self) -> bool:
+        """Whether a body is being sent, or a call expects one."""
+        return bool(self.sender.bodies or self.incoming_bodies)
+
+    @property
+    def is_waiting_for_peer(self) -> bool:
+        return self.liveness.has_sent_last
+
+    @property
+    def is_ping_due(self) -> bool:
+        return super().is_ping_due and bool(self._calls or self._has_unread_input or self.liveness.is_idle)
+
+    def is_peer_dead(self) -> bool:
+        """A paused or starved server also delays a new handshake. If that ends, this connection is stale."""
+        silent_seconds, limits, peer = self.liveness.silent_seconds, self.limits, self._peer
+        if round(silent_seconds / limits.ping_interval) < SUSPICION_INTERVAL_COUNT:
+            self._close_probe()
+            return False
+        if self._probe is None:
+            peer.is_down, self._probe_check_count = True, 0
+            copy = Peer(peer.address, peer.public_key, peer.client_key)
+            self._probe = ClientConnection(
+                self.context, limits, copy, lambda _: False, self._resolver, self.turns, self._data_limit
+            )
+        self._probe_check_count += self._probe.is_established
+        return (
+            self._probe_check_count >= SUSPICION_INTERVAL_COUNT
+            or (self._probe.is_closed and not self._probe.has_socket)
+            or silent_seconds >= limits.dead_peer_timeout
+        )
+
+    def check_peer(self) -> None:
+        now, peer = self.loop.time(), self._peer
+        if self.is_used or not self.is_idle:
+            self.is_used, self._use_time = False, now
+        if now - self._use_time < self.limits.idle_timeout or peer.is_down:
+            super().check_peer()
+        else:
+            self.close(UnavailableError("the pool has closed this idle connection"))
+            peer.is_down, peer.backoff, peer.reconnect_time = False, 0.0, 0.0
+
+    def _close_probe(self) -> None:
+        if self._probe:
+            self._probe.close(UnavailableError("the probe has ended"))
+            self._probe = None
+
+    async def open_socket(self, connection: Connection) -> None:
+        """Attach a socket to `connection`, which is this one or a data connection, or close it."""
         try:
             if proxy := find_proxy(address := self._peer.address):
-                stream = await open_tunnel(proxy, address, self.limits, resolver)
+                stream = await open_tunnel(proxy, address, self.limits, self._resolver)
                 self._tunnel_time = self.loop.time()
             else:
-                stream = await connect_socket(address, self.limits, resolver)
-            self.attach_socket(stream)
+                stream = await connect_socket(address, self.limits, self._resolver)
+            connection.attach_socket(stream)
         except (OSError, UnicodeError, InvalidInputError) as error:
-            self.close(UnavailableError(f"cannot connect: {error}"))
+            connection.close(UnavailableError(f"cannot connect: {error}"))
         except Exception as error:
             report_exception(error)
-            self.close(UnavailableError(f"cannot connect: {error!r}"))
+            connection.close(UnavailableError(f"cannot connect: {error!r}"))
 
     def handle_handshake(self, peer_key: bytes) -> None:
         expected = self._peer.public_key
@@ -118,14 +190,18 @@ class ClientConnection(Connection):
         self._peer.is_down = False
         if self._tunnel_time is not None:
             self._tunnel_round_trip = min(self.loop.time() - self._tunnel_time, MAX_TUNNEL_ROUND_TRIP_SECONDS)
+        self.server_key = peer_key
+        self.start_session()
+        self.opener.open_connections(self._body_bytes)
         self.handshake_ended.set()
 
     def read_round_trip(self) -> float:
         """The kernel measures only the way to a proxy. A TLS 1.3 handshake takes one whole round trip."""
         return self._tunnel_round_trip or super().read_round_trip()
 
-    def update_usage(self) -> None:
-        """A client has one connection per endpoint, so MAX_MESSAGE_BYTES is bound enough."""
+    def read_segment_bytes(self) -> int:
+        """The segments beyond a proxy are unknown."""
+        return SEGMENT_BYTES if self._tunnel_round_trip else super().read_segment_bytes()
 
     def handle_close(self, error: FedvaultError) -> None:
         peer, limits, now = self._peer, self.limits, self.loop.time()
@@ -140,6 +216,8 @@ class ClientConnection(Connection):
         except Exception as switch_error:
             report_exception(switch_error)
         self.close_error = error
+        self._close_probe()
+        self.opener.close_connections()
         self.connect_task.cancel()
         self.handshake_ended.set()
         for call in list(self._calls.values()):
@@ -155,6 +233,7 @@ class ClientConnection(Connection):
         body: Buffer,
         into: memoryview | None,
         on_sent: Callable[[], object] | None,
+        kind: int = frames.REQUEST,
     ) -> PendingCall:
         if self.is_closed:
             raise self.create_close_error()
@@ -162,15 +241,21 @@ class ClientConnection(Connection):
             raise UnavailableError(f"{self._peer.address}: {self.queued_bytes} bytes are already queued")
         call = PendingCall(loop=self.loop)
         call.connection, call.payload = self, None
-        call.into = None if into is None else get_byte_view(into)
-        call.call_id = self._last_call_id = self._last_call_id + 1
-        body_length = 0
-        if len(body):
-            view = get_byte_view(body)
-            body_length = len(view)
-            self.outgoing_bodies[call.call_id] = OutgoingBody(view, is_accepted=False, on_sent=on_sent)
-        self._calls[call.call_id] = call
-        self.send_frame(frames.REQUEST, call.call_id, payload, body_length)
+        call.call_id = call_id = self._last_call_id = self._last_call_id + 1
+        reply_view = None if into is None else get_byte_view(into)
+        request_view = get_byte_view(body) if len(body) else None
+        call.body_bytes = 0 if request_view is None else len(request_view)
+        self._calls[call_id] = call
+        self.send_frame(kind, call_id, payload, call.body_bytes)
+        if request_view is not None:
+            self.sender.add_body(OutgoingBody(call_id, request_view, is_accepted=False, on_written=on_sent))
+        if reply_view:
+            self.incoming_bodies[call_id] = IncomingBody(call_id, len(reply_view), reply_view)
+            call.body_bytes += len(reply_view)
+        if call.body_bytes:
+            self._body_bytes += call.body_bytes
+            if self.is_established:
+                self.opener.open_connections(self._body_bytes)
         return call
 
     def end_call(self, call: PendingCall, *, cancel_remote: bool) -> None:
@@ -179,11 +264,11 @@ class ClientConnection(Connection):
             return
         if cancel_remote:
             self.send_frame(frames.CANCEL, call.call_id)
-        if call.into is not None:
-            self.parser.bodies.pop(call.call_id, None)
-            call.into.release()
-        if self.outgoing_bodies:
-            self.drop_body(call.call_id)
+        if call.body_bytes:
+            self._body_bytes -= call.body_bytes
+            if body := self.incoming_bodies.pop(call.call_id, None):
+                body.close()
+            self.sender.drop_body(call.call_id)
 
     def fail_call(self, call: PendingCall, error: FedvaultError, *, cancel_remote: bool = True) -> None:
         self.end_call(call, cancel_remote=cancel_remote)
@@ -194,13 +279,17 @@ class ClientConnection(Connection):
         self.fail_call(call, create_timeout_error(self._peer.address, timeout))
 
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:
-        call = self._calls.get(call_id)
+        call, self._peer.is_down = self._calls.get(call_id), False
+        if kind == frames.PING:
+            return
         if kind == frames.REPLY:
             if call is not None:
                 self._peer.refused_keys.clear()
                 self._handle_reply(call, payload, body_length)
         elif kind == frames.ACCEPT_BODY:
-            self.accept_body(call_id)
+            self.sender.accept_body(call_id)
+        elif kind == frames.ACKNOWLEDGE:
+            self.handle_acknowledgement(payload)
         elif kind != frames.ERROR:
             raise InvalidInputError(f"unexpected frame kind={kind}")
         elif call is not None:
@@ -211,23 +300,33 @@ class ClientConnection(Connection):
     def _handle_reply(self, call: PendingCall, payload: bytes, body_length: int) -> None:
         if call.payload is not None:
             raise InvalidInputError(f"second reply to call_id={call.call_id}")
-        expected_length = 0 if call.into is None else len(call.into)
+        body = self.incoming_bodies.get(call.call_id)
+        expected_length = body.length if body else 0
         if body_length != expected_length:
             message = f"{self._peer.address}: reply body has {body_length} bytes, expected {expected_length}"
             self.fail_call(call, UnavailableError(message))
-        elif body_length:
+        elif body and body.received_bytes < body_length:
             call.payload = payload
-            body = IncomingBody(call.call_id, body_length, call.into)
-            self.parser.bodies[call.call_id] = body
         else:
             self.end_call(call, cancel_remote=False)
+            call.reply_time = time.monotonic()
             call.set_result(payload)
 
-    def handle_body_progress(self, body: IncomingBody, length: int) -> None:
+    def count_sent_bytes(self, length: int) -> None:
+        self._peer.sent_body_bytes += length
+
+    def find_session_body(self, call_id: int, end: int) -> IncomingBody | None:
+        body = self.incoming_bodies.get(call_id)
+        # A correct server's piece may precede a REPLY of another length, which will fail only its call.
+        if body is None or (end > (body.length or 0) and self._calls[call_id].payload is None):
+            return None
+        body.check_piece(end)
+        return body
+
+    def handle_session_body_progress(self, body: IncomingBody, length: int) -> None:
+        self._peer.received_body_bytes += length
         self.turns.charge_time(self.party, -FREE_SECONDS_PER_BODY_BYTE * length)
-        if body.offset == body.length:
-            call = self._calls[body.call_id]
-            assert call.payload is not None
+        if body.received_bytes == body.length and (call := self._calls[body.call_id]).payload is not None:
             self.end_call(call, cancel_remote=False)
             call.set_result(call.payload)
 

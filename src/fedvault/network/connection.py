@@ -1,59 +1,51 @@
-"""What both ends of a connection share: the socket, the handshake, and the order in which frames are sent.
+"""What every connection shares: the socket, the handshake, and the order in which frames are sent.
 
-Messages are sent in order, and before any body. Bodies are sent oldest first, one fragment at a time. A
-fragment is encrypted in one synchronous step, so dropping a body between two steps leaves the stream intact.
+Messages are sent in order, and before any piece of a body. A piece is encrypted in one synchronous step, so
+dropping a body between two steps leaves the stream intact.
 """
 
 import asyncio
-import logging
 import socket
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from typing import TYPE_CHECKING
 
-from fedvault.errors import DurabilityError, FedvaultError, UnavailableError
+from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.encoding import Buffer
-from fedvault.network.frames import DATA, HEADER, FrameParser, IncomingBody, OutgoingBody
-from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
-from fedvault.network.sockets import read_round_trip
-from fedvault.network.tls import CHUNK_BYTES, RECORD_BYTES, ProtocolVersionError, TlsContext, TlsSession
+from fedvault.network import sockets
+from fedvault.network.body_sender import BodySender
+from fedvault.network.callbacks import report_exception
+from fedvault.network.frames import DATA, HEADER, FrameParser
+from fedvault.network.incoming_body import IncomingBody
+from fedvault.network.limits import MIN_PIECE_BYTES, Limits
+from fedvault.network.tls import (
+    CHUNK_BYTES,
+    RECORD_BYTES,
+    RECORD_OVERHEAD_BYTES,
+    ProtocolVersionError,
+    TlsContext,
+    TlsSession,
+)
 from fedvault.network.turns import TurnQueue
-from fedvault.runtime.loop import stop_process
+
+if TYPE_CHECKING:
+    from fedvault.network.session import ControlConnection
 
 # Chunks that one connection moves before the event loop serves the others.
 CHUNKS_PER_EVENT = 4
 # The watermark is below `Limits.min_body_bytes`, so that the server sees a slow upload advance.
 MAX_LOW_WATERMARK_BYTES = 128 << 10
-
-logger = logging.getLogger(__name__)
-
-
-def report_exception(error: BaseException) -> FedvaultError:
-    """Return what to tell the peer about `error`. Log a bug, and stop the process on a DurabilityError."""
-    if isinstance(error, DurabilityError):
-        stop_process(error)
-    if isinstance(error, BaseExceptionGroup):
-        return [report_exception(member) for member in error.exceptions][0]  # noqa: RUF015
-    if isinstance(error, FedvaultError):
-        return error
-    logger.error("unexpected exception in a connection", exc_info=error)
-    return UnavailableError("internal error; see the node's log")
-
-
-def run_callback(callback: Callable[..., object] | None, *arguments: object) -> None:
-    """Call a service's `callback`, if there is one, without letting it disturb the connection."""
-    if callback is not None:
-        try:
-            callback(*arguments)
-        except Exception as error:
-            report_exception(error)
+# A piece costs each end a wakeup, and occupies its connection for about this many round trips.
+WINDOWS_PER_PIECE = 4
 
 
 class Connection(ABC):
     """One end of a TLS connection. Frames may be queued before the socket is attached.
 
-    Once it has a `party`, its reads are charged to that party of `turns`.
+    Once it has a `party`, its reads are charged to that party of `turns`. `control` is the control
+    connection of its session, which may be this one. It is None before the handshake, and once closed.
     """
 
     def __init__(self, context: TlsContext, limits: Limits, turns: TurnQueue, party: str = "") -> None:
@@ -64,21 +56,25 @@ class Connection(ABC):
         self.queued_bytes = 0
         self.received_bytes = 0
         self.parser = FrameParser()
-        self.outgoing_bodies: dict[int, OutgoingBody] = {}
-        self._context = context
-        self._session = TlsSession(context)
+        self.context = context
+        self.control: ControlConnection | None = None
+        # The index of a data connection in its session, or 0, and the count of its acknowledged pieces.
+        self.index = self.acknowledged_count = 0
+        # Pending while reading is paused, and done while this connection uses its turn.
+        self.turn: asyncio.Future[None] | None = None
+        self._tls = TlsSession(context)
         self._socket: socket.socket
         self._descriptor = -1
         self._timer: asyncio.TimerHandle | None = None
         self._queue: deque[Buffer] = deque()
         self._low_watermark = 1
-        self._window_bytes = BODY_WINDOW_BYTES
+        # The least `received_bytes` at which the current piece can end.
+        self._piece_end = 0
+        self._max_unsent_bytes = sockets.MAX_UNSENT_BYTES
         self._unsent: memoryview | None = None
         # While true, a flush is certain to follow: it is scheduled, or waits for the handshake or the socket.
         self._is_flush_pending = True
         self._is_writer_registered = False
-        # Pending while reading is paused, and done while this connection uses its turn.
-        self._turn: asyncio.Future[None] | None = None
 
     @abstractmethod
     def handle_handshake(self, peer_key: bytes) -> None:
@@ -88,14 +84,28 @@ class Connection(ABC):
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None: ...
 
     @abstractmethod
-    def handle_body_progress(self, body: IncomingBody, length: int) -> None: ...
+    def handle_close(self, error: FedvaultError) -> None: ...
 
-    @abstractmethod
-    def update_usage(self) -> None:
+    def find_body(self, call_id: int, end: int) -> IncomingBody | None:
+        return self.control.find_session_body(call_id, end) if self.control else None
+
+    def handle_body_progress(self, body: IncomingBody, length: int) -> None:
+        if control := self.control:
+            if self.index and body.received_bytes == body.length:
+                control.acknowledge_pieces(self, at_once=True)
+            control.handle_session_body_progress(body, length)
+
+    def update_usage(self) -> None:  # noqa: B027
         """Account for the buffers after a read or a flush. This may close the connection."""
 
-    @abstractmethod
-    def handle_close(self, error: FedvaultError) -> None: ...
+    def join_session(self, control: "ControlConnection", index: int) -> None:
+        """Become the data connection `index` of the session of `control`."""
+        sockets.configure_data_socket(self._socket)
+        self.control, self.index, self.parser.max_message_bytes = control, index, 0
+        control.add_data_connection(self)
+
+    def export_session_id(self) -> bytes:
+        return self._tls.export_session_id()
 
     def attach_socket(self, stream: socket.socket) -> None:
         """Take ownership of the connected `stream` and start the handshake."""
@@ -103,14 +113,25 @@ class Connection(ABC):
         self.loop.add_reader(self._descriptor, self._read)
         timeout = self.limits.handshake_timeout
         self.close_after(timeout, UnavailableError(f"no TLS handshake within {timeout} s"))
-        if not self._context.is_server:
+        if not self.context.is_server:
             try:
                 self._advance_handshake()
             except Exception as error:
                 self._fail(error)
 
+    @property
+    def has_socket(self) -> bool:
+        """Whether TCP has connected, even if the connection has since closed."""
+        return self._descriptor >= 0
+
     def read_round_trip(self) -> float:
-        return read_round_trip(self._socket)
+        return sockets.read_round_trip(self._socket)
+
+    def read_segment_bytes(self) -> int:
+        return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+
+    def read_acknowledged_bytes(self) -> int:
+        return sockets.read_acknowledged_bytes(self._socket)
 
     def set_timer(self, delay: float, callback: Callable[[], object]) -> None:
         """Replace the connection's only timer."""
@@ -132,16 +153,17 @@ class Connection(ABC):
         self.is_closed = self._is_flush_pending = True
         self.parser.stop()
         self.cancel_timer()
-        if self._turn:
-            self._turn.cancel()
+        if self.turn:
+            self.turn.cancel()
         if self._descriptor >= 0:
             self.loop.remove_reader(self._descriptor)
             self.loop.remove_writer(self._descriptor)
             self._socket.close()
         self._queue.clear()
         self._unsent, self.queued_bytes = None, 0
-        for call_id in list(self.outgoing_bodies):
-            self.drop_body(call_id)
+        control, self.control = self.control, None
+        if control is not None:
+            control.remove_connection(self)
         self.handle_close(error)
 
     def _fail(self, error: Exception) -> None:
@@ -154,18 +176,18 @@ class Connection(ABC):
 
     def _advance_handshake(self) -> None:
         try:
-            peer_key = self._session.advance_handshake()
+            peer_key = self._tls.advance_handshake()
         except FedvaultError:
             # The alert tells the peer why the handshake failed.
             with suppress(OSError):
-                self._socket.send(self._context.output_buffer[: self._session.read_output()])
+                self._socket.send(self.context.output_buffer[: self._tls.read_output()])
             raise
         if peer_key is not None:
             self.cancel_timer()
             self.handle_handshake(peer_key)
             self.is_established = True
-        if length := self._session.read_output():
-            self._unsent = memoryview(bytes(self._unsent or b"") + self._context.output_buffer[:length])
+        if length := self._tls.read_output():
+            self._unsent = memoryview(bytes(self._unsent or b"") + self.context.output_buffer[:length])
         self.flush()
 
     def _read(self) -> None:
@@ -173,36 +195,45 @@ class Connection(ABC):
             for _ in range(CHUNKS_PER_EVENT):
                 if self._read_chunk_in_turn() < CHUNK_BYTES or self.is_closed:
                     break
-            if not self.is_closed and (self.parser.fragment_bytes or self._low_watermark > 1):
+            if not self.is_closed and (self.parser.missing_piece_bytes or self._low_watermark > 1):
                 self._update_low_watermark()
         except Exception as error:
             self._fail(error)
 
-    def _update_low_watermark(self) -> None:
-        """Sleep until most of the current fragment has arrived, instead of waking for each packet.
+    def read_below_watermark(self) -> None:
+        """Handle the start of a piece that arrives slowly."""
+        if self._low_watermark > 1 and self.turn is None and not self.is_closed:
+            self._read()
 
-        No other frame can precede the end of the fragment, so this delays nothing. OpenSSL may already hold
-        up to one record of it.
+    def _update_low_watermark(self) -> None:
+        """Sleep until the current piece has arrived, instead of waking for each packet.
+
+        No other frame can precede the end of the piece, so this delays nothing.
         """
-        low_watermark = max(1, min(self.parser.fragment_bytes - RECORD_BYTES, MAX_LOW_WATERMARK_BYTES))
+        missing_bytes = self._piece_end - self.received_bytes if self.parser.missing_piece_bytes else 1
+        low_watermark = max(1, min(missing_bytes, 2 * CHUNK_BYTES if self.index else MAX_LOW_WATERMARK_BYTES))
         if low_watermark != self._low_watermark:
             self._low_watermark = low_watermark
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_watermark)
 
     def _read_chunk_in_turn(self) -> int:
-        max_bytes = CHUNK_BYTES
-        if not self.party:
+        max_bytes, party = CHUNK_BYTES, self.party
+        if not party:
             return self._read_chunk(max_bytes)
-        if self._turn and self._turn.done():
+        if has_turn := self.turn is not None and self.turn.done():
             # A turn covers the rest of the current frame, and one TLS record of further frames.
-            self._turn, max_bytes = None, min(max_bytes, self.parser.missing_bytes + RECORD_BYTES)
-        elif self.turns.is_over_share(self.party):
+            self.turn, max_bytes = None, min(max_bytes, self.parser.missing_bytes + RECORD_BYTES)
+        if (start_time := self.turns.start_step(party, has_turn)) is None:
             self.loop.remove_reader(self._descriptor)
-            self._turn = self.turns.request_turn(self.party)
-            self._turn.add_done_callback(self._resume_reading)
+            self.turn = self.turns.request_turn(party)
+            self.turn.add_done_callback(self._resume_reading)
+            if self.control:
+                self.control.liveness.record_input()
             return 0
-        with self.turns.charge_duration(self.party):
+        try:
             return self._read_chunk(max_bytes)
+        finally:
+            self.turns.finish_step(party, start_time)
 
     def _resume_reading(self, _: asyncio.Future[None]) -> None:
         if not self.is_closed:
@@ -211,32 +242,41 @@ class Connection(ABC):
 
     def _read_chunk(self, max_bytes: int) -> int:
         """Receive and handle up to `max_bytes`; return their count."""
-        session, parser = self._session, self.parser
+        tls, parser = self._tls, self.parser
         try:
-            length = self._socket.recv_into(self._context.input_buffer, max_bytes)
+            length = self._socket.recv_into(self.context.input_buffer, max_bytes)
         except BlockingIOError:
             return 0
         if not length:
             raise UnavailableError("connection closed by the peer")
         self.received_bytes += length
+        if self.control:
+            self.control.liveness.record_input()
         if self.received_bytes > self.limits.max_connection_bytes:
             raise UnavailableError("the connection has reached the usage limit of its TLS keys")
-        session.set_input(length)
+        tls.set_input(length)
         if not self.is_established:
             self._advance_handshake()
+        piece_count = parser.piece_count
         while self.is_established and not parser.is_stopped:
-            destination = parser.get_destination()
-            if destination is None:
-                plaintext = session.decrypt_record()
-                if not plaintext:
-                    break
-                parser.feed(plaintext, self)
-            else:
+            if parser.missing_piece_bytes and (destination := parser.get_destination()) is not None:
                 with destination:
-                    count = session.decrypt_into(destination)
+                    count = tls.decrypt_into(destination)
                 if not count:
                     break
                 parser.advance(count, self)
+                continue
+            if not (plaintext := tls.decrypt_record()):
+                break
+            parser.feed(plaintext, self)
+            unread_bytes = tls.count_unread_input()
+            if missing_bytes := parser.missing_piece_bytes:
+                missing_bytes += RECORD_OVERHEAD_BYTES * -(-missing_bytes // RECORD_BYTES)
+                self._piece_end = self.received_bytes - unread_bytes + missing_bytes
+            if not unread_bytes:
+                break
+        if self.index and self.control and parser.piece_count > piece_count:
+            self.control.acknowledge_pieces(self, at_once=False)
         self.update_usage()
         return length
 
@@ -245,36 +285,17 @@ class Connection(ABC):
         if self.is_closed:
             return
         length = len(payload)
-        self._queue.append(HEADER.pack(kind, call_id, length, body_length))
-        self._queue.append(payload)
+        self._queue += (HEADER.pack(kind, call_id, length, body_length), payload)
         self.queued_bytes += HEADER.size + length
+        if self.control is self:
+            self.control.liveness.record_output()
         if not self._is_flush_pending:
-            self._schedule_flush()
+            self.schedule_flush()
 
-    def _schedule_flush(self) -> None:
+    def schedule_flush(self) -> None:
         if not self._is_flush_pending:
             self._is_flush_pending = True
             self.loop.call_soon(self.flush)
-
-    def accept_body(self, call_id: int) -> None:
-        """Stop counting the outgoing body of `call_id` against the window."""
-        body = self.outgoing_bodies.get(call_id)
-        if body is not None and not body.is_accepted:
-            body.is_accepted = True
-            self._window_bytes += body.offset
-            if body.offset == len(body.buffer):
-                self.drop_body(call_id)
-            self._schedule_flush()
-
-    def drop_body(self, call_id: int) -> None:
-        """Stop sending the body of `call_id`, and release its buffer."""
-        body = self.outgoing_bodies.pop(call_id, None)
-        if body is not None:
-            if not body.is_accepted:
-                self._window_bytes += body.offset
-                self._schedule_flush()
-            body.buffer.release()
-            run_callback(body.on_sent)
 
     def flush(self) -> None:
         """Send what is queued, as far as the socket takes it now."""
@@ -298,6 +319,8 @@ class Connection(ABC):
 
     def _send_chunks(self) -> bool:
         """Return whether nothing is left that could be sent."""
+        if self._max_unsent_bytes != sockets.MAX_UNSENT_BYTES:
+            self._limit_unsent_bytes(sockets.MAX_UNSENT_BYTES)
         if self._unsent is not None:
             self._unsent = self._send(self._unsent)
             if self._unsent is not None:
@@ -305,18 +328,41 @@ class Connection(ABC):
         if not self.is_established:
             return True
         for _ in range(CHUNKS_PER_EVENT):
-            length = self._session.encrypt(self._take_queued(), 0) if self._queue else 0
-            if self.outgoing_bodies and not self._queue:
-                length = self._encrypt_fragment(length)
-            if not length:
-                return True
-            if (unsent := self._send(self._context.output_buffer[:length])) is not None:
+            length = self._tls.encrypt(self._take_queued(), 0) if self._queue else 0
+            control, limit_bytes = self.control, 0
+            has_piece = control and control.sender.bodies and control.sender.has_piece(self)
+            if has_piece and control and not self._queue:
+                piece_bytes = CHUNK_BYTES
+                if self.index or control.round_trip >= self.limits.min_striped_round_trip:
+                    piece_bytes, limit_bytes = self._measure_room()
+                if piece_bytes:
+                    length = self._encrypt_piece(control.sender, piece_bytes, length)
+            if length and (unsent := self._send(self.context.output_buffer[:length])) is not None:
                 # The output buffer is shared with the context's other connections.
                 self._unsent = memoryview(bytes(unsent))
                 return False
-            if not self._queue and not self.outgoing_bodies:
+            if not self._queue and not (has_piece and control and control.sender.has_piece(self)):
                 return True
+            if limit_bytes:
+                self._limit_unsent_bytes(limit_bytes)
+                return False
         return False
+
+    def _measure_room(self) -> tuple[int, int]:
+        """Return the maximum length of the next piece, and the limit of unsent bytes while it waits.
+
+        The length is 0 until the socket holds less than half of that limit.
+        """
+        window_bytes, unsent_bytes = sockets.read_send_state(self._socket)
+        limit_bytes = min(max(window_bytes, MIN_PIECE_BYTES), CHUNK_BYTES)
+        if 2 * unsent_bytes >= limit_bytes:
+            return 0, limit_bytes
+        record_count = -(-WINDOWS_PER_PIECE * window_bytes // RECORD_BYTES)
+        return min(max(record_count * RECORD_BYTES, MIN_PIECE_BYTES), CHUNK_BYTES), limit_bytes
+
+    def _limit_unsent_bytes(self, byte_count: int) -> None:
+        self._max_unsent_bytes = byte_count
+        sockets.limit_unsent_bytes(self._socket, byte_count)
 
     def _send(self, ciphertext: memoryview) -> memoryview | None:
         """Return the part of `ciphertext` that the socket did not take, if any."""
@@ -344,22 +390,12 @@ class Connection(ABC):
         self.queued_bytes -= CHUNK_BYTES
         return b"".join(pieces)
 
-    def _encrypt_fragment(self, output_offset: int) -> int:
-        """Append the next DATA frame, if any body can advance, to the output buffer; return the new end."""
-        for call_id, body in self.outgoing_bodies.items():  # noqa: B007
-            length = min(len(body.buffer) - body.offset, CHUNK_BYTES)
-            if not body.is_accepted:
-                length = min(length, self._window_bytes)
-            if length:
-                break
-        else:
-            return output_offset
-        # The header has its own record, so the receiver decrypts the whole fragment into its destination.
-        output_offset = self._session.encrypt(HEADER.pack(DATA, call_id, length, 0), output_offset)
-        output_offset = self._session.encrypt(body.buffer[body.offset : body.offset + length], output_offset)
-        body.offset += length
-        if not body.is_accepted:
-            self._window_bytes -= length
-        elif body.offset == len(body.buffer):
-            self.drop_body(call_id)
+    def _encrypt_piece(self, sender: BodySender, max_bytes: int, output_offset: int) -> int:
+        """Append the next DATA frame to the output buffer; return the new end."""
+        piece = sender.take_piece(self, max_bytes)
+        body, start, end = piece.body, piece.start, piece.end
+        # The header has its own record, so the receiver decrypts the whole piece into its destination.
+        output_offset = self._tls.encrypt(HEADER.pack(DATA, body.call_id, end - start, start), output_offset)
+        output_offset = self._tls.encrypt(body.buffer[start:end], output_offset)
+        sender.record_sent(self, piece)
         return output_offset

@@ -1,6 +1,7 @@
 """The server's end of one connection: authorization, request bodies, handler tasks and replies."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
@@ -9,15 +10,21 @@ from typing import TYPE_CHECKING, Any
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Buffer, decode_typed
 from fedvault.network import frames
-from fedvault.network.connection import Connection, report_exception, run_callback
-from fedvault.network.frames import IncomingBody, OutgoingBody, get_byte_view
-from fedvault.network.limits import BODY_WINDOW_BYTES, DECODED_SIZE_FACTOR
+from fedvault.network.body_sender import OutgoingBody
+from fedvault.network.callbacks import report_exception, run_callback
+from fedvault.network.frames import get_byte_view
+from fedvault.network.incoming_body import IncomingBody
+from fedvault.network.limits import BODY_WINDOW_BYTES, DECODED_SIZE_FACTOR, MAX_DATA_CONNECTIONS
 from fedvault.network.quotas import OrganizationUsage
+from fedvault.network.session import ControlConnection
 from fedvault.network.tls import RECORD_BYTES, ProtocolVersionError
 
 if TYPE_CHECKING:
     from fedvault.network.server import Server
 
+MAX_MISSED_IDLE_PINGS = 3
+# Of one session: the bodies of which a piece has overtaken the request.
+MAX_EARLY_BODIES = 64
 _EMPTY_BODY = memoryview(b"")
 # The memory of one `bytes` object in the send queue, apart from its contents.
 _QUEUE_ENTRY_BYTES = 64
@@ -49,13 +56,16 @@ class Reply:
     on_sent: Callable[[], object] | None = None
 
 
-class ServerConnection(Connection):
-    """An accepted connection. `source` identifies the network that `peer_address` belongs to."""
+class ServerConnection(ControlConnection):
+    """An accepted connection. `source` identifies the network that `peer_address` belongs to.
+
+    It starts a session of its own, which it gives up if its first frame is JOIN.
+    """
 
     def __init__(self, server: "Server", source: bytes, peer_address: str) -> None:
         super().__init__(server.context, server.limits, server.turns)
         self.source, self._peer_address = source, peer_address
-        self.peer_key = b""
+        self.peer_key = self.session_id = b""
         # The organization's shared usage replaces this one when the connection is admitted.
         self.usage = OrganizationUsage("")
         # This connection's parts of the counts in `usage`.
@@ -72,17 +82,20 @@ class ServerConnection(Connection):
         # Calls whose handler has not started because the body is incomplete.
         self._uploads: dict[int, Call] = {}
         self._spooled_bytes = 0
+        self._can_join = True
         self._is_body_timer_set = False
         self._reply_timer: asyncio.TimerHandle | None = None
 
     def handle_handshake(self, peer_key: bytes) -> None:
         self.peer_key = peer_key
-        version, versions = self._session.get_version(), self._context.versions
+        self.start_session()
+        version, versions = self._tls.get_version(), self.context.versions
         if version not in versions:
             message = f"the server uses protocol {versions[0].decode()} and this client {version.decode()}"
             self.refuse(ProtocolVersionError(f"{message}; install the same fedvault release on both"))
         elif identity := self._server.find_identity(peer_key):
             self.usage, self.party = self._server.get_usage(identity.organization), identity.organization
+            self.session_id = self.export_session_id()
             self._server.admit_connection(self)
             return
         else:
@@ -105,21 +118,25 @@ class ServerConnection(Connection):
         run_callback(self._server.on_refusal, self.peer_key, self._peer_address, error)
         self.parser.stop()
         self._cancel_calls()
+        self.close_data_connections()
         self.send_frame(frames.ERROR, 0, frames.encode_error(error))
         self.close_after(self.limits.refusal_timeout, error)
 
-    def _count_usage(self) -> None:
-        call_count = self._running_task_count + len(self._uploads) + len(self.outgoing_bodies)
-        buffered_bytes = self.parser.partial_bytes + self._spooled_bytes + self._request_bytes
-        buffered_bytes += self.queued_bytes + _QUEUE_ENTRY_BYTES * len(self._queue)
-        self.usage.call_count += call_count - self._call_count
-        self.usage.buffered_bytes += buffered_bytes - self._buffered_bytes
-        self._call_count, self._buffered_bytes = call_count, buffered_bytes
-
     def update_usage(self) -> None:
-        self._count_usage()
+        if self.index and self.control:
+            self.control.update_usage()
+        usage, partial_frame = self.usage, self.parser.partial
+        call_count = self._running_task_count + len(self._uploads) + len(self.sender.bodies)
+        buffered_bytes = self._spooled_bytes + self._request_bytes
+        if partial_frame:
+            buffered_bytes += len(partial_frame)
+        if self.queued_bytes:
+            buffered_bytes += self.queued_bytes + _QUEUE_ENTRY_BYTES * len(self._queue)
+        usage.call_count += call_count - self._call_count
+        usage.buffered_bytes += buffered_bytes - self._buffered_bytes
+        self._call_count, self._buffered_bytes = call_count, buffered_bytes
         limit = self.limits.max_buffered_bytes_per_organization
-        if self.usage.buffered_bytes > limit:
+        if usage.buffered_bytes > limit and not self.is_closed:
             # The requests of connections that are already closed are freed without closing any other.
             connections = sorted(self.usage.connections, key=lambda connection: connection._buffered_bytes)
             while sum(connection._buffered_bytes for connection in connections) > limit:
@@ -140,14 +157,29 @@ class ServerConnection(Connection):
             message = f"{self.usage.buffered_bytes} bytes are already buffered for {self.usage.organization}"
             raise UnavailableError(message, "no_capacity")
 
+    @property
+    def is_waiting_for_peer(self) -> bool:
+        """An unsent reply holds memory, and a slot of the client's organization."""
+        return bool(self.sender.bodies or self.queued_bytes)
+
+    def is_peer_dead(self) -> bool:
+        return self.liveness.silent_seconds >= self.limits.dead_peer_timeout or (
+            self.liveness.idle_check_count >= MAX_MISSED_IDLE_PINGS
+        )
+
     def handle_close(self, error: FedvaultError) -> None:
         if self._reply_timer:
             self._reply_timer.cancel()
         self._cancel_calls()
         self._server.remove_connection(self)
-        self._count_usage()
+        self.update_usage()
 
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:
+        can_join, self._can_join = self._can_join, False
+        if kind == frames.PING:
+            return
+        if self.index:
+            raise InvalidInputError(f"unexpected frame kind={kind} on a data connection")
         if kind == frames.NOTIFICATION:
             call_id = self._last_notification_id = self._last_notification_id - 1
             body_length = 0
@@ -155,6 +187,16 @@ class ServerConnection(Connection):
             self._last_call_id = call_id
         elif kind == frames.CANCEL:
             self._cancel_call(call_id)
+            return
+        elif kind == frames.ECHO:
+            if self._check_authorization():
+                self.send_frame(frames.REPLY, call_id, frames.CLOCK.pack(time.monotonic_ns()))
+            return
+        elif kind == frames.ACKNOWLEDGE:
+            self.handle_acknowledgement(payload)
+            return
+        elif kind == frames.JOIN and can_join:
+            self._join(payload, call_id)
             return
         else:
             raise InvalidInputError(f"unexpected frame: kind={kind}, call_id={call_id}")
@@ -174,6 +216,22 @@ class ServerConnection(Connection):
             self._start_upload(call_id, call, body_length)
         else:
             self._run_handler(call_id, call)
+
+    def _join(self, session_id: bytes, index: int) -> None:
+        self._server.sessions.pop(self.session_id, None)
+        control = self._server.sessions.get(session_id)
+        if control is None or control.peer_key != self.peer_key or control.parser.is_stopped:
+            raise InvalidInputError("this key has no session with the id of the JOIN")
+        joined = control.data_connections
+        if not index or index in joined or len(joined) >= MAX_DATA_CONNECTIONS:
+            raise InvalidInputError(f"index={index} cannot join {len(joined)} data connections")
+        if control._check_authorization():
+            self.liveness.stop()
+            control._can_join = False
+            self.usage.data_connections[self] = None
+            self.join_session(control, index)
+        else:
+            self._refuse_key()
 
     def _run_handler(self, call_id: int, call: Call) -> None:
         try:
@@ -198,20 +256,27 @@ class ServerConnection(Connection):
         self._running_task_count += 1
         self._request_bytes += call.request_bytes
         self._server.tasks.add(task)
-        deliver = partial(self._deliver_outcome, call_id, use_result, discard_result)
-        task.add_done_callback(partial(self._finish_task, call.request_bytes, deliver))
+        task.add_done_callback(
+            partial(self._finish_task, call_id, call.request_bytes, use_result, discard_result)
+        )
 
     def _finish_task(
-        self, request_bytes: int, deliver: Callable[[asyncio.Future[Any]], None], task: asyncio.Future[Any]
+        self,
+        call_id: int,
+        request_bytes: int,
+        use_result: Callable[[int, Any], None],
+        discard_result: Callable[[Any], None],
+        task: asyncio.Future[Any],
     ) -> None:
         self._running_task_count -= 1
         self._request_bytes -= request_bytes
         self._server.tasks.discard(task)
+        start_time = self.turns.read_clock()
         try:
-            with self.turns.charge_duration(self.party):
-                deliver(task)
+            self._deliver_outcome(call_id, use_result, discard_result, task)
         except Exception as error:
             self._fail(error)
+        self.turns.finish_step(self.party, start_time)
         self.update_usage()
 
     def _deliver_outcome(
@@ -251,15 +316,16 @@ class ServerConnection(Connection):
             return
         self.send_frame(frames.REPLY, call_id, payload, len(body))
         if reply is not None:
-            self.outgoing_bodies[call_id] = OutgoingBody(body, is_accepted=True, on_sent=reply.on_sent)
             if not body:
-                self.drop_body(call_id)
-            elif self._reply_timer is None:
+                run_callback(reply.on_sent)
+                return
+            self.sender.add_body(OutgoingBody(call_id, body, is_accepted=True, on_released=reply.on_sent))
+            if self._reply_timer is None:
                 self._check_reply_age(set())
 
     def _check_reply_age(self, previous_call_ids: set[int]) -> None:
         """Close the connection if a reply body of the previous check is still unsent."""
-        timeout, call_ids, self._reply_timer = self.limits.reply_timeout, set(self.outgoing_bodies), None
+        timeout, call_ids, self._reply_timer = self.limits.reply_timeout, set(self.sender.bodies), None
         if call_ids & previous_call_ids:
             self.close(UnavailableError(f"a reply body was not read within {timeout} s", "timeout"))
         elif call_ids and not self.is_closed:
@@ -273,27 +339,30 @@ class ServerConnection(Connection):
             self.send_frame(frames.ERROR, call_id, frames.encode_error(reported_error))
 
     def _cancel_calls(self) -> None:
-        for call_id in (*self._tasks, *self._uploads, *self.outgoing_bodies):
+        for call_id in (*self._tasks, *self.incoming_bodies, *self.sender.bodies):
             self._cancel_call(call_id)
 
     def _cancel_call(self, call_id: int) -> None:
         if (task := self._tasks.pop(call_id, None)) is not None:
             # A coroutine cancelled before its first step never runs its `finally`, which may free a buffer.
             self.loop.call_soon(task.cancel)
-        if (call := self._uploads.pop(call_id, None)) is not None:
-            self._request_bytes -= call.request_bytes
-            body = self.parser.bodies.pop(call_id)
-            if body.buffer is None:
-                self._spooled_bytes -= body.offset
-            else:
-                body.buffer.release()
-                self._abandon_buffer(call, call.body)
-        self.drop_body(call_id)
+        if (body := self.incoming_bodies.pop(call_id, None)) is not None:
+            has_buffer = body.buffer is not None
+            self._spooled_bytes -= len(body.spool or b"")
+            body.close()
+            if (call := self._uploads.pop(call_id, None)) is not None:
+                self._request_bytes -= call.request_bytes
+                if has_buffer:
+                    self._abandon_buffer(call, call.body)
+        self.sender.drop_body(call_id)
 
     def _abandon_buffer(self, call: Call, buffer: memoryview) -> None:
         run_callback(self._server.on_body_abandoned, call.peer_key, call.request, buffer)
 
     def _start_upload(self, call_id: int, call: Call, length: int) -> None:
+        body = self.incoming_bodies.setdefault(call_id, IncomingBody(call_id, length, spool=bytearray()))
+        body.length = length
+        body.check_piece(len(body.spool or b""))
         try:
             if self._server.allocate_body is None:
                 raise InvalidInputError(f"this server accepts no request body; got length={length}")
@@ -303,38 +372,53 @@ class ServerConnection(Connection):
             return
         self._uploads[call_id] = call
         self._request_bytes += call.request_bytes
-        self.parser.bodies[call_id] = IncomingBody(call_id, length, spool=bytearray())
         if isinstance(buffer, Awaitable):
             self._start_task(call_id, call, buffer, self._accept_upload, partial(self._abandon_buffer, call))
         else:
             self._accept_upload(call_id, buffer)
 
     def _accept_upload(self, call_id: int, buffer: memoryview) -> None:
-        call, body = self._uploads[call_id], self.parser.bodies[call_id]
+        call, body = self._uploads[call_id], self.incoming_bodies[call_id]
         try:
             view = get_byte_view(buffer)
             if len(view) != body.length:
                 raise AssertionError(f"allocate_body returned {len(view)} bytes, expected {body.length}")
-            view[: body.offset] = body.spool or b""
+            spool = body.spool or b""
+            view[: len(spool)] = spool
         except Exception as error:
             self._fail_call(call_id, error)
             self._abandon_buffer(call, buffer)
             return
-        self._spooled_bytes -= body.offset
+        self._spooled_bytes -= len(spool)
         call.body, body.buffer, body.spool = buffer, view, None
+        self.send_acknowledgements()
         self.send_frame(frames.ACCEPT_BODY, call_id)
         if not self._is_body_timer_set:
             self._check_body_rate(None, 0)
-        self.handle_body_progress(body, 0)
+        self.handle_session_body_progress(body, 0)
 
-    def handle_body_progress(self, body: IncomingBody, length: int) -> None:
-        if body.buffer is None:
-            self._spooled_bytes += length
-            if self._spooled_bytes > BODY_WINDOW_BYTES:
+    def find_session_body(self, call_id: int, end: int) -> IncomingBody | None:
+        self._can_join = False
+        body = self.incoming_bodies.get(call_id)
+        if body is None:
+            if call_id <= self._last_call_id:
+                return None
+            if len(self.incoming_bodies) - len(self._uploads) >= MAX_EARLY_BODIES:
+                raise InvalidInputError(f"more than {MAX_EARLY_BODIES} bodies precede their requests")
+            body = self.incoming_bodies[call_id] = IncomingBody(call_id, None, spool=bytearray())
+        body.check_piece(end)
+        if body.spool is not None and (added_bytes := end - len(body.spool)) > 0:
+            # A correct client's pieces exceed the window if they overtake a CANCEL. It then repeats them.
+            if self._spooled_bytes + added_bytes > BODY_WINDOW_BYTES:
                 raise InvalidInputError(f"more than {BODY_WINDOW_BYTES} body bytes sent before acceptance")
-        elif body.offset == body.length:
-            body.buffer.release()
-            del self.parser.bodies[body.call_id]
+            self._spooled_bytes += added_bytes
+            body.spool += bytes(added_bytes)
+        return body
+
+    def handle_session_body_progress(self, body: IncomingBody, length: int) -> None:
+        if body.received_bytes == body.length and body.buffer is not None:
+            body.close()
+            del self.incoming_bodies[body.call_id]
             call = self._uploads.pop(body.call_id)
             self._request_bytes -= call.request_bytes
             if self._check_authorization():
@@ -342,20 +426,23 @@ class ServerConnection(Connection):
             else:
                 self._abandon_buffer(call, call.body)
 
-    def _check_body_rate(self, previous_body: IncomingBody | None, previous_offset: int) -> None:
+    def _check_body_rate(self, previous_body: IncomingBody | None, previous_bytes: int) -> None:
         """Refuse a client that holds buffers without filling them. Only its oldest body has to advance."""
         limits = self.limits
-        body = next((body for body in self.parser.bodies.values() if body.buffer is not None), None)
+        if previous_body is not None:
+            for connection in list(self.data_connections.values()):
+                connection.read_below_watermark()
+        body = next((body for body in self.incoming_bodies.values() if body.buffer is not None), None)
         self._is_body_timer_set = body is not None
         if body is None:
             return
-        is_slow = body is previous_body and body.offset - previous_offset < limits.min_body_bytes
+        is_slow = body is previous_body and body.received_bytes - previous_bytes < limits.min_body_bytes
         # While the connection waits for a turn, the missing bytes may be in this server's socket.
-        if is_slow and self._turn is None:
+        if is_slow and not self.is_waiting_for_turn:
             message = f"fewer than {limits.min_body_bytes} body bytes arrived in {limits.body_timeout} s"
             self.refuse(UnavailableError(message, "timeout"))
         else:
-            self.set_timer(limits.body_timeout, partial(self._check_body_rate, body, body.offset))
+            self.set_timer(limits.body_timeout, partial(self._check_body_rate, body, body.received_bytes))
 
 
 def _discard_result(result: object) -> None:

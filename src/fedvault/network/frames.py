@@ -9,21 +9,29 @@ A frame is a header (kind u8, call_id u64, payload_length u32, body_length u64; 
     REPLY         server  the message; body_length bytes of DATA follow
     ERROR         server  [code, message]; call_id 0 refuses the whole connection
     ACCEPT_BODY   server  none; the request's body no longer counts against BODY_WINDOW_BYTES
-    DATA          either  the next fragment of the call's body
+    DATA          either  a piece of the call's body; body_length is its offset
+    PING          either  none; see liveness.py
+    ECHO          client  none; the connection itself sends a REPLY with the server's monotonic time (CLOCK)
+    JOIN          client  a session id; call_id is an index that the session has not used before
+    ACKNOWLEDGE   either  PIECE_COUNT entries: a data connection's index, and its count of received pieces
 
-Call ids increase within a connection. Frames of a call that has ended are discarded.
+A session is a control connection, and the data connections that have joined it. A connection whose first
+frame is JOIN is a data connection, and carries only DATA and PING. A piece may therefore precede its REQUEST
+or REPLY, and may arrive twice. Call ids increase within a session. Frames of an ended call are discarded.
 """
 
 import struct
-from collections.abc import Callable
-from dataclasses import dataclass
 from typing import Protocol
 
 from fedvault.errors import FedvaultError, InvalidInputError, create_error
 from fedvault.formats.encoding import Buffer, decode_typed, encode
+from fedvault.network.incoming_body import IncomingBody
 from fedvault.network.limits import MAX_ERROR_CHARACTERS, MAX_MESSAGE_BYTES
 
-REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR, ACCEPT_BODY, DATA = range(1, 8)
+REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR, ACCEPT_BODY, DATA, PING, ECHO, JOIN, ACKNOWLEDGE = range(1, 12)
+PIECE_COUNT = struct.Struct("<QQ")
+# Nanoseconds.
+CLOCK = struct.Struct("<q")
 HEADER = struct.Struct("<BQIQ")
 _HEADER_BYTES = HEADER.size
 
@@ -35,9 +43,9 @@ def encode_message(message: object) -> bytes:
     return payload
 
 
-def check_message_length(length: int) -> None:
-    if length > MAX_MESSAGE_BYTES:
-        raise InvalidInputError(f"message length={length} exceeds the limit of {MAX_MESSAGE_BYTES} bytes")
+def check_message_length(length: int, limit: int = MAX_MESSAGE_BYTES) -> None:
+    if length > limit:
+        raise InvalidInputError(f"message length={length} exceeds the limit of {limit} bytes")
 
 
 def encode_error(error: FedvaultError) -> bytes:
@@ -55,137 +63,108 @@ def get_byte_view(buffer: Buffer) -> memoryview:
     return memoryview(buffer).cast("B")
 
 
-@dataclass(slots=True, eq=False)
-class IncomingBody:
-    """A body being received: into `buffer`, or into `spool` while there is no buffer yet."""
-
-    call_id: int
-    length: int
-    buffer: memoryview | None = None
-    spool: bytearray | None = None
-    offset: int = 0
-
-
-@dataclass(slots=True, eq=False)
-class OutgoingBody:
-    """A body being sent. Until it `is_accepted`, its `offset` bytes count against BODY_WINDOW_BYTES."""
-
-    buffer: memoryview
-    is_accepted: bool
-    on_sent: Callable[[], object] | None = None
-    offset: int = 0
-
-
 class FrameReceiver(Protocol):
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:
         """Handle a complete frame other than DATA."""
 
+    def find_body(self, call_id: int, end: int) -> IncomingBody | None:
+        """Return the body, with room up to offset `end`, for a piece that starts, or None to discard it."""
+
     def handle_body_progress(self, body: IncomingBody, length: int) -> None:
-        """Handle the arrival of `length` more bytes of `body`."""
+        """Handle the arrival of `length` new bytes of `body`."""
 
 
 class FrameParser:
     """The incremental parser of a connection's frames.
 
-    Splits a plaintext stream into frames, and writes DATA into the entries of `bodies`.
-
-    Removing an entry from `bodies` stops all writes to it at once, even in the middle of a fragment.
+    Splits a plaintext stream into frames, and writes pieces into their bodies. `missing_piece_bytes` of the
+    current piece have yet to arrive, and `piece_count` pieces have arrived whole.
     """
 
     __slots__ = (
-        "_fragment_bytes",
-        "_fragment_call_id",
-        "_partial",
+        "_body",
+        "_offset",
         "_required_bytes",
-        "bodies",
         "is_stopped",
+        "max_message_bytes",
+        "missing_piece_bytes",
+        "partial",
+        "piece_count",
     )
 
     def __init__(self) -> None:
-        self.bodies: dict[int, IncomingBody] = {}
         self.is_stopped = False
+        self.max_message_bytes = MAX_MESSAGE_BYTES
+        self.missing_piece_bytes = self.piece_count = 0
         # The start of an incomplete frame. It grows with the bytes received, not with the announced length.
-        self._partial: bytearray | None = None
+        self.partial: bytearray | None = None
         self._required_bytes = 0
-        self._fragment_call_id = 0
-        self._fragment_bytes = 0
+        # Where the next bytes of the current piece belong.
+        self._body: IncomingBody | None = None
+        self._offset = 0
 
     def stop(self) -> None:
         """Parse nothing more, and free the incomplete frame."""
-        self.is_stopped, self._partial = True, None
-
-    @property
-    def partial_bytes(self) -> int:
-        return len(self._partial or b"")
-
-    @property
-    def fragment_bytes(self) -> int:
-        """The bytes of the current DATA frame that have yet to arrive."""
-        return self._fragment_bytes
+        self.is_stopped, self.partial = True, None
 
     @property
     def missing_bytes(self) -> int:
         """The bytes of the current frame, of any kind, that have yet to arrive."""
-        return self._required_bytes - len(self._partial) if self._partial else self._fragment_bytes
+        return self._required_bytes - len(self.partial) if self.partial else self.missing_piece_bytes
 
     def get_destination(self) -> memoryview | None:
         """Return the buffer for the next bytes of the stream, if they can bypass `feed`."""
-        if self._fragment_bytes:
-            body = self.bodies.get(self._fragment_call_id)
-            if body is not None and body.buffer is not None:
-                return body.buffer[body.offset : body.offset + self._fragment_bytes]
-        return None
+        body = self._body
+        if body is None or body.buffer is None:
+            return None
+        return body.buffer[self._offset : self._offset + self.missing_piece_bytes]
 
     def advance(self, length: int, receiver: FrameReceiver) -> None:
-        """Account for `length` bytes of the current fragment, which have been written to its destination."""
-        self._fragment_bytes -= length
-        body = self.bodies.get(self._fragment_call_id)
-        if body is not None:
-            body.offset += length
-            receiver.handle_body_progress(body, length)
+        """Account for `length` bytes of the current piece, which have been written to its destination."""
+        body = self._body
+        self._offset += length
+        self.missing_piece_bytes -= length
+        if not self.missing_piece_bytes:
+            self._body = None
+            self.piece_count += 1
+        if body is not None and (body.buffer is not None or body.spool is not None):
+            receiver.handle_body_progress(body, body.add_range(self._offset - length, self._offset))
 
     def feed(self, data: bytes, receiver: FrameReceiver) -> None:
         """Parse the next bytes of the stream; raise InvalidInputError if they violate the protocol."""
-        if self._partial is not None:
-            self._partial += data
-            if len(self._partial) < self._required_bytes:
+        if self.partial is not None:
+            self.partial += data
+            if len(self.partial) < self._required_bytes:
                 return
-            data, self._partial = bytes(self._partial), None
+            data, self.partial = bytes(self.partial), None
         offset, end = 0, len(data)
         while offset < end and not self.is_stopped:
-            if self._fragment_bytes:
-                length = min(self._fragment_bytes, end - offset)
-                self._copy_fragment(data[offset : offset + length])
+            if self.missing_piece_bytes:
+                length = min(self.missing_piece_bytes, end - offset)
+                self._copy_to_body(data[offset : offset + length])
                 offset += length
                 self.advance(length, receiver)
                 continue
             start = offset + _HEADER_BYTES
             if start > end:
-                self._partial, self._required_bytes = bytearray(data[offset:]), _HEADER_BYTES
+                self.partial, self._required_bytes = bytearray(data[offset:]), _HEADER_BYTES
                 return
             kind, call_id, length, body_length = HEADER.unpack_from(data, offset)
-            check_message_length(length)
+            check_message_length(length, MAX_MESSAGE_BYTES if kind == DATA else self.max_message_bytes)
             if kind == DATA:
-                self._start_fragment(call_id, length)
+                if length:
+                    self._body = receiver.find_body(call_id, body_length + length)
+                    self._offset, self.missing_piece_bytes = body_length, length
                 offset = start
             elif start + length > end:
-                self._partial, self._required_bytes = bytearray(data[offset:]), _HEADER_BYTES + length
+                self.partial, self._required_bytes = bytearray(data[offset:]), _HEADER_BYTES + length
                 return
             else:
                 offset = start + length
                 receiver.handle_frame(kind, call_id, data[start:offset], body_length)
 
-    def _start_fragment(self, call_id: int, length: int) -> None:
-        body = self.bodies.get(call_id)
-        if body is not None and body.offset + length > body.length:
-            raise InvalidInputError(f"body of call_id={call_id} exceeds its announced length={body.length}")
-        self._fragment_call_id, self._fragment_bytes = call_id, length
-
-    def _copy_fragment(self, data: bytes) -> None:
-        body = self.bodies.get(self._fragment_call_id)
-        if body is None:
-            return
-        if body.buffer is not None:
-            body.buffer[body.offset : body.offset + len(data)] = data
-        elif body.spool is not None:
-            body.spool += data
+    def _copy_to_body(self, data: bytes) -> None:
+        if (body := self._body) is not None:
+            destination = body.spool if body.buffer is None else body.buffer
+            if destination is not None:
+                destination[self._offset : self._offset + len(data)] = data

@@ -3,12 +3,20 @@
 import resource
 from dataclasses import dataclass, replace
 
-# Both peers must agree on these two limits, so a change needs a new protocol version.
+# Both peers must agree on these limits, so a change needs a new protocol version.
 MAX_MESSAGE_BYTES = 16 << 20
-# Request body bytes that a client may send on one connection before the server has accepted those bodies.
+# Request body bytes that a client may send in one session before the server has accepted those bodies.
 # It covers the round trip of the acceptance, and bounds what a server buffers during `allocate_body`.
 BODY_WINDOW_BYTES = 2 << 20
+# Of one session.
+MAX_DATA_CONNECTIONS = 16
+# Only the end of a body or of the window makes a piece shorter. This bounds a receiver's table of ranges.
+MIN_PIECE_BYTES = 32 << 10
+# One frame acknowledges the pieces of this many seconds. The piece that completes a body does not wait.
+ACKNOWLEDGEMENT_DELAY = 0.25
 
+# The TCP payload of a packet of 1,500 bytes.
+SEGMENT_BYTES = 1448
 MAX_ERROR_CHARACTERS = 2000
 # A decoded request takes at most this many times its encoded length. Arrays of short names take the most.
 DECODED_SIZE_FACTOR = 32
@@ -27,10 +35,27 @@ class Limits:
     # RFC 8305: the wait for one address of a host before its next address is also tried.
     connect_attempt_delay: float = 0.25
     handshake_timeout: float = 20.0
-    # The kernel closes a connection whose data or keepalive probes stay unacknowledged for this long.
-    dead_peer_timeout: float = 10.0
+    # liveness.py has the rules for these three. Both peers need the same intervals.
+    ping_interval: float = 2.5
+    idle_ping_interval: float = 60.0
+    dead_peer_timeout: float = 30.0
     min_reconnect_backoff: float = 0.05
     max_reconnect_backoff: float = 1.0
+    # A pool closes a session without a call, and data connections without a large body, after this time.
+    idle_timeout: float = 1800.0
+
+    # Below this round trip one connection fills a link, so a session has no other, and sends large pieces.
+    min_striped_round_trip: float = 0.005
+    # A session has one data connection for this product of its body bytes in progress and its round trip,
+    # or for as many times more as its segments exceed SEGMENT_BYTES.
+    # CUBIC at 0.1% loss keeps about 56 kB in flight, so a connection carries its part in about 0.6 s.
+    byte_seconds_per_connection: float = 32_000.0
+    # A stalled data connection is closed after this time. It is below body_timeout, so its calls survive.
+    data_connection_timeout: float = 7.5
+    # After the loss of a data connection, its session opens none for this long.
+    data_reconnect_delay: float = 10.0
+    # Beyond this count, a pool closes the data connections of the idle sessions that it used least recently.
+    max_data_connections: int = 2048
 
     # Beyond this count, a pool forgets the idle endpoints that it used least recently, and closes their
     # connections.
@@ -59,9 +84,10 @@ class Limits:
     # key update, so a connection is closed once it has received this much; the next call opens another.
     max_connection_bytes: int = 1 << 38
     # Beyond each of these four limits, the organization, key or source address with the most connections
-    # loses its oldest one. So neither dead connections nor another peer's can lock a peer out.
+    # loses its oldest one, and an organization its data connections first. So neither dead connections nor
+    # another peer's can lock a peer out.
     max_connections: int = 16384
-    max_connections_per_organization: int = 256
+    max_connections_per_organization: int = 512
     max_handshakes: int = 512
     max_refused_connections: int = 32
     # A refused connection stays open, unparsed, for this long: an immediate close could reset it before
@@ -79,5 +105,6 @@ def fit_to_descriptor_limit(limits: Limits) -> Limits:
         limits,
         max_connections=min(limits.max_connections, descriptor_count // 2),
         max_endpoints=min(limits.max_endpoints, descriptor_count // 4),
+        max_data_connections=min(limits.max_data_connections, descriptor_count // 16),
         max_handshakes=min(limits.max_handshakes, descriptor_count // 8),
     )

@@ -1,8 +1,9 @@
-"""The client side: calls and notifications, multiplexed on one kept connection per endpoint."""
+"""The client side: calls and notifications, multiplexed on one kept session per endpoint."""
 
 import asyncio
+import time
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
 from typing import Any, Protocol, TypeVar, overload
@@ -19,6 +20,7 @@ from fedvault.network.client_connection import (
     UnexpectedServerKeyError,
     create_timeout_error,
 )
+from fedvault.network.data_connections import DataConnectionLimit
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.resolver import Resolver
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
@@ -63,6 +65,7 @@ class ConnectionPool:
         # The least recently used peer is first.
         self._peers: OrderedDict[tuple[str, bytes], Peer] = OrderedDict()
         self._turns = TurnQueue()
+        self._data_limit = DataConnectionLimit()
         self._is_closed = False
 
     @property
@@ -101,7 +104,9 @@ class ConnectionPool:
                 self._switch_key,
                 self._resolver,
                 self._turns,
+                self._data_limit,
             )
+        peer.connection.is_used = True
         return peer.connection
 
     def _switch_key(self, peer: Peer) -> bool:
@@ -229,6 +234,7 @@ class ConnectionPool:
         peer = self.get_peer(endpoint)
         connection = peer.connection or self._reconnect_after_backoff(peer)
         if connection is not None and connection.queued_bytes <= self._limits.max_queued_notification_bytes:
+            connection.is_used = True
             connection.send_frame(frames.NOTIFICATION, 0, payload)
 
     def is_down(self, endpoint: EndpointLike) -> bool:
@@ -249,9 +255,12 @@ class ConnectionPool:
             raise connection.create_close_error()
         return connection
 
-    async def connect(self, endpoint: EndpointLike) -> None:
-        """Complete the handshake with `endpoint` ahead of a call; raise UnavailableError if it fails."""
-        await self._wait_for_handshake(endpoint)
+    async def connect(self, endpoint: EndpointLike, body_bytes: int = 0) -> None:
+        """Complete the handshake with `endpoint` ahead of a call; raise UnavailableError if it fails.
+
+        Also start to open the data connections for calls whose bodies have `body_bytes` together.
+        """
+        (await self._wait_for_handshake(endpoint)).opener.open_connections(body_bytes)
 
     def get_round_trip(self, endpoint: EndpointLike) -> float:
         """Return the kernel's measurement of the round trip in seconds, or 0 without a connection."""
@@ -259,7 +268,39 @@ class ConnectionPool:
         connection = peer.connection if peer else None
         return connection.read_round_trip() if connection and connection.is_established else 0.0
 
-    async def connect_all(self, endpoints: Iterable[EndpointLike]) -> None:
+    def iterate_quiet_peers(self) -> Iterator[Peer]:
+        """Yield the connected peers without a body in either direction, the most recently used first.
+
+        A peer is an endpoint. Finish with the iterator before any other use of the pool.
+        """
+        for peer in reversed(self._peers.values()):
+            connection = peer.connection
+            if connection and connection.is_established and not (peer.is_down or connection.has_bodies):
+                yield peer
+
+    async def measure_echo(self, endpoint: EndpointLike, timeout: float = 5.0) -> tuple[float, float, float]:
+        """Return the monotonic times at which an echo was sent, was answered, and returned, in seconds.
+
+        The second is on the peer's clock, and may be any number. Raise FedvaultError if there is no
+        established connection, or no answer within `timeout`.
+        """
+        peer = self._peers.get((endpoint.address, endpoint.public_key))
+        connection = peer.connection if peer else None
+        if connection is None or not connection.is_established:
+            raise UnavailableError(f"{endpoint.address}: no established connection")
+        call = connection.start_call(b"", b"", None, None, frames.ECHO)
+        timer = connection.loop.call_later(timeout, connection.expire_call, call, timeout)
+        send_time = time.monotonic()
+        connection.flush()
+        try:
+            payload = await call
+        finally:
+            timer.cancel()
+        if len(payload) != frames.CLOCK.size:
+            raise UnavailableError(f"{endpoint.address}: an echo has {len(payload)} bytes")
+        return send_time, frames.CLOCK.unpack(payload)[0] / 1e9, call.reply_time
+
+    async def connect_all(self, endpoints: Iterable[EndpointLike], body_bytes: int = 0) -> None:
         """Connect to a few endpoints at a time, skipping those that fail or take over a second."""
         remaining = islice(endpoints, self._limits.max_endpoints)
 
@@ -267,7 +308,7 @@ class ConnectionPool:
             for endpoint in remaining:
                 with suppress(FedvaultError, TimeoutError):
                     async with asyncio.timeout(1.0):
-                        await self.connect(endpoint)
+                        await self.connect(endpoint, body_bytes)
 
         await gather_all(connect_remaining() for _ in range(CONCURRENT_HANDSHAKES))
 
@@ -275,8 +316,10 @@ class ConnectionPool:
         """Send what the sockets take without waiting, close them, and fail every call."""
         self._is_closed = True
         connections = [peer.connection for peer in self._peers.values() if peer.connection is not None]
+        tasks = [item.connect_task for control in connections for item in control.opener.connections]
         for connection in connections:
+            tasks.append(connection.connect_task)
             if connection.is_established:
                 connection.flush()
             connection.close(UnavailableError("the connection pool is closed"))
-        await asyncio.gather(*(connection.connect_task for connection in connections), return_exceptions=True)
+        await asyncio.gather(*tasks, return_exceptions=True)

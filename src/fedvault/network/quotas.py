@@ -50,5 +50,11 @@ class OrganizationUsage:
 
     organization: str
     connections: ConnectionGroups = field(default_factory=ConnectionGroups)
+    # Those of `connections` that have joined a session, oldest first.
+    data_connections: dict["ServerConnection", None] = field(default_factory=dict)
     call_count: int = 0
     buffered_bytes: int = 0
+
+    def select_eviction(self) -> "ServerConnection":
+        """The loss of a data connection fails no call."""
+        return next(iter(self.data_connections), None) or self.connections.select_eviction()

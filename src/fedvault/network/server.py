@@ -13,7 +13,7 @@ from fedvault.network.dispatch import Call, Reply, ServerConnection
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.quotas import ConnectionGroups, OrganizationUsage
 from fedvault.network.resolver import Resolver
-from fedvault.network.sockets import create_listeners
+from fedvault.network.sockets import create_listeners, read_congestion_control
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 from fedvault.network.turns import TurnQueue
 
@@ -89,6 +89,8 @@ class Server:
         self.tasks: set[asyncio.Future[Any]] = set()
         # The bound "host:port", which has the actual port if `start` was given port 0.
         self.address = ""
+        # The algorithm of the last accepted socket. A route may override the one that the listener requested.
+        self.congestion_control: str | None = None
         self._resolver = resolver or Resolver(limits=limits)
         self._listeners: list[socket.socket] = []
         # Each connection is in exactly one of these sets. The first two are grouped by source address, and
@@ -96,6 +98,8 @@ class Server:
         self._handshaking, self._refused = ConnectionGroups(), ConnectionGroups()
         self._admitted = ConnectionGroups()
         self._usages: dict[str, OrganizationUsage] = {}
+        # The admitted connections that a data connection may join, by session id.
+        self.sessions: dict[bytes, ServerConnection] = {}
 
     def _run_in_turns(self, peer_key: bytes, result: Any, *, starts_at_once: bool = False) -> Any:
         if asyncio.iscoroutine(result) and (identity := self.find_identity(peer_key)):
@@ -150,6 +154,7 @@ class Server:
                 return
             try:
                 stream.setblocking(False)
+                self.congestion_control = read_congestion_control(stream)
                 connection = ServerConnection(
                     self, _get_source(stream.family, peer_address[0]), peer_address[0]
                 )
@@ -163,12 +168,13 @@ class Server:
         """Count `connection` against the limits of the organization that its `usage` names."""
         usage = connection.usage
         self._handshaking.discard(connection)
+        self.sessions[connection.session_id] = connection
         self._admitted.add(connection, usage.organization)
         usage.connections.add(connection, connection.peer_key)
         if len(usage.connections) > self.limits.max_connections_per_organization:
-            _evict_connection(usage.connections)
+            _evict_connection(usage)
         elif len(self._admitted) > self.limits.max_connections:
-            _evict_connection(self._admitted.select_eviction().usage.connections)
+            _evict_connection(self._admitted.select_eviction().usage)
 
     def add_refused_connection(self, connection: ServerConnection) -> None:
         """Count `connection`, whose handshake has ended, among those that were never admitted."""
@@ -178,6 +184,8 @@ class Server:
     def remove_connection(self, connection: ServerConnection) -> None:
         for connections in (self._handshaking, self._refused, self._admitted, connection.usage.connections):
             connections.discard(connection)
+        connection.usage.data_connections.pop(connection, None)
+        self.sessions.pop(connection.session_id, None)
 
 
 def _get_source(family: socket.AddressFamily, ip_address: str) -> bytes:
@@ -186,7 +194,7 @@ def _get_source(family: socket.AddressFamily, ip_address: str) -> bytes:
     return packed.removeprefix(_IPV4_MAPPED_PREFIX)[:6]
 
 
-def _evict_connection(connections: ConnectionGroups) -> None:
+def _evict_connection(connections: ConnectionGroups | OrganizationUsage) -> None:
     connections.select_eviction().close(UnavailableError("replaced by a newer connection"))
 
 

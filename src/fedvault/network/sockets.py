@@ -21,11 +21,19 @@ from fedvault.runtime.tasks import cancel_tasks
 MAX_UNSENT_BYTES = 512 << 10
 INITIAL_RECEIVE_WINDOW_BYTES = 4 << 20
 MAX_RECEIVE_WINDOW_BYTES = 1 << 30
+# The kernel finds the vanished host of an idle connection sooner than a ping does, and wakes no process.
+KEEPALIVE_IDLE_SECONDS = 5
+KEEPALIVE_PROBE_COUNT = 5
 # The value is from linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the
 # name.
 _TCP_NOTSENT_LOWAT = 25
 # `tcpi_min_rtt` of Linux's `struct tcp_info`, in microseconds.
 _MIN_ROUND_TRIP = struct.Struct("=148xI")
+# Its `tcpi_snd_mss`, `tcpi_snd_cwnd` and `tcpi_notsent_bytes`.
+_SEND_STATE = struct.Struct("=16xI60xI60xI")
+# Its `tcpi_bytes_acked`.
+_ACKNOWLEDGED_BYTES = struct.Struct("=120xQ")
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 # The errors of binding an address that belongs to another machine, or to a family that this kernel lacks.
 _FOREIGN_ADDRESS_ERRORS = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 
@@ -80,34 +88,50 @@ def _enlarge_receive_buffer(stream: socket.socket) -> None:
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, MAX_RECEIVE_WINDOW_BYTES)
 
 
-def _request_bbr(stream: socket.socket) -> bool:
-    """Return whether the kernel allows BBR, which, unlike CUBIC, keeps its rate under random packet loss."""
-    try:
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
-    except OSError:
-        return False
-    return True
-
-
-def is_bbr_allowed() -> bool:
-    with socket.socket() as stream:
-        return _request_bbr(stream)
-
-
 def configure_socket(stream: socket.socket, limits: Limits) -> None:
     """Set the options of `stream` before it connects or listens. An accepted socket inherits them."""
     stream.setblocking(False)
-    _request_bbr(stream)
+    # The kernel may not allow BBR, which, unlike CUBIC, keeps its rate under random packet loss.
+    with suppress(OSError):
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
     _enlarge_receive_buffer(stream)
     # A client's socket gets this option too, so that a restarting server can bind a port that the kernel
     # chose as a source port.
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+    limit_unsent_bytes(stream, MAX_UNSENT_BYTES)
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, max(1, int(limits.dead_peer_timeout / 2)))
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(limits.dead_peer_timeout * 1000))
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
+
+
+def configure_data_socket(stream: socket.socket) -> None:
+    """The control connection's probes find a vanished host. A closed connection's pieces take another."""
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+
+
+def limit_unsent_bytes(stream: socket.socket, byte_count: int) -> None:
+    """Let `stream` take no more above `byte_count` unsent bytes, and be writable below half as many."""
+    stream.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, byte_count)
+
+
+def read_acknowledged_bytes(stream: socket.socket) -> int:
+    """Return how many bytes the other end of `stream`, which may be a proxy, has acknowledged to TCP."""
+    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACKNOWLEDGED_BYTES.size)
+    return int(_ACKNOWLEDGED_BYTES.unpack(info)[0])
+
+
+def read_send_state(stream: socket.socket) -> tuple[int, int]:
+    """Return the congestion window of `stream` and its unsent bytes. An idle one has its last window."""
+    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SEND_STATE.size)
+    segment_bytes, segment_count, unsent_bytes = _SEND_STATE.unpack(info)
+    return segment_count * segment_bytes, unsent_bytes
+
+
+def read_congestion_control(stream: socket.socket) -> str:
+    return stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0").decode()
 
 
 def read_round_trip(stream: socket.socket) -> float:

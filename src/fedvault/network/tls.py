@@ -22,8 +22,10 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.network.certificate import PUBLIC_KEY_PREFIX, encode_certificate
 
 # ALPN names, most preferred first.
-PROTOCOL_VERSIONS = (b"fedvault/2",)
+PROTOCOL_VERSIONS = (b"fedvault/3",)
 RECORD_BYTES = 16 << 10
+# The header, the content type and the authentication tag of a record.
+RECORD_OVERHEAD_BYTES = 22
 # Bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel's copy.
 CHUNK_BYTES = 256 << 10
 _OUTPUT_BUFFER_BYTES = 3 * CHUNK_BYTES
@@ -31,6 +33,7 @@ _OUTPUT_BUFFER_BYTES = 3 * CHUNK_BYTES
 # RFC 8410: the fixed DER prefix of an Ed25519 private key in PKCS #8.
 _PRIVATE_KEY_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
 _ALERT_FATAL = 2
+_SESSION_ID_LABEL = b"EXPORTER-fedvault-session-id"
 
 _ffi: Any = Binding.ffi
 _lib: Any = Binding.lib
@@ -125,6 +128,7 @@ class TlsContext:
         # CPython crashes if it collects a memoryview with an export, so these export from the mappings.
         self.input_pointer = _ffi.from_buffer(self.input_buffer.obj)
         self.output_pointer = _ffi.from_buffer(self.output_buffer.obj)
+        self.unused_pointer = _ffi.new("char **")
         self.record_pointer = _ffi.new("char[]", RECORD_BYTES)
 
     def _select_version(self, ssl: Any, name: Any, length: Any, offer: int, offer_length: int, _: Any) -> int:
@@ -147,7 +151,7 @@ class TlsContext:
 class TlsSession:
     """One connection's TLS state. Every method raises FedvaultError on a TLS failure."""
 
-    __slots__ = ("_context", "_output_bio", "_ssl")
+    __slots__ = ("_context", "_input_bio", "_output_bio", "_ssl")
 
     def __init__(self, context: TlsContext) -> None:
         self._context = context
@@ -162,9 +166,14 @@ class TlsSession:
 
         The caller must consume all of it, or never read from this session again, before the buffer is reused.
         """
-        bio = _check(_lib.BIO_new_mem_buf(self._context.input_pointer, length))
+        bio = self._input_bio = _check(_lib.BIO_new_mem_buf(self._context.input_pointer, length))
         _lib.BIO_set_mem_eof_return(bio, -1)
         _lib.SSL_set_bio(self._ssl, bio, self._output_bio)
+
+    def count_unread_input(self) -> int:
+        """Return the bytes of `set_input` that follow the last decrypted record, until a read lacks input."""
+        count: int = _lib.BIO_get_mem_data(self._input_bio, self._context.unused_pointer)
+        return count
 
     def _check_needs_input(self, result: int) -> None:
         if _lib.SSL_get_error(self._ssl, result) != _lib.SSL_ERROR_WANT_READ:
@@ -193,6 +202,16 @@ class TlsSession:
         name, length = _ffi.new("unsigned char **"), _ffi.new("unsigned int *")
         _lib.SSL_get0_alpn_selected(self._ssl, name, length)
         return bytes(_ffi.buffer(name[0], length[0])) if length[0] else b""
+
+    def export_session_id(self) -> bytes:
+        """Return a secret that only the two ends of this connection can derive (RFC 8446 section 7.5)."""
+        pointer, label = self._context.record_pointer, _SESSION_ID_LABEL
+        output = _ffi.cast("unsigned char *", pointer)
+        _check(
+            _lib.SSL_export_keying_material(self._ssl, output, 32, label, len(label), _ffi.NULL, 0, 0) == 1
+        )
+        session_id: bytes = _ffi.unpack(pointer, 32)
+        return session_id
 
     def _get_peer_key(self) -> bytes:
         certificate = _ffi.gc(_check(_lib.SSL_get_peer_certificate(self._ssl)), _lib.X509_free)

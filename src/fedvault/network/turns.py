@@ -9,8 +9,7 @@ import asyncio
 import math
 import time
 import types
-from collections.abc import Callable, Coroutine, Generator, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Coroutine, Generator
 from functools import partial
 from typing import Any, TypeVar
 
@@ -23,6 +22,7 @@ DECAY_SECONDS = 4.0
 # The time is divided equally among the parties, and into at least this many shares.
 MIN_SHARE_COUNT = 40
 _MIN_USAGE_SECONDS = 1e-9
+_NEVER = -math.inf
 
 
 async def run_outside_turns(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -38,38 +38,44 @@ class TurnQueue:
     """The recent usage of the event loop by each party, and the work that waits for a turn."""
 
     def __init__(self, read_clock: Callable[[], float] = time.monotonic) -> None:
-        self._read_clock = read_clock
+        self.read_clock = read_clock
         # By party: the time at which its usage decays to 1 s. A later time means a higher usage.
         self._decay_times: dict[str, float] = {}
+        # A usage of one share has its decay time this long after the present. It is negative.
+        self._share_offset = 0.0
+        self._update_share()
         self._waiters: dict[str, dict[asyncio.Future[None], None]] = {}
         self._is_grant_scheduled = False
 
+    def _update_share(self) -> None:
+        share_seconds = DECAY_SECONDS / max(MIN_SHARE_COUNT, len(self._decay_times))
+        self._share_offset = DECAY_SECONDS * math.log(share_seconds)
+
     def charge_time(self, party: str, seconds: float) -> None:
         """A negative `seconds` refunds earlier usage."""
-        now = self._read_clock()
-        usage = math.exp((self._get_decay_time(party) - now) / DECAY_SECONDS) + seconds
-        self._decay_times[party] = now + DECAY_SECONDS * math.log(max(usage, _MIN_USAGE_SECONDS))
+        self._add_usage(party, seconds, self.read_clock())
+
+    def _add_usage(self, party: str, seconds: float, now: float) -> None:
+        decay_time = self._decay_times.get(party, _NEVER)
+        usage = math.exp((decay_time - now) / DECAY_SECONDS) + seconds
+        if usage < _MIN_USAGE_SECONDS:
+            usage = _MIN_USAGE_SECONDS
+        self._decay_times[party] = now + DECAY_SECONDS * math.log(usage)
+        if decay_time is _NEVER:
+            self._update_share()
 
     def remove_party(self, party: str) -> None:
         self._decay_times.pop(party, None)
+        self._update_share()
 
-    def _get_decay_time(self, party: str) -> float:
-        return self._decay_times.get(party, -math.inf)
+    def start_step(self, party: str, is_exempt: bool = False) -> float | None:
+        """Return the start time for `finish_step`, or None if `party` must first wait for a turn."""
+        now = self.read_clock()
+        return now if is_exempt or self._decay_times.get(party, _NEVER) <= now + self._share_offset else None
 
-    def _compute_share_decay_time(self) -> float:
-        share_seconds = DECAY_SECONDS / max(MIN_SHARE_COUNT, len(self._decay_times))
-        return self._read_clock() + DECAY_SECONDS * math.log(share_seconds)
-
-    @contextmanager
-    def charge_duration(self, party: str) -> Iterator[None]:
-        start_time = self._read_clock()
-        try:
-            yield
-        finally:
-            self.charge_time(party, self._read_clock() - start_time)
-
-    def is_over_share(self, party: str) -> bool:
-        return self._get_decay_time(party) > self._compute_share_decay_time()
+    def finish_step(self, party: str, start_time: float) -> None:
+        now = self.read_clock()
+        self._add_usage(party, now - start_time, now)
 
     def request_turn(self, party: str) -> asyncio.Future[None]:
         """Return a future whose completion permits one step of work. Cancel it to leave the queue."""
@@ -94,11 +100,11 @@ class TurnQueue:
         self._is_grant_scheduled = False
         if not self._waiters:
             return
-        share_decay_time = self._compute_share_decay_time()
+        share_decay_time = self.read_clock() + self._share_offset
         over_share = {
             party: decay_time
             for party in self._waiters
-            if (decay_time := self._get_decay_time(party)) > share_decay_time
+            if (decay_time := self._decay_times.get(party, _NEVER)) > share_decay_time
         }
         # A party that has regained its share does not compete, or a cheap backlog would take every turn.
         parties = [party for party in self._waiters if party not in over_share]
@@ -124,20 +130,20 @@ class TurnQueue:
     ) -> Generator[Any, None, T]:
         error: BaseException | None = None
         while True:
-            while not is_exempt and self.is_over_share(party):
+            while (start_time := self.start_step(party, is_exempt)) is None:
                 try:
                     yield from self.request_turn(party)
-                    break
+                    is_exempt = True
                 except asyncio.CancelledError as cancellation:
                     error = cancellation
             try:
-                with self.charge_duration(party):
-                    awaited = coroutine.send(None) if error is None else coroutine.throw(error)
+                awaited = coroutine.send(None) if error is None else coroutine.throw(error)
             except StopIteration as stop:
                 result: T = stop.value
                 return result
             finally:
                 error, is_exempt = None, False
+                self.finish_step(party, start_time)
             try:
                 yield awaited
             except (Exception, asyncio.CancelledError) as raised:

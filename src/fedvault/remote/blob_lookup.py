@@ -12,6 +12,8 @@ from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import describe_blob
 
 ABSENCE_CHECK_SECONDS = 0.2
+# Only the refusal after a rollback depends on the wait for the round's end.
+ABSENCE_HEDGE_SECONDS = 3.0
 
 
 async def locate_blob(ledger: LedgerClient, round_number: int, member: str) -> tuple[Head, BlobEntry]:
@@ -42,7 +44,7 @@ def check_stored(entry: BlobEntry) -> None:
 async def _raise_if_absent(ledger: LedgerClient, round_number: int, member: str, wait: bool) -> None:
     await asyncio.sleep(ABSENCE_CHECK_SECONDS)
     if wait:
-        await ledger.wait_for_head(min_round=round_number + 1)
+        await ledger.wait_for_head(min_round=round_number + 1, hedge_seconds=ABSENCE_HEDGE_SECONDS)
         await asyncio.sleep(ABSENCE_CHECK_SECONDS)
     await locate_blob(ledger, round_number, member)
 

@@ -1,16 +1,24 @@
 """Storing a blob and committing the record that carries its receipts."""
 
-import asyncio
 from collections.abc import Callable
 
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.records import Record
+from fedvault.formats.statements import SignedStatement
+from fedvault.ledger.authorization import check_sender, check_statement
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.shard_writer import Upload
-from fedvault.runtime.tasks import set_stage, start_tasks
+from fedvault.runtime.tasks import set_stage, wait_for_first
 
 UPLOAD_STAGE = "sending shards to the storage nodes"
+
+
+async def check_authorization(ledger: LedgerClient, signed: SignedStatement) -> None:
+    """Raise the error with which a correct node refuses the shards of `signed` after a read barrier."""
+    head = await ledger.read_barrier()
+    check_sender(ledger.genesis, head.config, signed)
+    check_statement(ledger.genesis, head.state.round, head.round_config, signed.statement)
 
 
 async def _wait_for_invalid_receipt(ledger: LedgerClient, upload: Upload) -> None:
@@ -28,11 +36,7 @@ async def certify_blob(
     while True:
         set_stage(UPLOAD_STAGE)
         record = create_record(await upload.complete(ledger.head.config))
-        async with (
-            start_tasks(ledger.submit_record(record)) as (submission,),
-            start_tasks(_wait_for_invalid_receipt(ledger, upload)) as (invalidation,),
+        if proof := await wait_for_first(
+            ledger.submit_record(record), _wait_for_invalid_receipt(ledger, upload)
         ):
-            await asyncio.wait([submission, invalidation], return_when=asyncio.FIRST_COMPLETED)
-            if submission.done():
-                return submission.result()
-            invalidation.result()
+            return proof

@@ -1,18 +1,24 @@
 """The file in which a reader of the ledger keeps its latest head, with the configs and every epoch proof."""
 
+import asyncio
 import hmac
-from concurrent.futures import Future, ThreadPoolExecutor
+import os
+import threading
 from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
 
-from fedvault.errors import DurabilityError
+from fedvault.errors import DurabilityError, FedvaultError
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Struct, decode, encode
 from fedvault.formats.requests import HeadProof
 from fedvault.formats.signatures import SigningKey
+from fedvault.ledger.config_rules import check_address
 from fedvault.runtime.files import create_directory, write_file
+
+BOOTSTRAP_VARIABLE = "FEDVAULT_BOOTSTRAP_ADDRESS"
+BOOTSTRAP_ADVICE = f"if every validator has moved, set {BOOTSTRAP_VARIABLE} to the current HOST:PORT of one"
 
 
 class CachedHead(Struct, frozen=True):
@@ -23,14 +29,28 @@ class CachedHead(Struct, frozen=True):
     mac: bytes = b""
 
 
+def list_bootstrap_addresses(path: Path | None) -> list[str]:
+    """Return the validator addresses in BOOTSTRAP_VARIABLE and in the cache file `path`.
+
+    They need no verification, because everything that their servers send is verified from the genesis.
+    """
+    addresses = os.environ.get(BOOTSTRAP_VARIABLE, "").replace(",", " ").split()
+    for address in addresses:
+        check_address(address, BOOTSTRAP_VARIABLE)
+    with suppress(OSError, FedvaultError):
+        for config in decode(path.read_bytes(), CachedHead).configs if path else ():
+            addresses += (endpoint.address for endpoint in config.validator_endpoints.values())
+    return list(dict.fromkeys(addresses))
+
+
 class HeadCache:
     """The file at `path`. A MAC under `key` shows that its holder has already verified the epoch proofs."""
 
     def __init__(self, path: Path, consortium_id: bytes, key: SigningKey) -> None:
         self._path = path
         self._mac_key = blake3(key.seed + consortium_id, derive_key_context="fedvault/2/head-cache").digest()
-        # One thread keeps the writes in order. The interpreter waits for it at exit.
-        self._writer = ThreadPoolExecutor(1)
+        self._write_lock = threading.Lock()
+        self._newest: tuple[HeadProof, list[Config]]
 
     def _compute_mac(self, proof: HeadProof) -> bytes:
         return blake3(encode(proof.anchor.epochs), key=self._mac_key).digest()
@@ -43,12 +63,16 @@ class HeadCache:
         return hmac.compare_digest(cached.mac, self._compute_mac(cached.proof))
 
     def store_head(self, proof: HeadProof, configs: list[Config]) -> None:
-        """Write the verified `proof` in the background: on a busy disk, the syncs would delay the caller."""
-        # Nobody waits for the write. A future logs the exception that its callback raises.
-        self._writer.submit(self._write_head, proof, configs).add_done_callback(Future.result)
+        """Write the verified `proof` in the background: on a busy disk, the syncs would delay the caller.
 
-    def _write_head(self, proof: HeadProof, configs: list[Config]) -> None:
-        # The cache only saves time, so a read-only home is not an error.
-        with suppress(OSError, DurabilityError):
+        The write runs in the event loop's default executor, for which the loop's owner waits when it closes.
+        """
+        self._newest = proof, configs
+        asyncio.get_running_loop().run_in_executor(None, self._write_newest_head)
+
+    def _write_newest_head(self) -> None:
+        # BOOTSTRAP_VARIABLE can replace the cache, so a read-only home is not an error.
+        with self._write_lock, suppress(OSError, DurabilityError):
+            proof, configs = self._newest
             create_directory(self._path.parent)
             write_file(self._path, encode(CachedHead(proof, configs, self._compute_mac(proof))))

@@ -1,20 +1,27 @@
 """Sharing the generations of the group keys with the readers that joined after their creation."""
 
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.config import GROUPS, GroupKey, KeyId
+from fedvault.formats.config import GROUPS, Config, GroupKey, KeyId
 from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import MAX_SHARE_COUNT, SecretShare, SecretSharesRecord
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import ModelReference
 from fedvault.ledger.readers import list_recipients_by_round
-from fedvault.remote.keyring import Keyring, fetch_group_key, iterate_group_keys, read_upgraded_head
+from fedvault.remote.keyring import (
+    Keyring,
+    fetch_group_key,
+    fetch_reader_config,
+    iterate_group_keys,
+    read_upgraded_head,
+)
 from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.task_history import fetch_finished_tasks
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.keys import wrap_group_secret
 
@@ -59,13 +66,11 @@ class KeySharer:
             )
         return self._parent[1]
 
-    async def _list_recipients(self, head: Head, secret_id: SecretId) -> set[bytes]:
-        if head.state.is_finished:
-            return set()
+    async def _list_recipients(self, head: Head, config: Config, secret_id: SecretId) -> set[bytes]:
         key_id, round_number = secret_id
         is_parent_key = round_number is None and key_id == await self._find_parent_key_id(head)
         recipients = list_recipients_by_round(
-            head.config, head.round_config, head.state.round.number, key_id, is_parent_key
+            config, head.round_config, head.state.round.number, key_id, is_parent_key
         )
         return recipients[round_number] - self._holders.get(secret_id, set())
 
@@ -94,18 +99,20 @@ class KeySharer:
         if parent_key_id := await self._find_parent_key_id(head):
             secret_ids.add(SecretId(parent_key_id))
         self._holders = {item: self._holders.get(item, set()) for item in secret_ids}
-        shares = []
+        config, shares = await fetch_reader_config(self._ledger, head), []
         for secret_id in secret_ids:
-            if recipients := await self._list_recipients(head, secret_id):
+            if recipients := await self._list_recipients(head, config, secret_id):
                 key = await fetch_group_key(self._ledger, head, secret_id.key_id)
                 shares += self._create_shares(key, recipients, secret_id.round_number)
         return shares
 
     async def _list_all_shares(self, head: Head) -> list[SecretShare]:
-        shares = []
+        config, shares = await fetch_reader_config(self._ledger, head), []
         for group in GROUPS:
             async for key in iterate_group_keys(self._ledger, head, group):
-                shares += self._create_shares(key, await self._list_recipients(head, SecretId(key.key_id)))
+                shares += self._create_shares(
+                    key, await self._list_recipients(head, config, SecretId(key.key_id))
+                )
         return shares
 
     async def _submit_shares(self, list_shares: Callable[[Head], Awaitable[list[SecretShare]]]) -> None:
@@ -137,11 +144,11 @@ class KeySharer:
         """Share what the current round and the next need."""
         await self._submit_shares(self.list_current_shares)
 
-    def _list_task_sharers(self, head: Head) -> list["KeySharer"]:
+    def _list_task_sharers(self, tasks: Iterable[str]) -> list["KeySharer"]:
         self._task_sharers = {
             task: self._task_sharers.get(task)
             or KeySharer(self._ledger.for_task(task), self._keyring, self._load_signing_keys, self._report)
-            for task in head.config.task_names
+            for task in tasks
         }
         return list(self._task_sharers.values())
 
@@ -151,18 +158,30 @@ class KeySharer:
         await self._submit_shares(self._list_all_shares)
 
     async def share_all_keys(self) -> None:
-        """Like `share_task_keys`, for every task."""
-        for sharer in self._list_task_sharers(await self._ledger.read_barrier()):
+        """Like `share_task_keys`, for every task, also each finished one."""
+        head = await self._ledger.read_barrier()
+        finished = (item.config.task.name for item in await fetch_finished_tasks(self._ledger, head))
+        for sharer in self._list_task_sharers([*head.config.task_names, *finished]):
             await sharer.share_task_keys()
 
     async def watch_readers(self) -> None:
-        """Share until cancelled. Earlier generations are read again only when the auditors have changed."""
+        """Share until cancelled. Earlier generations are read again only if a key may be entitled."""
         head, examined = await self._ledger.read_barrier(), None
         while True:
-            phases = [(item.round_id, item.phase) for item in head.state.current_rounds.values()]
-            inputs = head.config.auditors, head.config.digest, phases
-            if examined is None or inputs[0] != examined[0]:
+            state, config = head.state, head.config
+            trainer_keys = [item.decryption_key for item in config.all_trainers.values()]
+            entitlements = (
+                config.auditors,
+                trainer_keys,
+                state.all_rollbacks,
+                [item.digest for item in state.proposals],
+            )
+            phases = [(item.round_id, item.phase) for item in state.current_rounds.values()]
+            inputs = entitlements, config.digest, phases
+            if examined is None or entitlements != examined[0]:
                 await self.share_all_keys()
             elif inputs != examined:
-                await gather_all(sharer.share_current_keys() for sharer in self._list_task_sharers(head))
+                await gather_all(
+                    sharer.share_current_keys() for sharer in self._list_task_sharers(config.task_names)
+                )
             head, examined = await self._ledger.wait_for_head(head.header.height + 1), inputs

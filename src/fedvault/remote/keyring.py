@@ -10,11 +10,14 @@ from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import BlobHeader
-from fedvault.formats.config import DEFAULT_TASK, Group, GroupKey, KeyId
+from fedvault.formats.config import DEFAULT_TASK, LEDGER_VERSION, Config, Group, GroupKey, KeyId
+from fedvault.formats.key_records import AuditorAccess, AuditorAccessQuery
 from fedvault.formats.requests import GroupKeyQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.home.directory import Home
+from fedvault.ledger.auditor_access import select_approved_auditors
+from fedvault.ledger.group_keys import MAX_ROW_SECRETS
 from fedvault.ledger.readers import list_recipients_by_round
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
@@ -25,12 +28,35 @@ from fedvault.shards.errors import InvalidBlobError
 T = TypeVar("T")
 
 
+async def fetch_auditor_access(ledger: LedgerClient, head: Head) -> AuditorAccess:
+    access: AuditorAccess = await ledger.run_query(AuditorAccessQuery(head.state.task), AuditorAccess, head)
+    return access
+
+
+async def fetch_reader_config(ledger: LedgerClient, head: Head) -> Config:
+    """Return the config of `head` with only the auditors that may read its task."""
+    if not head.state.is_finished:
+        return head.config
+    return select_approved_auditors(head.config, await fetch_auditor_access(ledger, head))
+
+
+async def _add_further_rows(ledger: LedgerClient, head: Head, key: GroupKey) -> GroupKey:
+    rows = [key]
+    while len(rows[-1].wrapped_secrets) >= MAX_ROW_SECRETS and (
+        page := await ledger.run_query(
+            GroupKeyQuery(key.key_id, key.generation, len(rows)), list[GroupKey], head
+        )
+    ):
+        rows += page
+    return replace(key, wrapped_secrets=tuple(item for row in rows for item in row.wrapped_secrets))
+
+
 async def fetch_group_key(ledger: LedgerClient, head: Head, key_id: KeyId) -> GroupKey:
     """Return a generation that exists at `head`, with the secrets that were shared after its creation."""
     page: list[GroupKey] = await ledger.run_query(
         GroupKeyQuery(key_id, key_id.generation), list[GroupKey], head
     )
-    return page[0]
+    return await _add_further_rows(ledger, head, page[0])
 
 
 async def iterate_group_keys(ledger: LedgerClient, head: Head, group: Group) -> AsyncIterator[GroupKey]:
@@ -40,14 +66,14 @@ async def iterate_group_keys(ledger: LedgerClient, head: Head, group: Group) -> 
     while generation <= last.generation:
         query = GroupKeyQuery(replace(last, generation=generation), last.generation)
         for key in await ledger.run_query(query, list[GroupKey], head):
-            yield key
+            yield await _add_further_rows(ledger, head, key)
             generation += 1
 
 
 async def read_upgraded_head(ledger: LedgerClient) -> Head:
-    """Return the head after a read barrier, once it has version 2, which has the table of generations."""
+    """Return the head after a read barrier, once the validators have upgraded the ledger."""
     head = await ledger.read_barrier()
-    while head.config.version == 1:
+    while head.config.version < LEDGER_VERSION:
         set_stage("waiting for the validators to upgrade the ledger", "unavailable")
         head = await ledger.wait_for_head(head.header.height + 1)
     return head
@@ -146,23 +172,31 @@ class Keyring:
             key_id, round_number, *head.config.group_keys, *head.round_config.group_keys
         ):
             return secret
+        # An earlier generation needs only f + 1 validators. A refusal needs a quorum.
+        if (
+            head.config.version == LEDGER_VERSION
+            and generation <= head.config.get_group_key(group).generation
+            and (
+                secret := self.find_secret(key_id, round_number, await fetch_group_key(ledger, head, key_id))
+            )
+        ):
+            return secret
         head = await read_upgraded_head(ledger)
         while not (
             secret := self.find_secret(key_id, round_number, await fetch_group_key(ledger, head, key_id))
         ):
             parent = head.state.round.parent
             is_parent = parent is not None and parent.round_number == round_number
+            config = await fetch_reader_config(ledger, head)
             recipients = list_recipients_by_round(
-                head.config, head.round_config, head.state.round.number, key_id, is_parent
+                config, head.round_config, head.state.round.number, key_id, is_parent
             )
             if recipients[None].union(recipients.get(round_number, ())).isdisjoint(self._load_secrets()):
-                name, config = self._home.name, head.config
-                is_outside_task = name in config.all_trainers and name not in config.trainers
-                cause = (
-                    "is not a participant"
-                    if is_outside_task
-                    else f"lacks generation {generation} of their key"
-                )
+                name, cause = self._home.name, f"lacks generation {generation} of their key"
+                if name in config.all_trainers and name not in config.trainers:
+                    cause = "is not a participant"
+                elif any(item.name == name and item not in config.auditors for item in head.config.auditors):
+                    cause = f"needs the participants' approval of a proposal with --approve-auditor {name}"
                 raise RefusedError(f"{name!r} may not read {group}{describe_task(ledger.task)}: it {cause}")
             set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
             head = await ledger.wait_for_head(head.header.height + 1)

@@ -1,6 +1,7 @@
 """A verified view of the ledger for everything that is not a validator."""
 
 import asyncio
+import math
 from collections import Counter, OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, suppress
@@ -20,13 +21,13 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record, get_record_kind, get_record_subject
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
-from fedvault.formats.state import FinishedTask, State
+from fedvault.formats.state import FinishedTask, RollbackEntry, State
 from fedvault.formats.thresholds import compute_quorum
 from fedvault.ledger import proofs
 from fedvault.ledger.heads import Head as Head
 from fedvault.ledger.heads import create_head
-from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
-from fedvault.remote.head_cache import HeadCache
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.head_cache import HeadCache, list_bootstrap_addresses
 from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorPool
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, set_stage
 
@@ -34,8 +35,14 @@ T = TypeVar("T")
 
 # The wait for one validator before the next one is also asked.
 HEDGE_SECONDS = 0.75
+PROOF_HEDGE_SECONDS = 0.25
+CONFIRMATION_SECONDS = 5.0
 QUERY_ATTEMPT_SECONDS = 15.0
 MAX_CACHED_CONFIGS = 40
+
+
+class LostBlocksError(IntegrityError):
+    """The error for a quorum of validators that lacks a block which the reader has verified as committed."""
 
 
 @dataclass(slots=True)
@@ -54,6 +61,7 @@ def _is_equivalent(submitted: Record, committed: Record) -> bool:
     is_unique = get_record_kind(submitted) in (
         "exclusion",
         "absence",
+        "overdue",
         "decision",
         "model",
         "evidence",
@@ -89,11 +97,17 @@ class LedgerClient:
 
     `head` is the newest head seen so far. It may be stale: only `read_barrier` proves that it is not.
     `cache_path` keeps the latest config between runs, because the addresses in the genesis become outdated.
+    The addresses in another cache file, `bootstrap_path`, are tried if those of `head` are unreachable.
     Heads select `task`, and round numbers are those of `task`.
     """
 
     def __init__(
-        self, genesis: Genesis, pool: ConnectionPool, organization: str, cache_path: Path | None = None
+        self,
+        genesis: Genesis,
+        pool: ConnectionPool,
+        organization: str,
+        cache_path: Path | None = None,
+        bootstrap_path: Path | None = None,
     ) -> None:
         self.genesis = genesis
         self._cache = HeadCache(cache_path, genesis.consortium_id, pool.signing_key) if cache_path else None
@@ -101,10 +115,13 @@ class LedgerClient:
         config = genesis.config
         self.shared = SharedHead(proofs.create_genesis_head(genesis), config.digest)
         self.task = DEFAULT_TASK
-        # The newest head that selects `task`, and the task's last state once it has left the heads.
+        # The newest head that selects `task`.
         self._task_head: Head | None = None
-        self._finished: FinishedTask | None = None
-        self.validators = ValidatorPool(pool, organization, config, self._refresh_config)
+        # The task's state once it has left the heads, by its rollbacks, which change its final model.
+        self._finished: dict[tuple[RollbackEntry, ...], FinishedTask] = {}
+        self.validators = ValidatorPool(
+            pool, organization, config, self._adopt_head_from, list_bootstrap_addresses(bootstrap_path)
+        )
         # The least recently used config is first.
         self._configs = OrderedDict({config.digest: config})
         self._head_waiters = ConditionWaiters()
@@ -115,7 +132,7 @@ class LedgerClient:
     def for_task(self, task: str) -> Self:
         """Return a client of `task` with the same connections. Call `open_task` before any other method."""
         client = copy(self)
-        client.task, client._task_head, client._finished = task, None, None
+        client.task, client._task_head, client._finished = task, None, {}
         client._find_task_head()
         return client
 
@@ -128,7 +145,8 @@ class LedgerClient:
         if self.task == DEFAULT_TASK:
             return head
         if known is None or known.header is not head.header:
-            known = head.restore_task(self._finished) if self._finished else head.find_task(self.task)
+            finished = self._finished.get(head.state.list_rollbacks(self.task))
+            known = head.restore_task(finished) if finished else head.find_task(self.task)
             self._task_head = known or self._task_head
         return known
 
@@ -145,7 +163,7 @@ class LedgerClient:
             query, newest = requests.FinishedTasksQuery(self.task, 1), self.shared.head
             page: list[FinishedTask] = await self.run_query(query, list[FinishedTask], newest)
             if page and page[0].config.task.name == self.task:
-                self._finished = page[0]
+                self._finished[newest.state.list_rollbacks(self.task)] = page[0]
             elif newest is self.shared.head:
                 names = ", ".join(newest.config.task_names)
                 raise RefusedError(
@@ -154,11 +172,16 @@ class LedgerClient:
         return head
 
     async def open_task(self) -> None:
-        """Return once `head` selects the task. Only a finished or unknown one needs a quorum."""
+        """Return once `head` selects the task. Only the refusal of an unknown one needs a quorum."""
         if not (self._task_head or self._find_task_head()):
             await self.for_task(DEFAULT_TASK).wait_for_head(self.shared.head.header.height)
             if not self._find_task_head():
-                await self.read_barrier()
+                set_stage(f"waiting for the validators to find the task {self.task!r}", "no_quorum")
+                try:
+                    await self.resolve_task()
+                    set_stage("reading the ledger")
+                except RefusedError:
+                    await self.read_barrier()
 
     def _load_head(self, cache: HeadCache) -> None:
         cached = cache.read_head()
@@ -204,19 +227,17 @@ class LedgerClient:
                 self._cache.store_head(proof, configs)
             self._set_head(proof, configs)
 
-    async def _refresh_config(self, address: str) -> None:
-        """Adopt the head of whichever server has `address`. Every known validator key may be outdated."""
-        call = partial(
-            self.validators.pool.call, Endpoint(address, ANY_SERVER_KEY), timeout=REPLY_TIMEOUT_SECONDS
-        )
-        # The server is not authenticated, so its refusals mean nothing.
+    async def _adopt_head_from(self, endpoint: Endpoint, min_height: int) -> None:
+        """Adopt that server's head if it has `min_height`. Every other known endpoint may be outdated."""
+        call = partial(self.validators.pool.call, endpoint, timeout=REPLY_TIMEOUT_SECONDS)
+        # One server's refusal means nothing.
         with suppress(FedvaultError):
             proof = await fetch_verified(
                 self.verifier,
-                lambda: call(requests.GetHead(self.verifier.epoch), requests.HeadProof),
+                lambda: call(requests.GetHead(self.verifier.epoch, min_height), requests.HeadProof | None),
                 self._verify_head,
             )
-            if proof.anchor.commit.header.height <= self.shared.head.header.height:
+            if proof is None or proof.anchor.commit.header.height <= self.shared.head.header.height:
                 return
             for digest in set(proof.state.list_config_digests()) - self._configs.keys():
                 config = await call(requests.GetConfig(digest), Config)
@@ -230,7 +251,7 @@ class LedgerClient:
         response_type: Any,
         verify: Callable[[Any], None],
         hedge_seconds: float = HEDGE_SECONDS,
-        refusal_count: int | None = None,
+        raises_any_refusal: bool = False,
     ) -> Any:
         """Return the first reply to `create_request(wait_ms)` that is not None and passes `verify`."""
 
@@ -243,7 +264,7 @@ class LedgerClient:
                 verify,
             )
 
-        return await self.validators.ask_any(attempt, hedge_seconds, refusal_count)
+        return await self.validators.ask_any(attempt, hedge_seconds, raises_any_refusal)
 
     async def get_config(self, digest: bytes) -> Config:
         config = self._configs.get(digest) or await self._fetch(
@@ -258,7 +279,7 @@ class LedgerClient:
         hedge_seconds: float = HEDGE_SECONDS,
         decided_round: int | None = None,
     ) -> Head:
-        """Fetch a head that satisfies a GetHead with these fields from any validator."""
+        """Fetch a head that satisfies a GetHead with these fields, and return the newest known head."""
         if self.task != DEFAULT_TASK:
             min_height = max(min_height, self.head.state.round.open_height)
 
@@ -272,6 +293,7 @@ class LedgerClient:
 
         while True:
             proof = await self._fetch(create_request, requests.HeadProof, verify, hedge_seconds)
+            self.validators.check_lag(proof.anchor.commit.header.height)
             # A concurrent request can advance the epoch, which outdates this proof.
             with suppress(IntegrityError):
                 await self._adopt_head(proof)
@@ -281,55 +303,88 @@ class LedgerClient:
         """Wait for another task to fetch such a head. A peer may choose `min_height`: nothing is sent."""
         await self._head_waiters.wait_until(lambda: self.shared.head.header.height >= min_height, timeout)
 
+    async def _read_proven_header(self, claim_counts: Counter[int], endpoint: Endpoint) -> Header:
+        """Return that validator's answer to a read barrier, once the verified head is at least as high.
+
+        Only the first validator that is ahead is asked for its proof at once. Each PROOF_HEDGE_SECONDS
+        doubles their number. `claim_counts` has the number of those that were ahead of each verified height.
+        """
+        header: Header = await self.validators.call(endpoint, requests.ReadBarrier(), Header)
+        loop, deadline = asyncio.get_running_loop(), math.inf
+        while (height := self.shared.head.header.height) < header.height and loop.time() < deadline:
+            delay = PROOF_HEDGE_SECONDS * claim_counts[height].bit_length()
+            claim_counts[height] += 1
+            if not delay:
+                break
+            deadline = min(deadline, loop.time() + delay)
+            await self.wait_for_known_height(height + 1, deadline - loop.time())
+        if self.shared.head.header.height < header.height:
+            await self._adopt_head_from(self.validators.get_current_endpoint(endpoint), header.height)
+        _require(self.shared.head.header.height >= header.height)
+        return header
+
     async def read_barrier(self) -> Head:
-        """Return a head that includes everything committed before this call. Needs a quorum."""
+        """Return a head that includes everything committed before this call. Needs a quorum.
+
+        Raise LostBlocksError if the quorum lacks the head that was known before.
+        """
         shared = self.shared
         while True:
-            config = shared.head.config
+            config, known, epoch = shared.head.config, shared.head.header, self.verifier.epoch
             quorum = compute_quorum(len(config.validators))
-            replies: list[requests.HeadProof] = []
+            headers: list[Header] = []
             set_stage(f"waiting for a quorum of {quorum} of {len(config.validators)} validators", "no_quorum")
-            request = requests.ReadBarrier(self.verifier.epoch)
-            async with aclosing(self.validators.ask_all(request, requests.HeadProof)) as stream:
-                async for reply in stream:
-                    replies.append(reply)
-                    if reply.state.config_digest != config.digest:
-                        # The validators of this config may have been replaced, and never form a quorum again.
-                        epoch = self.verifier.epoch
-                        try:
-                            await self._adopt_head(reply)
-                        except IntegrityError:
-                            if self.verifier.epoch > epoch:
-                                # `reply` had one page of epoch proofs, and the others have the same page.
-                                break
-                    if len(replies) == quorum or _get_endpoints(shared.head.config) != _get_endpoints(config):
+            attempt = partial(self._read_proven_header, Counter())
+            async with aclosing(self.validators.run_on_all(attempt, quorum)) as stream:
+                async for header in stream:
+                    headers.append(header)
+                    # The validators of this config may have been replaced, and never form a quorum again.
+                    if (
+                        len(headers) == quorum
+                        or shared.head.config.validator_endpoints != config.validator_endpoints
+                    ):
                         break
-            for reply in sorted(replies, key=lambda reply: -reply.anchor.commit.header.height):
-                with suppress(IntegrityError):
-                    await self._adopt_head(reply)
-                    break
-            is_current = shared.head.state.epoch == request.epoch == self.verifier.epoch
             if (
-                is_current
-                and len(replies) == quorum
+                shared.head.state.epoch == epoch == self.verifier.epoch
+                and len(headers) == quorum
                 and shared.head.config.validator_keys == config.validator_keys
             ):
-                set_stage("reading the ledger")
-                return await self.resolve_task()
+                if any(header.height > known.height or header == known for header in headers):
+                    set_stage("reading the ledger")
+                    return await self.resolve_task()
+                # The quorum of a new epoch need not have a validator that finalized the previous one.
+                if known.next_validators is None:
+                    raise LostBlocksError(
+                        f"the validators have lost committed blocks: a quorum lacks the block at height "
+                        f"{known.height}, which was verified earlier; see Runbooks in docs/operations.md"
+                    )
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def find_confirmed_head(self, timeout: float = CONFIRMATION_SECONDS) -> Head | None:
+        """Return the head after a read barrier, or None if no quorum confirms one within `timeout` seconds.
+
+        After None, every statement about the present, such as "not revoked", is unknown.
+        """
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                return await self.read_barrier()
+        set_stage("reading the ledger")
+        return None
 
     async def run_query(self, query: requests.Query, answer_type: Any, head: Head) -> Any:
         """Return the answer on which f + 1 validators agree, about the records up to `head`."""
         request = requests.RunQuery(query, head.state.record_count)
         while True:
+            required_count = self.validators.honest_count
             counts: Counter[bytes] = Counter()
             with suppress(TimeoutError):
                 async with (
                     asyncio.timeout(QUERY_ATTEMPT_SECONDS),
-                    aclosing(self.validators.ask_all(request, answer_type)) as answers,
+                    aclosing(self.validators.ask_all(request, answer_type, required_count)) as answers,
                 ):
                     async for answer in answers:
                         counts[encoded := encode(answer)] += 1
-                        if counts[encoded] == self.validators.honest_count:
+                        if counts[encoded] == required_count:
                             return answer
             await asyncio.sleep(RETRY_SECONDS)
 
@@ -345,20 +400,20 @@ class LedgerClient:
             self.verifier.verify_record(proof)
             _require(is_equivalent(record, proof.record))
 
-        async def submit(min_height: int, refusal_count: int | None) -> RecordProof:
+        async def submit(min_height: int, raises_any_refusal: bool) -> RecordProof:
             set_stage(f"waiting for the ledger to commit the {get_record_kind(record)}; it may still commit")
             proof: RecordProof = await self._fetch(
                 lambda _: requests.SubmitRecord(record, self.verifier.epoch, min_height),
                 RecordProof,
                 verify,
-                refusal_count=refusal_count,
+                raises_any_refusal=raises_any_refusal,
             )
             return proof
 
         try:
-            return await submit(self.head.header.height, refusal_count=1)
+            return await submit(self.head.header.height, raises_any_refusal=True)
         except (RefusedError, InvalidInputError):
-            return await submit((await self.read_barrier()).header.height, refusal_count=None)
+            return await submit((await self.read_barrier()).header.height, raises_any_refusal=False)
 
     async def find_record(self, round_number: int, member: str) -> requests.LocatedRecord:
         """Wait for the member's UpdateRecord, or with MODEL_MEMBER for the round's ModelRecord.
@@ -408,11 +463,20 @@ class LedgerClient:
     async def fetch_batch(
         self, first_height: int, last_height: int | None = None, hedge_seconds: float = HEDGE_SECONDS
     ) -> proofs.VerifiedBatch:
-        """Wait for the block at `first_height`, and return it with some of its successors."""
+        """Wait for the block at `first_height`, and return it with its successors.
+
+        The batch is full, or reaches `last_height`, or reaches every head that was known before the call.
+        """
         verified: list[proofs.VerifiedBatch] = []
+        known_height = self.shared.head.header.height
 
         def verify(batch: BlockBatch) -> None:
-            _require(last_height is None or batch.blocks[-1].header.height <= last_height)
+            height, limit = batch.blocks[-1].header.height, math.inf if last_height is None else last_height
+            _require(height <= limit)
+            _require(
+                height >= min(limit, max(known_height, batch.anchor.commit.header.height))
+                or len(encode(batch.blocks)) >= requests.MAX_BATCH_BYTES
+            )
             verified.append(self.verifier.verify_batch(batch, first_height))
 
         await self._fetch(
@@ -421,6 +485,7 @@ class LedgerClient:
             verify,
             hedge_seconds,
         )
+        self.validators.check_lag(verified[0].anchor.commit.header.height)
         return verified[0]
 
     async def iterate_blocks(self, first_height: int, last_height: int) -> AsyncIterator[Block]:
@@ -437,7 +502,3 @@ def _verify_config(digest: bytes, config: Config) -> None:
 def _require(condition: bool) -> None:
     if not condition:
         raise IntegrityError("the validator's reply does not answer the request")
-
-
-def _get_endpoints(config: Config) -> list[Endpoint]:
-    return list(config.validator_endpoints.values())

@@ -1,24 +1,27 @@
 """Reads of a decided round's model from its aggregators and relays, before the ledger has certified it."""
 
-from collections.abc import Awaitable, Callable, Sequence
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
 from functools import partial
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from fedvault.aggregation.partitions import plan_partitions
-from fedvault.errors import IntegrityError
-from fedvault.formats.blobs import BlobHeader, get_parts
+from fedvault.errors import FedvaultError, IntegrityError
+from fedvault.formats.blobs import get_parts
+from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelSlice
 from fedvault.formats.statements import StoredModel
 from fedvault.ledger.authorization import check_aggregator_signatures
+from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
+from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.cipher import BlobCipher
-from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_table
-from fedvault.transfers.model_routes import ModelRoutes
+from fedvault.transfers.model_routes import RELAY_COST, ModelRoutes
 from fedvault.transfers.scheduler import Job, Source
 
 T = TypeVar("T")
@@ -27,17 +30,34 @@ T = TypeVar("T")
 TABLE_HEDGE_SECONDS = 0.1
 
 
+class EarlyRead(NamedTuple):
+    """Unverified chunks of a new model."""
+
+    sender: Endpoint
+    body: memoryview
+
+
+async def connect_sources(pool: ConnectionPool, body_bytes: Mapping[Endpoint, int]) -> None:
+    """Connect to all at once, for those bytes. A failure is left to the read."""
+    await gather_all(pool.connect_all([peer], byte_count) for peer, byte_count in body_bytes.items())
+
+
 async def fetch_model_table(
     transfers: Transfers, genesis: Genesis, head: Head
 ) -> tuple[StoredModel, VerifiedTable]:
     """Return the attested model of the decided round of `head`, and its hash table; raise FedvaultError."""
     round_id, config, pool = head.state.round.round_id, head.config, transfers.pool
-    committee = plan_partitions(genesis, config, head.state.absent_aggregators)[0].committee
+    committee = plan_partitions(genesis, config, head.state.absent_aggregators, head.state.overdue_count)[
+        0
+    ].committee
     endpoints = sorted((machine.get_endpoint(config) for machine in committee), key=pool.get_round_trip)
 
     async def fetch(source: Source) -> tuple[StoredModel, VerifiedTable]:
-        request = GetModelTable(round_id)
-        reply = await pool.call(source.peer, request, ModelTable, timeout=compute_transfer_timeout(0))
+        call = partial(pool.call, source.peer, timeout=compute_transfer_timeout(0))
+        if len(job.running) > 1:
+            # While the slices are being computed, every machine is late. All would then send the table.
+            await call(GetModelTable(round_id, is_probe=True), None)
+        reply: ModelTable = await call(GetModelTable(round_id), ModelTable)
         manifest = reply.attested.manifest
         check_aggregator_signatures(genesis, config, Tag.ATTESTATION, manifest, reply.attested.attestations)
         model = manifest.model
@@ -52,25 +72,61 @@ async def fetch_model_table(
     return await transfers.fetch_one(job, fetch)
 
 
-async def fetch_slice(
+def start_fetch(
+    start_task: Callable[[Coroutine[Any, Any, None]], object], fetch: Awaitable[T]
+) -> "asyncio.Future[T | None]":
+    """Run `fetch` with `start_task`, and return its future result, which is None after a FedvaultError."""
+    result: asyncio.Future[T | None] = asyncio.get_running_loop().create_future()
+
+    async def run_fetch() -> None:
+        try:
+            result.set_result(await fetch)
+        except FedvaultError:
+            result.set_result(None)
+
+    start_task(run_fetch())
+    return result
+
+
+async def _read_body(transfers: Transfers, peer: Endpoint, request: object, body: memoryview) -> memoryview:
+    await transfers.pool.call(peer, request, None, into=body, timeout=compute_transfer_timeout(len(body)))
+    return body
+
+
+async def fetch_chunks(
     transfers: Transfers,
-    header: BlobHeader,
-    slice_index: int,
-    sources: Sequence[Source],
-    verify: Callable[[memoryview], Awaitable[T]],
-    wait_seconds: float = 0.0,
-) -> T:
-    """Return `verify(data chunks)` for the first source whose chunks it accepts; raise FedvaultError."""
-    size = header.code.data_shards * Geometry(header).chunk_bytes
+    job: Job,
+    create_request: Callable[[Source], object],
+    verify: Callable[[memoryview], memoryview],
+) -> memoryview:
+    """Return the first reply body that `verify` accepts; raise FedvaultError."""
 
-    async def fetch(source: Source) -> T:
-        data, request = memoryview(bytearray(size)), ReadModelSlice(header.round_id, slice_index)
-        await transfers.pool.call(
-            source.peer, request, None, into=data, timeout=compute_transfer_timeout(size)
-        )
-        return await verify(data)
+    async def fetch(source: Source) -> memoryview:
+        body = memoryview(bytearray(job.byte_count))
+        return verify(await _read_body(transfers, source.peer, create_request(source), body))
 
-    return await transfers.fetch_one(Job(1, size, lambda _: sources, wait_seconds=wait_seconds), fetch)
+    return await transfers.fetch_one(job, fetch)
+
+
+async def read_early(transfers: Transfers, job: Job, request: object) -> EarlyRead:
+    """Return the first reply body, for which no hash table may exist yet; raise FedvaultError."""
+
+    async def fetch(source: Source) -> EarlyRead:
+        body = memoryview(bytearray(job.byte_count))
+        return EarlyRead(source.peer, await _read_body(transfers, source.peer, request, body))
+
+    return await transfers.fetch_one(job, fetch)
+
+
+def check_early_read(
+    transfers: Transfers, read: EarlyRead, verify: Callable[[memoryview], memoryview]
+) -> memoryview | None:
+    """Return the body if `verify` accepts it. Otherwise the next read avoids its sender."""
+    try:
+        return verify(read.body)
+    except IntegrityError:
+        transfers.record_failure(read.sender)
+        return None
 
 
 async def download_model(
@@ -79,22 +135,54 @@ async def download_model(
     receiver: str,
     cipher: BlobCipher,
     table: VerifiedTable,
-    payload: memoryview,
-) -> None:
-    """Fill `payload` with the slices whose hashes `table` has; raise FedvaultError."""
+    buffers: BufferPool,
+) -> memoryview:
+    """Return the payload whose slice hashes `table` has; raise FedvaultError."""
     geometry, verified = cipher.geometry, set[int]()
+    size, payload = geometry.data_shards * geometry.chunk_bytes, buffers.allocate(cipher.header.length)
+    # The last body to be released is used next, so that few pages are ever touched.
+    memory = buffers.allocate(routes.max_concurrent_reads * size)
+    idle_bodies = [memory[offset : offset + size] for offset in range(0, len(memory), size)]
 
-    async def decrypt_slice(index: int, data: memoryview) -> None:
-        # A duplicate transfer must not overwrite verified bytes.
-        if index not in verified:
-            parts = get_parts(payload, geometry.locate_plaintext(index))
-            cipher.decrypt_stripe(table.hashes, index, geometry.split_chunks(data), parts)
-            verified.add(index)
+    # By the `route` of a relaying member: the slices of its own share that it was asked for and has not sent.
+    owed_slices: dict[Hashable, set[int]] = {}
+
+    async def fetch_slice(index: int, source: Source) -> None:
+        if source.cost == RELAY_COST:
+            owed_slices.setdefault(source.route, set()).add(index)
+        # Only a hedge can find no idle body.
+        body = idle_bodies.pop() if idle_bodies else memoryview(bytearray(size))
+        try:
+            await _read_body(transfers, source.peer, ReadModelSlice(cipher.header.round_id, index), body)
+            # A duplicate transfer must not overwrite verified bytes.
+            if index not in verified:
+                parts = get_parts(payload, geometry.locate_plaintext(index))
+                cipher.decrypt_stripe(table.hashes, index, geometry.split_chunks(body), parts)
+                verified.add(index)
+            owed_slices.get(source.route, set()).discard(index)
+        finally:
+            idle_bodies.append(body)
+
+    def list_sources(sources: list[Source], job: Job) -> list[Source]:
+        """A hedge avoids the members that owe a slice.
+
+        A late fallback that has sent its own slices may be in a coalition, so the aggregators are next.
+        """
+        if any(item.cost != RELAY_COST and owed_slices.get(item.route) == set() for item in job.running):
+            preferred = [item for item in sources if item.route is None]
+        else:
+            preferred = [item for item in sources if not (job.running and owed_slices.get(item.route))]
+        return sources if job.tried.issuperset(preferred) else preferred
+
+    def create_job(sources: list[Source]) -> Job:
+        return Job(1, size, partial(list_sources, sources), wait_seconds=routes.max_wait_seconds)
 
     async def fetch_remaining() -> None:
         for index in remaining:
-            sources, verify = routes.list_sources(index, receiver), partial(decrypt_slice, index)
-            await fetch_slice(transfers, cipher.header, index, sources, verify, routes.max_wait_seconds)
+            await transfers.fetch_one(
+                create_job(routes.list_sources(index, receiver)), partial(fetch_slice, index)
+            )
 
     remaining = iter(routes.order_slices(receiver))
     await gather_all(fetch_remaining() for _ in range(routes.max_concurrent_reads))
+    return payload

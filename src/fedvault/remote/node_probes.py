@@ -14,7 +14,7 @@ from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
 from fedvault.network.pool import ConnectionPool
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_table
+from fedvault.shards.hashes import verify_shard, verify_table
 
 PROBES_PER_LOSS_PERIOD = 20
 MIN_PROBE_INTERVAL_SECONDS = 0.5
@@ -35,17 +35,29 @@ def compute_challenge_digest(nonce: bytes, node_id: int, chunks: Buffer) -> byte
 async def send_challenge(
     pool: ConnectionPool, consortium_id: bytes, node: StorageNode, request: ChallengeShard
 ) -> bytes:
-    """Return the digest with which `node` answers; raise FedvaultError if it fails or has a wrong table."""
-    answer = await pool.call(node.endpoint, request, ChallengeAnswer, timeout=PROBE_TIMEOUT_SECONDS)
-    verify_table(consortium_id, request.blob, answer.table)
+    """Return the digest with which `node` answers; raise FedvaultError if it fails or sends wrong bytes."""
+    chunk = (
+        memoryview(bytearray(Geometry(request.blob.header).chunk_bytes)) if request.includes_chunk else None
+    )
+    answer = await pool.call(
+        node.endpoint, request, ChallengeAnswer, into=chunk, timeout=PROBE_TIMEOUT_SECONDS
+    )
+    table = verify_table(consortium_id, request.blob, answer.table)
+    if chunk is not None:
+        verify_shard(table, request.shard_index, range(request.first_stripe, request.first_stripe + 1), chunk)
     return answer.digest
 
 
 async def probe_node(
-    pool: ConnectionPool, consortium_id: bytes, node: StorageNode, entry: BlobEntry | None = None
+    pool: ConnectionPool,
+    consortium_id: bytes,
+    node: StorageNode,
+    entry: BlobEntry | None = None,
+    *,
+    includes_chunk: bool = False,
 ) -> None:
     """Raise FedvaultError unless `node` confirms a random chunk of its shard of `entry`; without an entry
-    that it holds, unless it is ready. Only a challenger with a copy can tell a false confirmation.
+    that it holds, unless it is ready. A confirmation can be false, unless it `includes_chunk`.
     """
     if entry is None or node.node_id not in entry.holders:
         status = await pool.call(node.endpoint, GetStatus(), Status, timeout=PROBE_TIMEOUT_SECONDS)
@@ -54,7 +66,7 @@ async def probe_node(
         return
     stripe = secrets.randbelow(Geometry(entry.blob.header).stripe_count)
     request = ChallengeShard(
-        entry.blob, entry.holders.index(node.node_id), stripe, 1, secrets.token_bytes(32)
+        entry.blob, entry.holders.index(node.node_id), stripe, 1, secrets.token_bytes(32), includes_chunk
     )
     await send_challenge(pool, consortium_id, node, request)
 

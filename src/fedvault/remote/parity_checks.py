@@ -4,7 +4,7 @@ import math
 import random
 import secrets
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 from contextlib import suppress
 from itertools import combinations, cycle, islice
 
@@ -34,43 +34,33 @@ def select_groups(owners: Sequence[str], data_shards: int) -> list[bytes]:
     return sorted(set(map(sample_group, islice(cycle(owners), MAX_PARITY_GROUPS))))
 
 
-def attribute_failures(
-    owners: Sequence[str],
-    groups: Sequence[bytes],
-    passed_groups: Collection[bytes],
-    answered: Collection[int],
-) -> dict[int, set[str]]:
-    """Map each shard index that is in no passed group to the other members that alone could have caused that.
+def select_covering_groups(indexes: Sequence[int], data_shards: int) -> list[bytes]:
+    """Return the fewest groups that together have all of `indexes`, or none if those are too few."""
+    size = data_shards + 1
+    ends = (min(start + size, len(indexes)) for start in range(0, len(indexes), size))
+    return [bytes(indexes[end - size : end]) for end in ends if end >= size]
 
-    A holder can fail any of its groups at will, so those are the members that are in every group that could
-    have proved the shard. Nobody else keeps a shard index out of `answered`. If no group passed, as for an
-    unreadable blob, the result is empty.
+
+def attribute_failures(
+    groups: Sequence[bytes], passed_groups: Collection[bytes], answered: Set[int]
+) -> dict[int, bool]:
+    """Return, for each shard index with a result, whether it is in a group that passed.
+
+    A shard has no result if its holder is not in `answered`, or if it has no group whose other shards all
+    passed. So a timeout fails nobody, and neither does an inconsistent blob, of which no group passes.
     """
     proven = {index for group in passed_groups for index in group}
-    failures: dict[int, set[str]] = {}
-    for shard_index in set(range(len(owners))) - proven if proven else ():
-        if shard_index not in answered:
-            failures[shard_index] = set()
-            continue
-        usable = proven.union(index for index in answered if owners[index] == owners[shard_index])
-        member_sets = [
-            {owners[index] for index in group}
-            for group in groups
-            if shard_index in group and usable.issuperset(group)
-        ]
-        if member_sets:
-            failures[shard_index] = set.intersection(*member_sets) - {owners[shard_index]}
-    return failures
+    remainders = (set(group) - proven for group in groups if answered >= set(group))
+    failed = (remainder.pop() for remainder in remainders if len(remainder) == 1)
+    return dict.fromkeys(proven, True) | dict.fromkeys(failed, False)
 
 
-async def find_unproven_holders(
-    pool: ConnectionPool, config: Config, entry: BlobEntry
-) -> dict[int, set[str]]:
-    """Challenge every holder of `entry`, and return the result of `attribute_failures` by node id."""
-    owners = [config.node_owners[node_id].name for node_id in entry.holders]
-    groups, nonce = select_groups(owners, entry.blob.header.code.data_shards), secrets.token_bytes(32)
+async def _check_groups(
+    pool: ConnectionPool, config: Config, entry: BlobEntry, groups: Sequence[bytes]
+) -> tuple[list[bytes], set[int]]:
+    """Return the groups that pass, and the shard indexes whose holders answer."""
     terms: defaultdict[bytes, list[bytes]] = defaultdict(list)
-    answered: set[int] = set()
+    answered, nonce = set[int](), secrets.token_bytes(32)
 
     async def challenge_holder(shard_index: int) -> None:
         request = ChallengeParity(entry.blob, nonce, tuple(group for group in groups if shard_index in group))
@@ -82,7 +72,27 @@ async def find_unproven_holders(
                 for group, term in zip(request.groups, answer, strict=True):
                     terms[group].append(term)
 
-    await gather_all(map(challenge_holder, range(len(owners))))
+    await gather_all(map(challenge_holder, {index for group in groups for index in group}))
     passed = [group for group in groups if answered.issuperset(group) and not any(add_terms(terms[group]))]
-    failures = attribute_failures(owners, groups, passed, answered)
-    return {entry.holders[index]: members for index, members in failures.items()}
+    return passed, answered
+
+
+async def run_parity_check(pool: ConnectionPool, config: Config, entry: BlobEntry) -> dict[int, bool]:
+    """Challenge every holder of `entry`, and return the result of `attribute_failures` by node id.
+
+    If groups that cover the answering holders pass, no other group can change the result. The tolerated liars
+    can make a correct holder fail, so a failure may only raise an alert.
+    """
+    data_shards, candidates = entry.blob.header.code.data_shards, set(range(len(entry.holders)))
+    while True:
+        groups = select_covering_groups(sorted(candidates), data_shards)
+        passed, answered = await _check_groups(pool, config, entry, groups)
+        if answered == candidates:
+            break
+        candidates = answered
+    if passed != groups:
+        owners = [config.node_owners[node_id].name for node_id in entry.holders]
+        groups = [group for group in select_groups(owners, data_shards) if answered.issuperset(group)]
+        passed, answered = await _check_groups(pool, config, entry, groups)
+    results = attribute_failures(groups, passed, answered)
+    return {entry.holders[index]: is_proven for index, is_proven in results.items()}

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
-from fedvault.formats.blobs import Blob, get_parts
+from fedvault.formats.blobs import Blob, BlobHeader, get_parts
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
@@ -17,14 +17,14 @@ from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
-from fedvault.transfers.scheduler import QUEUE_SECONDS, Job, Source
+from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.scheduler import Job, Source
 
 T = TypeVar("T")
 
 TABLE_HEDGE_SECONDS = 0.3
-# A window is the stripes of one request to each holder: this part of the payload, within the two bounds.
-WINDOWS_PER_BLOB = 9
-MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 2**20, 2**23
+# A window is the stripes of one request to each holder. These are the most for its plaintext and a request.
+MAX_WINDOW_BYTES, MAX_REQUEST_BYTES = 12 * 2**20, 2**23
 WINDOWS_IN_FLIGHT = 4
 
 
@@ -67,6 +67,18 @@ class ShardReader:
         sources = [Source(index, holder) for index, holder in enumerate(holders[:shard_count]) if holder]
         return sorted(sources, key=lambda source: (source.part - blob_source.first_shard) % shard_count)
 
+    def list_windows(self, header: BlobHeader, stripes: range) -> list[range]:
+        window_bytes = min(MAX_WINDOW_BYTES, header.code.data_shards * MAX_REQUEST_BYTES)
+        return Geometry(header).split_stripes(stripes, window_bytes)
+
+    def get_traffic_class(self) -> TrafficClass:
+        """The class of `transfers` applies if it is a later one."""
+        return TrafficClass.OWN
+
+    def admit_read(self, source: Source, size: int) -> float:
+        """Return 0 if a read of `size` bytes may start now, or else the seconds until the next call."""
+        return 0.0
+
     def allocate_buffer(self, size: int) -> memoryview:
         return memoryview(bytearray(size))
 
@@ -80,13 +92,17 @@ class ShardReader:
         timeout = compute_transfer_timeout(size)
         return await self._transfers.pool.call(source.peer, message, bytes, into=data, timeout=timeout), data
 
-    async def _run_job(
+    async def run_job(
         self,
         blob_source: BlobSource,
         required_count: int,
         size: int,
         read: Callable[[Source], Coroutine[Any, Any, T]],
     ) -> dict[int, T]:
+        def is_withdrawn(source: Source) -> bool:
+            """Only the final holders withdraw a source, so announcements cannot multiply the transfers."""
+            return not blob_source.is_uploading and source not in self.list_sources(blob_source)
+
         job = Job(
             required_count,
             size,
@@ -94,6 +110,9 @@ class ShardReader:
             TABLE_HEDGE_SECONDS,
             lambda: self.priority,
             lambda: blob_source.is_uploading,
+            get_traffic_class=self.get_traffic_class,
+            is_withdrawn=is_withdrawn,
+            admit=lambda source: self.admit_read(source, size),
         )
         errors: list[tuple[Source, FedvaultError]] = []
         results = await self._transfers.run_job(job, read, lambda *item: errors.append(item))
@@ -102,40 +121,60 @@ class ShardReader:
             raise _create_read_error(blob_source.blob, len(results), [error for _, error in errors])
         return results
 
-    async def read_table(self, blob_source: BlobSource) -> VerifiedTable:
+    async def fetch_table(self, blob_source: BlobSource) -> VerifiedTable:
         async def read(source: Source) -> VerifiedTable:
             table, _ = await self.request_shard(
                 source, ReadShard(blob_source.blob, source.part, 0, 0, True), 0
             )
             return verify_table(self._consortium_id, blob_source.blob, table)
 
+        (table,) = (await self.run_job(blob_source, 1, 0, read)).values()
+        return table
+
+    async def read_table(self, blob_source: BlobSource) -> VerifiedTable:
         async with blob_source.table_lock:
             if blob_source.table is None:
-                (blob_source.table,) = (await self._run_job(blob_source, 1, 0, read)).values()
+                blob_source.table = await self.fetch_table(blob_source)
             return blob_source.table
 
     async def _read_chunks(
-        self, blob_source: BlobSource, stripes: range, check: Callable[[int, memoryview], T]
+        self, blob_source: BlobSource, stripes: range, check: Callable[[int, memoryview], Awaitable[T]]
     ) -> dict[int, T]:
         geometry = Geometry(blob_source.blob.header)
         size = len(stripes) * geometry.chunk_bytes
 
         async def read(source: Source) -> T:
             request = ReadShard(blob_source.blob, source.part, stripes.start, len(stripes), False)
-            return check(source.part, (await self.request_shard(source, request, size))[1])
+            return await check(source.part, (await self.request_shard(source, request, size))[1])
 
-        return await self._run_job(blob_source, geometry.data_shards, size, read)
+        return await self.run_job(blob_source, geometry.data_shards, size, read)
 
     async def read_stripes(self, blob_source: BlobSource, stripes: range) -> list[VerifiedShard]:
-        table = await self.read_table(blob_source)
-        shards = await self._read_chunks(
-            blob_source, stripes, lambda index, data: verify_shard(table, index, stripes, data)
-        )
-        return list(shards.values())
+        """A missing table is requested beside the chunks. Its failure is not that of their holders."""
+        has_table, shards = asyncio.Event(), list[VerifiedShard]()
+
+        async def load_table() -> None:
+            await self.read_table(blob_source)
+            has_table.set()
+
+        async def verify_chunks(index: int, data: memoryview) -> VerifiedShard:
+            await has_table.wait()
+            assert blob_source.table
+            return verify_shard(blob_source.table, index, stripes, data)
+
+        async def load_shards() -> None:
+            shards.extend((await self._read_chunks(blob_source, stripes, verify_chunks)).values())
+
+        await gather_all([load_table(), load_shards()])
+        return shards
 
     async def read_unverified_stripes(self, blob_source: BlobSource, stripes: range) -> dict[int, memoryview]:
         """Return the shards by index. If they prove wrong, only `read_stripes` finds the holder at fault."""
-        return await self._read_chunks(blob_source, stripes, lambda _, data: data)
+
+        async def accept_chunks(index: int, data: memoryview) -> memoryview:
+            return data
+
+        return await self._read_chunks(blob_source, stripes, accept_chunks)
 
     async def read_windows(
         self,
@@ -144,13 +183,7 @@ class ShardReader:
         consume: Callable[[list[VerifiedShard]], Awaitable[None]],
     ) -> None:
         """Pass the shards of each window of `stripes` to `consume`, a few windows at a time."""
-        header = blob_source.blob.header
-        window_bytes = min(max(header.length // WINDOWS_PER_BLOB, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
-        # On a fast link, Python's work for each request is the limit. A forwarder refuses a request of over
-        # MAX_WINDOW_BYTES.
-        max_bytes = min(2, header.code.data_shards) * MAX_WINDOW_BYTES
-        window_bytes = max(window_bytes, min(int(self._transfers.byte_rate * QUEUE_SECONDS), max_bytes))
-        windows = Geometry(header).split_stripes(stripes, window_bytes)
+        windows = self.list_windows(blob_source.blob.header, stripes)
         remaining = iter(windows)
 
         async def read_remaining() -> None:

@@ -1,5 +1,6 @@
 """Uploads of a blob's shards to the best nodes within the caps, replacing those that fail or are slow."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
@@ -10,39 +11,40 @@ from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Config, StorageNode, StorageParameters
 from fedvault.formats.round_ids import RoundId
 from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.placement import count_by_owner, rank_nodes, select_nodes, sort_by_owner_failures
+from fedvault.ledger.model_holders import CANDIDATES_PER_SHARD, prefer_fast_links, rank_model_nodes
+from fedvault.ledger.placement import count_by_owner, rank_nodes, select_nodes
+from fedvault.ledger.repairers import list_former_readers
 from fedvault.network.sockets import parse_address
+from fedvault.remote.holder_probes import probe_holder
 from fedvault.remote.transfers import Transfers
+from fedvault.runtime.tasks import start_background_task, wait_for_first
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
 
 # Avoiding the aggregators' hosts may put this much more data on the other nodes.
 MAX_ADDED_SHARE = 0.15
-# Faster links are preferred among this many ranked nodes for each shard, which bounds their disk use.
-CANDIDATES_PER_SHARD = 2
 NEAREST_FIRST_COUNT = 4
-# With this many silent nodes and no receipt, later uploads avoid the whole region.
+# A hedge must not win by distance alone, or the distant regions would get no shards (journal/650).
+SLOW_START_ROUND_TRIPS = 8
+# With this many silent nodes and no receipt, the whole region is probed.
 MIN_SILENT_NODES = 2
 
 
-def _sort_candidates(config: Config, ranking: list[int], key: Callable[[int], int]) -> None:
-    count = CANDIDATES_PER_SHARD * config.storage.code.shard_count
-    ranking[:count] = sorted(ranking[:count], key=key)
-
-
 def rank_upload_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: str) -> list[int]:
-    """Like `rank_nodes`, but prefer fast links, because an upload waits for its slowest shard.
+    """Return the active nodes, best first.
 
-    An update also avoids the nodes that share a host with an aggregator, whose reads fill that link.
+    An update avoids the nodes that share a host with an aggregator, whose reads fill that link.
     """
+    if member == MODEL_MEMBER:
+        return rank_model_nodes(config, consortium_id, round_id)
     ranking = rank_nodes(config, consortium_id, round_id, member)
     machines = (endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints)
     hosts = {parse_address(endpoint.address)[0] for endpoint in machines}
     avoided = {item for item in ranking if parse_address(config.nodes[item].endpoint.address)[0] in hosts}
-    if member != MODEL_MEMBER and len(avoided) <= MAX_ADDED_SHARE * (len(ranking) - len(avoided)):
+    if len(avoided) <= MAX_ADDED_SHARE * (len(ranking) - len(avoided)):
         ranking.sort(key=avoided.__contains__)
-    _sort_candidates(config, ranking, lambda node_id: -config.link_rates[config.node_owners[node_id].name])
+    prefer_fast_links(config, ranking)
     return ranking
 
 
@@ -58,6 +60,9 @@ class Upload:
     `send(node, shard_index)` transfers one shard. `receipts` persists across calls of `complete`.
 
     If the nodes pull their shards from elsewhere, `uses_own_link` is False, and all are asked at once.
+
+    A node's refusal proves nothing, so it only starts `check_refusal` beside the transfers. That ends the
+    upload by raising the ledger's reason, if there is one.
     """
 
     consortium_id: bytes
@@ -66,6 +71,7 @@ class Upload:
     transfers: Transfers
     send: Callable[[StorageNode, int], Awaitable[Receipt]]
     uses_own_link: bool = True
+    check_refusal: Callable[[], Awaitable[object]] | None = None
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
     _avoided_members: set[str] = field(default_factory=set)
@@ -90,11 +96,32 @@ class Upload:
         self._check_receipt(config, source.part, receipt)
         self.receipts.setdefault(source.part, receipt)
 
-    def _adjust_ranking(self, config: Config, ranking: list[int]) -> None:
-        transfers = self.transfers
-        _sort_candidates(config, ranking, lambda node_id: transfers.is_slow(config.nodes[node_id].endpoint))
-        ranking.sort(key=lambda node_id: transfers.is_suspect(config.nodes[node_id].endpoint))
-        ranking.sort(key=lambda node_id: config.node_owners[node_id].name in self._avoided_members)
+    def _rank_candidates(self, config: Config, default_ranking: list[int]) -> list[int]:
+        """Return `default_ranking` in the order that this process's experience gives.
+
+        Slowness only reorders the first candidates, which bounds the disk use of the fast nodes.
+        """
+        health, now = self.transfers.health, asyncio.get_running_loop().time()
+        candidates = set(default_ranking[: CANDIDATES_PER_SHARD * config.storage.code.shard_count])
+
+        def get_rank(node_id: int) -> tuple[bool, ...]:
+            endpoint = config.nodes[node_id].endpoint
+            return (
+                config.node_owners[node_id].name in self._avoided_members,
+                health.is_suspect(endpoint, now),
+                node_id not in candidates,
+                node_id in candidates and health.is_slow(endpoint, now),
+            )
+
+        return sorted(default_ranking, key=get_rank)
+
+    def plan_holders(self, config: Config) -> list[int]:
+        """Return the nodes that an upload asks first if it starts now."""
+        header = self.blob.header
+        ranking = rank_upload_nodes(config, self.consortium_id, header.round_id, header.member)
+        return select_nodes(
+            config, self.storage, (), self._rank_candidates(config, ranking), header.code.shard_count
+        )
 
     def _select_node(
         self, config: Config, node_ids: list[int], default_holders: list[int], shard_index: int
@@ -129,9 +156,15 @@ class Upload:
             (receipt.node_id for receipt in self.receipts.values()),
             (_get_node_id(source) for source, item in job.running.items() if not item.is_late),
         )
-        untried = [node_id for node_id in ranking if node_id not in tried]
-        untried.sort(key=lambda node_id: config.node_owners[node_id].region in late_regions)
-        sort_by_owner_failures(config, untried, failed)
+        # A faulty member can register dozens of nodes, and a former reader could decrypt its shard.
+        failure_counts = count_by_owner(config, failed)
+        former_readers = list_former_readers(config, self.blob.header)
+
+        def get_rank(node_id: int) -> tuple[int, bool, bool]:
+            owner = config.node_owners[node_id]
+            return failure_counts[owner.name], owner.name in former_readers, owner.region in late_regions
+
+        untried = sorted((node_id for node_id in ranking if node_id not in tried), key=get_rank)
         for shard_index in [*sorted(missing - started)[:1], *sorted(missing & started)]:
             # Any attempt for another shard may win, so each one counts against the caps.
             holders = [receipt.node_id for receipt in self.receipts.values()]
@@ -142,48 +175,59 @@ class Upload:
                 return [Source(shard_index, config.nodes[node_id].endpoint, route=node_id)]
         return []
 
-    def _record_silent_regions(self, config: Config, node_ids: Iterable[int]) -> None:
-        """`node_ids` were asked, and sent no error."""
+    def _probe_silent_regions(self, config: Config, node_ids: Iterable[int]) -> None:
+        """`node_ids` were asked, and sent no error.
+
+        Liars can feign a silent region, so each of its nodes is avoided only until it answers a probe.
+        """
         counts = Counter(config.node_owners[node_id].region for node_id in node_ids)
         for receipt in self.receipts.values():
             del counts[config.node_owners[receipt.node_id].region]
-        for node_id, owner in config.node_owners.items():
-            if counts[owner.region] >= MIN_SILENT_NODES:
-                self.transfers.record_failure(config.nodes[node_id].endpoint)
+        for node_id, node in config.nodes.items():
+            if node.state == "active" and counts[config.node_owners[node_id].region] >= MIN_SILENT_NODES:
+                self.transfers.health.expect_reply(node.endpoint, asyncio.get_running_loop().time())
+                start_background_task(probe_holder(self.transfers, node.endpoint))
+
+    async def _check_refusals(self, has_refusal: asyncio.Event) -> None:
+        while await has_refusal.wait():
+            has_refusal.clear()
+            if self.check_refusal:
+                await self.check_refusal()
 
     async def complete(self, config: Config) -> tuple[Receipt, ...]:
         """Return a valid receipt for every shard.
 
-        Raise UnavailableError when no candidate is left. Once more nodes refuse than may lie, raise their
-        RefusedError; it has no proof, so the caller must check it against the ledger. At most `member_cap`
-        refusals of one member count.
+        Raise UnavailableError when no candidate is left, or the error of `check_refusal`.
         """
         self.discard_invalid_receipts(config)
-        header, errors = self.blob.header, dict[Source, FedvaultError]()
+        header, errors, has_refusal = self.blob.header, dict[Source, FedvaultError](), asyncio.Event()
 
         def record_error(source: Source, error: FedvaultError) -> None:
             errors[source] = error
-            # A refusal also counts as a failure: a retry with the same nodes would end before any receipt.
             self.transfers.record_failure(source.peer)
-            refusing = (
-                key for key, item in errors.items() if isinstance(item, RefusedError | InvalidInputError)
-            )
-            counts = count_by_owner(config, map(_get_node_id, refusing)).values()
-            if sum(min(count, self.storage.member_cap) for count in counts) > header.code.parity_shards:
-                raise error
+            if isinstance(error, RefusedError | InvalidInputError):
+                has_refusal.set()
 
         size = Geometry(header).shard_bytes
         ranking = rank_upload_nodes(config, self.consortium_id, header.round_id, header.member)
         default_holders = select_nodes(config, self.storage, (), ranking, header.code.shard_count)
-        self._adjust_ranking(config, ranking)
-        list_sources = partial(self._list_sources, config, ranking, default_holders)
-        job = Job(
-            header.code.shard_count - len(self.receipts), size, list_sources, uses_link=self.uses_own_link
+        list_sources = partial(
+            self._list_sources, config, self._rank_candidates(config, ranking), default_holders
         )
-        await self.transfers.run_job(job, partial(self._store_shard, config), record_error)
+        job = Job(
+            header.code.shard_count - len(self.receipts),
+            size,
+            list_sources,
+            uses_link=self.uses_own_link,
+            slack_round_trips=SLOW_START_ROUND_TRIPS,
+        )
+        await wait_for_first(
+            self.transfers.run_job(job, partial(self._store_shard, config), record_error),
+            self._check_refusals(has_refusal),
+        )
         if len(self.receipts) < header.code.shard_count:
             raise self._create_error(list(errors.values()))
-        self._record_silent_regions(config, map(_get_node_id, job.tried - errors.keys()))
+        self._probe_silent_regions(config, map(_get_node_id, job.tried - errors.keys()))
         return tuple(self.receipts[shard_index] for shard_index in range(header.code.shard_count))
 
     def _create_error(self, errors: list[FedvaultError]) -> UnavailableError:

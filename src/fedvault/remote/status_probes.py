@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import DEFAULT_TASK, Config, Endpoint
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.network.pool import ConnectionPool
@@ -90,8 +90,11 @@ async def probe_servers(
 
 
 async def fetch_head(ledger: LedgerClient, timeout: float = PROBE_TIMEOUT_SECONDS) -> tuple[Head, bool]:
-    """Return the newest head that is available, and whether a quorum confirmed that it is current."""
-    with suppress(FedvaultError):
+    """Return the newest head that is available, and whether a quorum confirmed that it is current.
+
+    Raise LostBlocksError if a quorum contradicts it.
+    """
+    with suppress(InvalidInputError, RefusedError, UnavailableError):
         return await run_with_timeout(ledger.read_barrier(), timeout), True
     with suppress(FedvaultError):
         await run_with_timeout(ledger.wait_for_head(), timeout / 3)

@@ -11,17 +11,15 @@ from typing import Any, TypeVar
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.local_link import LocalLink
 from fedvault.runtime.tasks import cancel_tasks
-from fedvault.transfers.scheduler import Job, Scheduler, Source
+from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.peer_health import PeerHealth
+from fedvault.transfers.scheduler import DOWNLOAD, Direction, Job, Scheduler, Source
 
 T = TypeVar("T")
 
-DOWNLOAD_SLACK_SECONDS = 0.2
-# An upload includes the holder's write to its disk.
-UPLOAD_SLACK_SECONDS = 0.5
 MIN_TRANSFER_BYTES_PER_SECOND = 100_000
-# Downloads reach every host in each round, and uploads few. Distance or a lost packet explains less.
-MIN_REVERSE_SLOWNESS = 4.0
 # The event loop rounds its timers to this resolution.
 TIMER_RESOLUTION_SECONDS = 0.001
 
@@ -41,37 +39,26 @@ class _Run:
 
 
 class Transfers:
-    """The transfers of one process in one direction. `reverse` has those in the other."""
+    """The transfers of one process in one direction. All that use one `pool` share one `health`."""
 
     def __init__(
         self,
         pool: ConnectionPool,
-        slack_seconds: float = DOWNLOAD_SLACK_SECONDS,
+        direction: Direction = DOWNLOAD,
         read_clock: Callable[[], float] = time.monotonic,
-        reverse: "Transfers | None" = None,
+        health: PeerHealth | None = None,
+        traffic_class: TrafficClass = TrafficClass.OWN,
     ) -> None:
-        self._read_clock, self._reverse = read_clock, reverse
-        self.pool, self._scheduler = pool, Scheduler(pool.get_round_trip, slack_seconds)
-        self.estimates = self._scheduler.estimates
+        self.pool, self._read_clock, self.health = pool, read_clock, health or PeerHealth()
+        link = LocalLink(pool, read_clock, is_outbound=direction.is_outbound)
+        self._scheduler = Scheduler(link, direction.slack_seconds, self.health, traffic_class)
+        self.limit = self._scheduler.limit
         self._runs: dict[Job, _Run] = {}
         self._timer: asyncio.Handle | None = None
         self._is_poll_due = False
 
     def record_failure(self, peer: Endpoint) -> None:
-        self.estimates.record_failure(peer, self._read_clock())
-
-    @property
-    def byte_rate(self) -> float:
-        return self.estimates.byte_rate or 0.0
-
-    def is_suspect(self, peer: Endpoint) -> bool:
-        return self.estimates.has_failed(peer, self._read_clock())
-
-    def is_slow(self, peer: Endpoint) -> bool:
-        now, reverse = self._read_clock(), self._reverse
-        if reverse and reverse.estimates.get_slowness(peer, now) >= MIN_REVERSE_SLOWNESS:
-            return True
-        return self.estimates.get_cost(peer, now) > 1
+        self.health.record_failure(peer, self._read_clock())
 
     def request_poll(self) -> None:
         """Call when the sources or the priority of a running job have changed."""
@@ -80,7 +67,20 @@ class Transfers:
             asyncio.get_running_loop().call_soon(self._poll_scheduler)
 
     def _poll_scheduler(self) -> None:
-        self._is_poll_due, now = False, self._read_clock()
+        self._is_poll_due = False
+        try:
+            self._execute_decisions(self._read_clock())
+        except Exception as error:
+            # The poll's decisions are lost, and any job may have had one.
+            for job in self._runs:
+                self._fail_job(job, error)
+
+    def _fail_job(self, job: Job, error: Exception) -> None:
+        self._scheduler.remove_job(job)
+        if not (ended := self._runs[job].ended).done():
+            ended.set_exception(error)
+
+    def _execute_decisions(self, now: float) -> None:
         decisions = self._scheduler.poll(now)
         for job, source in decisions.started:
             run = self._runs[job]
@@ -113,8 +113,7 @@ class Transfers:
         try:
             self._record_outcome(job, source, run, run.tasks.pop(source))
         except Exception as error:
-            self._scheduler.remove_job(job, self._read_clock())
-            run.ended.set_exception(error)
+            self._fail_job(job, error)
         self.request_poll()
 
     async def run_job(
@@ -137,7 +136,7 @@ class Transfers:
             del self._runs[job]
             if job.running:
                 self.request_poll()
-            self._scheduler.remove_job(job, self._read_clock())
+            self._scheduler.remove_job(job)
             await cancel_tasks(run.tasks.values())
 
     async def fetch_one(self, job: Job, transfer: Callable[[Source], Coroutine[Any, Any, T]]) -> T:

@@ -4,49 +4,78 @@ import asyncio
 import math
 import time
 import zlib
-from collections import Counter
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
+from itertools import islice
 from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.thresholds import compute_fault_limit
-from fedvault.network.pool import ConnectionPool, UnexpectedServerKeyError
+from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
 from fedvault.remote.transfers import Transfers
-from fedvault.runtime.tasks import start_tasks
+from fedvault.runtime.tasks import cancel_tasks, start_background_task
 from fedvault.transfers.scheduler import Job, Source
 
 T = TypeVar("T")
 
 LONG_POLL_COUNT = 2
 LONG_POLL_MS = 30_000
+# Beside the long polls, one short poll after another asks the others. Its interval grows with the wait.
+SHORT_POLL_WAIT_FRACTION = 1 / 16
+MAX_SHORT_POLL_SECONDS = 3.0
 REPLY_TIMEOUT_SECONDS = 30.0
 RETRY_SECONDS = 0.25
+ROTATION_SECONDS = 1.0
+# Replies are late after three times the median reply's duration plus the minimum, or after the maximum.
+MIN_REPLY_HEDGE_SECONDS = 0.05
+MAX_REPLY_HEDGE_SECONDS = 1.5
+REFUSAL_TYPES = (RefusedError, InvalidInputError)
 
 
-class Refusals:
-    """The count of the validators' refusals of one request.
+def _read_loop_time() -> float:
+    return asyncio.get_running_loop().time()
 
-    Raises a refusal once `required_count` validators have sent its code.
+
+class _Refusals:
+    """The validators' refusals of one request. `get_members` returns the members that now have a validator.
+
+    Raises a refusal once more than f validators of the first or of the current set have sent its code.
     """
 
-    def __init__(self, required_count: int) -> None:
-        self._required_count = required_count
-        self._codes: dict[Endpoint, str] = {}
+    def __init__(self, owners: Mapping[Endpoint, str], get_members: Callable[[], Collection[str]]) -> None:
+        self._owners, self._get_members, self._first_members = owners, get_members, get_members()
+        self._codes: dict[str, str] = {}
 
     def add(self, endpoint: Endpoint, error: FedvaultError) -> None:
-        if isinstance(error, RefusedError | InvalidInputError):
-            self._codes[endpoint] = error.code
-            if Counter(self._codes.values())[error.code] >= self._required_count:
-                raise error
+        if isinstance(error, REFUSAL_TYPES):
+            self._codes[self._owners[endpoint]] = error.code
+            for members in (self._first_members, self._get_members()):
+                codes = list(map(self._codes.get, members))
+                if codes.count(error.code) > compute_fault_limit(len(members)):
+                    raise error
+
+
+class _Rotation:
+    """A round-robin selection of at most one endpoint in each ROTATION_SECONDS, from `start_time` on."""
+
+    def __init__(self, start_time: float) -> None:
+        self._due_time, self._count = start_time, 0
+
+    def select_due_endpoint(self, endpoints: Sequence[Endpoint]) -> Endpoint | None:
+        if not endpoints or (now := time.monotonic()) < self._due_time:
+            return None
+        self._due_time, self._count = now + ROTATION_SECONDS, self._count + 1
+        return endpoints[self._count % len(endpoints)]
 
 
 class ValidatorPool:
     """A client's calls to the validators, and the order in which it asks them.
 
-    `organization`'s own validator is asked first, until another one answers sooner.
+    `endpoints` starts with `organization`'s own validator, or with one that its name selects. No reply
+    changes that order, which `ask_any` uses.
 
-    `refresh_config(address)` is awaited when the server at a validator's address has another key.
+    `adopt_head(endpoint, min_height)` adopts that server's head if it has `min_height`, and never fails.
+    `bootstrap_addresses` are asked for their head while a validator is unreachable.
     """
 
     def __init__(
@@ -54,100 +83,181 @@ class ValidatorPool:
         pool: ConnectionPool,
         organization: str,
         config: Config,
-        refresh_config: Callable[[str], Awaitable[None]],
+        adopt_head: Callable[[Endpoint, int], Coroutine[Any, Any, None]],
+        bootstrap_addresses: Sequence[str] = (),
     ) -> None:
-        self.pool, self._organization, self._refresh_config = pool, organization, refresh_config
-        self._requests = Transfers(pool)
+        self.pool, self._organization, self._adopt_head = pool, organization, adopt_head
+        self._bootstrap_addresses = bootstrap_addresses
+        self._requests = Transfers(pool, read_clock=_read_loop_time)
         self._owners: dict[Endpoint, str] = {}
-        self.endpoints: list[Endpoint] = []
+        self._last_ask_times: dict[Endpoint, float] = {}
+        # A command that ends within ROTATION_SECONDS needs no second connection.
+        self._lag_checks = _Rotation(time.monotonic() + ROTATION_SECONDS)
+        self._bootstraps = _Rotation(-math.inf)
+        self._current: dict[str, Endpoint] = {}
         self.set_config(config)
 
     def set_config(self, config: Config) -> None:
+        if config.validator_endpoints == self._current:
+            return
         self._current = config.validator_endpoints
+        # By `expected_count`: the validators that answered, those that were not asked, and the late ones.
+        self._reply_orders: dict[int, list[Endpoint]] = {}
         self._owners |= {endpoint: name for name, endpoint in self._current.items()}
         names = list(self._current)
         is_member = self._organization in names
         start = names.index(self._organization) if is_member else zlib.crc32(self._organization.encode())
-        endpoints = [self._current[names[(start + step) % len(names)]] for step in range(len(names))]
-        if set(endpoints) != set(self.endpoints):
-            self.endpoints = endpoints
+        self.endpoints = [self._current[names[(start + step) % len(names)]] for step in range(len(names))]
+        addresses = {endpoint.address for endpoint in self.endpoints}
+        self._bootstrap_endpoints = [
+            Endpoint(address, ANY_SERVER_KEY)
+            for address in self._bootstrap_addresses
+            if address not in addresses
+        ]
 
     @property
     def honest_count(self) -> int:
         """The size of a set of validators that has a correct one."""
         return compute_fault_limit(len(self.endpoints)) + 1
 
+    def check_lag(self, height: int) -> None:
+        """A validator has presented `height` as its head. Ask the next one in turn for a later head.
+
+        The request runs in the background, so that a faster reply cannot cancel it. A validator that sends
+        one block at a time therefore keeps a follower behind for at most f + 1 of these checks (journal/530).
+        """
+        if endpoint := self._lag_checks.select_due_endpoint(self.endpoints):
+            start_background_task(self._adopt_head(endpoint, height + 1))
+
     async def ask_any(
         self,
         attempt: Callable[[Endpoint, int], Awaitable[T | None]],
         hedge_seconds: float,
-        refusal_count: int | None = None,
+        raises_any_refusal: bool = False,
     ) -> T:
         """Return the first result of `attempt(endpoint, wait_ms)`, which verifies what it returns.
 
-        The next validator is added after each failure or None, and every `hedge_seconds`. Only the first
-        attempts are long polls, so that a long wait does not occupy every validator.
+        The first of `endpoints` that is not down is asked first. After each failure or None, and every
+        `hedge_seconds`, the validator that any call has asked longest ago is added. Only the first attempts
+        are long polls, so that a long wait does not occupy every validator. The first validator is usually
+        the nearest, so its long poll is repeated.
         """
-        refusals = Refusals(refusal_count or self.honest_count)
+        refusals = _Refusals(self._owners, lambda: self._current)
         ask_times: dict[Endpoint, float] = {}
-        long_polls: set[Endpoint] = set()
+        long_polls, start_time = set[Endpoint](), _read_loop_time()
+        first = next((endpoint for endpoint in self.endpoints if not self.pool.is_down(endpoint)), None)
+
+        def get_rank(endpoint: Endpoint) -> tuple[float, bool, float]:
+            last_time = self._last_ask_times.get(endpoint, -math.inf)
+            return ask_times.get(endpoint, -math.inf), endpoint != first, last_time
 
         def list_sources(job: Job) -> list[Source]:
-            """Return the idle validator that was asked longest ago, also if it has been tried."""
+            """Return the next idle validator, also if it has been tried."""
             job.tried.clear()
             idle = [item for item in self.endpoints if not job.running or Source(0, item) not in job.running]
-            return [Source(0, min(idle, key=lambda item: ask_times.get(item, -math.inf)))] if idle else []
+            return [Source(0, min(idle, key=get_rank))] if idle else []
 
         async def ask_validator(source: Source) -> T:
-            endpoint, now = source.peer, time.monotonic()
+            endpoint, now = source.peer, _read_loop_time()
             ask_times[endpoint] = max(now, ask_times.get(endpoint, -math.inf) + RETRY_SECONDS)
+            self._last_ask_times[endpoint] = now
             if ask_times[endpoint] > now:
                 await asyncio.sleep(ask_times[endpoint] - now)
             if len(long_polls) < LONG_POLL_COUNT:
                 long_polls.add(endpoint)
+            interval = min((now - start_time) * SHORT_POLL_WAIT_FRACTION, MAX_SHORT_POLL_SECONDS)
+            job.hedge_seconds = max(hedge_seconds, interval)
+            wait_ms = LONG_POLL_MS if endpoint in long_polls else int(job.hedge_seconds * 1000)
             try:
-                result = await attempt(
-                    endpoint, LONG_POLL_MS if endpoint in long_polls else int(hedge_seconds * 1000)
-                )
+                while (result := await attempt(endpoint, wait_ms)) is None and endpoint == first:
+                    if _read_loop_time() < now + LONG_POLL_MS / 2000:
+                        break
+                    now = _read_loop_time()
             finally:
                 long_polls.discard(endpoint)
             if result is None:
                 raise UnavailableError(f"{endpoint.address} has no answer yet")
-            self.endpoints = sorted(self.endpoints, key=lambda other: other != endpoint)
             return result
 
+        def record_failure(source: Source, error: FedvaultError) -> None:
+            if raises_any_refusal and isinstance(error, REFUSAL_TYPES):
+                raise error
+            refusals.add(source.peer, error)
+
         job = Job(1, 0, list_sources, hedge_seconds)
-        results = await self._requests.run_job(
-            job, ask_validator, lambda source, error: refusals.add(source.peer, error)
-        )
-        return results[0]
+        return (await self._requests.run_job(job, ask_validator, record_failure))[0]
+
+    def get_current_endpoint(self, endpoint: Endpoint) -> Endpoint:
+        return self._current.get(self._owners.get(endpoint, ""), endpoint)
 
     async def call(self, endpoint: Endpoint, request: Any, response_type: Any, wait_ms: int = 0) -> Any:
         """Call the validator that has, or had, `endpoint`."""
-        endpoint = self._current.get(self._owners.get(endpoint, ""), endpoint)
+        endpoint = self.get_current_endpoint(endpoint)
         try:
             return await self.pool.call(
                 endpoint, request, response_type, timeout=REPLY_TIMEOUT_SECONDS + wait_ms / 1000
             )
         except UnexpectedServerKeyError:
-            await self._refresh_config(endpoint.address)
+            await self._adopt_head(Endpoint(endpoint.address, ANY_SERVER_KEY), 0)
             raise
+        finally:
+            if self.pool.is_down(endpoint) and (
+                source := self._bootstraps.select_due_endpoint(self._bootstrap_endpoints)
+            ):
+                start_background_task(self._adopt_head(source, 0))
 
-    async def ask_all(self, request: Any, response_type: Any) -> AsyncGenerator[Any, None]:
-        """Yield one unverified reply from each validator, as they arrive. Use `contextlib.aclosing`."""
-        refusals = Refusals(self.honest_count)
+    def ask_all(
+        self, request: Any, response_type: Any, expected_count: int | None = None
+    ) -> AsyncGenerator[Any, None]:
+        """Yield one unverified reply from each validator, like `run_on_all`."""
+        return self.run_on_all(lambda endpoint: self.call(endpoint, request, response_type), expected_count)
 
-        async def ask(endpoint: Endpoint) -> Any:
+    async def run_on_all(
+        self, attempt: Callable[[Endpoint], Awaitable[T]], expected_count: int | None = None
+    ) -> AsyncGenerator[T, None]:
+        """Yield one result of `attempt` for each validator, as they arrive. Use `contextlib.aclosing`.
+
+        A caller that usually stops after `expected_count` results starts with the validators that gave them
+        last time, and one more in turn. As many again are added whenever the results run out or are late.
+        """
+        refusals, loop = _Refusals(self._owners, lambda: self._current), asyncio.get_running_loop()
+        orders, count = self._reply_orders, expected_count or len(self.endpoints)
+        unasked, asked = iter(orders.get(count, self.endpoints)), dict[asyncio.Task[T], Endpoint]()
+        answered: list[Endpoint] = []
+        finished: asyncio.Queue[asyncio.Task[T]] = asyncio.Queue()
+
+        async def ask(endpoint: Endpoint) -> T:
             while True:
                 try:
-                    return await self.call(endpoint, request, response_type)
+                    return await attempt(endpoint)
                 except FedvaultError as error:
                     refusals.add(endpoint, error)
+                add_validators(1)
                 await asyncio.sleep(2 * RETRY_SECONDS)
 
-        async with start_tasks(*map(ask, self.endpoints)) as tasks:
-            finished: asyncio.Queue[asyncio.Task[Any]] = asyncio.Queue()
-            for task in tasks:
+        def add_validators(added_count: int) -> None:
+            for endpoint in islice(unasked, added_count):
+                asked[task := asyncio.create_task(ask(endpoint))] = endpoint
                 task.add_done_callback(finished.put_nowait)
-            for _ in tasks:
-                yield (await finished.get()).result()
+
+        start_time, endpoints = loop.time(), self.endpoints
+        timers = [loop.call_later(MAX_REPLY_HEDGE_SECONDS, add_validators, len(endpoints))]
+        try:
+            add_validators(count + 1 if count in orders else len(endpoints))
+            while len(answered) < len(endpoints):
+                if len(answered) == len(asked):
+                    add_validators(count)
+                task = await finished.get()
+                answered.append(asked[task])
+                if len(answered) == count // 2 + 1:
+                    # In a quorum, the median reply is no later than a correct validator's.
+                    delay = MIN_REPLY_HEDGE_SECONDS + 2 * (loop.time() - start_time)
+                    timers.append(loop.call_later(delay, add_validators, count))
+                yield task.result()
+        finally:
+            for timer in timers:
+                timer.cancel()
+            unasked_endpoints = list(unasked)
+            if len(answered) >= count:
+                orders[count] = list(dict.fromkeys([*answered, *unasked_endpoints, *asked.values()]))
+            await cancel_tasks(asked)

@@ -37,6 +37,12 @@ def retain_freed_memory() -> None:
             mallopt(*option)
 
 
+def release_freed_memory() -> None:
+    """Return the freed memory to the system, which `retain_freed_memory` otherwise keeps at its peak."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
+
+
 class BufferPool:
     """A pool of aligned buffers.
 

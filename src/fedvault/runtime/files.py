@@ -2,24 +2,31 @@
 
 What root creates in another user's directory belongs to that user, so `sudo fedvault` locks no server out.
 With `is_private`, for exported plaintext, it remains the caller's.
+
+The writer of a temporary file locks it, so the next writer in that directory can delete one that a killed
+process has left. A temporary directory is named after such a file, because NFS shares no lock on a directory.
 """
 
+import errno
+import fcntl
 import io
 import itertools
 import json
 import os
 import secrets
 import shutil
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from typing import BinaryIO
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.encoding import Buffer
 
 # The root of an ext4 volume has this directory, which only root can read.
 RECOVERY_DIRECTORY_NAME = "lost+found"
+TEMPORARY_SUFFIX = ".fedvault.tmp"
 
 
 def read_text_file(path: Path) -> str:
@@ -89,25 +96,81 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_directory(directory.parent)
 
 
-def _get_temporary_path(path: Path) -> Path:
-    return path.with_name(f".{path.name[:100]}.{secrets.token_hex(8)}.tmp")
+def _remove_temporary(temporary: Path) -> None:
+    """The file is removed last, so an interrupted removal is repeated."""
+    shutil.rmtree(f"{temporary}.d", ignore_errors=True)
+    temporary.unlink(missing_ok=True)
+
+
+def _remove_abandoned_temporaries(directory: Path) -> None:
+    for temporary in directory.glob(f".*{TEMPORARY_SUFFIX}"):
+        with suppress(OSError), open(os.open(temporary, os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            _remove_temporary(temporary)
+
+
+@contextmanager
+def _open_temporary_file(path: Path, mode: int) -> Iterator[tuple[Path, BinaryIO]]:
+    """Yield a new, locked file beside `path`, which is removed afterwards."""
+    while True:
+        temporary = path.with_name(f".{path.name[:50]}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
+        try:
+            with open(temporary, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+                # On a filesystem without locks, no other process can lock and remove the file either.
+                with suppress(OSError):
+                    fcntl.flock(file, fcntl.LOCK_EX)
+                # Another process may have found the file before it was locked.
+                if temporary.exists():
+                    yield temporary, file
+                    return
+        finally:
+            _remove_temporary(temporary)
+
+
+@contextmanager
+def open_temporary_directory(path: Path, *, is_private: bool = False) -> Iterator[Path]:
+    """Yield a new hidden directory beside `path`, which is removed afterwards."""
+    _remove_abandoned_temporaries(path.parent)
+    with _open_temporary_file(path, 0o666) as (lock_path, _):
+        (temporary := Path(f"{lock_path}.d")).mkdir()
+        if not is_private:
+            inherit_directory_owner(temporary)
+        yield temporary
+
+
+def _resolve_link(link: Path) -> Path:
+    """Return the target of `link`. Raise OSError unless it is a regular file that the link may redirect to.
+
+    Another user's link leads only to that user's files, so it cannot make root replace any other.
+    """
+    target = Path(os.path.realpath(link, strict=True))
+    status, link_owner = target.stat(), link.lstat().st_uid
+    if not stat.S_ISREG(status.st_mode):
+        raise OSError(errno.EINVAL, f"it links to {target}, which is not a regular file", str(link))
+    if link_owner not in (0, os.geteuid(), status.st_uid):
+        raise OSError(errno.EACCES, f"its owner, uid={link_owner}, does not own {target}", str(link))
+    return target
 
 
 def write_file(
     path: Path, data: Buffer, *, mode: int = 0o666, overwrite: bool = True, is_private: bool = False
 ) -> None:
-    """Make `path` appear whole or not at all. Without `overwrite`, raise FileExistsError if it exists."""
-    temporary = _get_temporary_path(path)
-    try:
-        with open(temporary, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-            if not is_private:
-                inherit_owner(file.fileno(), path)
-            file.write(data)
-            file.flush()
-            sync_descriptor(file.fileno(), path)
+    """Make `path` appear whole or not at all. Without `overwrite`, raise FileExistsError if it exists.
+
+    If `path` is a symbolic link, its target is replaced.
+    """
+    if overwrite and path.is_symlink():
+        path = _resolve_link(path)
+    # Any other file is a log's entry. It has no secret, and listing a log would delay each submission.
+    if overwrite or is_private:
+        _remove_abandoned_temporaries(path.parent)
+    with _open_temporary_file(path, mode) as (temporary, file):
+        if not is_private:
+            inherit_owner(file.fileno(), path)
+        file.write(data)
+        file.flush()
+        sync_descriptor(file.fileno(), path)
         (os.replace if overwrite else os.link)(temporary, path)
-    finally:
-        temporary.unlink(missing_ok=True)
     sync_directory(path.parent)
 
 
@@ -122,20 +185,15 @@ def find_unused_path(directory: Path, name_template: str) -> Path:
 def stage_directory(directory: Path, *, is_private: bool = False) -> Iterator[Path]:
     """Yield a temporary directory that becomes `directory` on success, which must be absent or empty."""
     create_directory(directory.parent)
-    temporary = _get_temporary_path(directory.absolute())
-    temporary.mkdir()
-    try:
-        if not is_private:
-            inherit_directory_owner(temporary)
+    with open_temporary_directory(directory.absolute(), is_private=is_private) as temporary:
         yield temporary
         sync_directory(temporary)
         temporary.rename(directory)
-    finally:
-        shutil.rmtree(temporary, ignore_errors=True)
     sync_directory(directory.parent)
 
 
 def require_empty_directory(directory: Path) -> None:
+    _remove_abandoned_temporaries(directory)
     if directory.exists() and (not directory.is_dir() or list_entries(directory)):
         raise InvalidInputError(f"{directory} already exists and is not an empty directory")
 
@@ -151,10 +209,8 @@ def populate_directory(directory: Path, marker_name: str, *, is_private: bool = 
         with stage_directory(directory, is_private=is_private) as staged:
             yield staged
         return
-    with TemporaryDirectory(prefix=".", suffix=".tmp", dir=directory) as name:
-        if not is_private:
-            inherit_directory_owner(Path(name))
-        yield Path(name)
-        for path in sorted(Path(name).iterdir(), key=lambda path: path.name == marker_name):
+    with open_temporary_directory(directory / marker_name, is_private=is_private) as staged:
+        yield staged
+        for path in sorted(staged.iterdir(), key=lambda path: path.name == marker_name):
             path.rename(directory / path.name)
     sync_directory(directory)

@@ -4,6 +4,9 @@ import json
 import logging
 from datetime import UTC, datetime
 
+from fedvault.runtime.log_writer import NonBlockingHandler
+
+STDERR_DESCRIPTOR = 2
 _STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime", "taskName"}
 
 
@@ -32,7 +35,7 @@ class JsonFormatter(logging.Formatter):
 
 
 def configure_logging(process_name: str, level: str) -> None:
-    handler = logging.StreamHandler()
+    handler = NonBlockingHandler(STDERR_DESCRIPTOR)
     handler.setFormatter(JsonFormatter(process_name))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)

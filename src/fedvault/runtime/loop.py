@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 from collections.abc import Coroutine
+from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
 import uvloop
@@ -21,6 +22,9 @@ logger = logging.getLogger(__name__)
 def stop_process(error: DurabilityError) -> NoReturn:
     """Exit at once. Cleanup code must not run: it could send a vote or receipt for the failed write."""
     logger.critical("stopping because a write to disk failed: %s", error, exc_info=error)
+    for handler in logging.getLogger().handlers:
+        with suppress(OSError, ValueError):
+            handler.flush()
     os._exit(DURABILITY_EXIT_STATUS)
 
 

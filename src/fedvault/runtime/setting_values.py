@@ -31,6 +31,8 @@ _UNITS: dict[str, dict[str, int | Fraction]] = {
     },
 }
 _EXAMPLES = {"seconds": "90s, 10m or 1h30m", "bytes": "500GB or 2TiB", "mbit": "200Mbit or 1Gbit"}
+# The spellings that only their letter case distinguishes from a unit of the key, as in 125MBps and 8Gb.
+_OTHER_UNITS = {"mbit": re.compile("Bps"), "bytes": re.compile("[KMGTP]i?b")}
 _NUMBER = r"(?:[0-9]+(?:_[0-9]+)*(?:\.[0-9]+)?|\.[0-9]+)"
 _PLAIN_NUMBER = re.compile(rf"[+-]?{_NUMBER}(?:e[+-]?[0-9]{{1,2}})?")
 _TERM = re.compile(rf"({_NUMBER})\s*([a-z/]+)\s*")
@@ -49,6 +51,10 @@ def parse_number(key: str, text: str) -> int | float:
     """Return `text` in the unit that ends `key`, such as `deadline_seconds`; raise InvalidInputError."""
     unit_name, folded = key.rpartition("_")[2], text.strip().lower()
     units, number = _UNITS.get(unit_name, {}), None
+    if (other_unit := _OTHER_UNITS.get(unit_name)) and other_unit.search(text):
+        raise InvalidInputError(
+            f"{key} is {text!r}, expected a unit as in {_EXAMPLES[unit_name]}: B means bytes, and b bits"
+        )
     if len(folded) <= _MAX_NUMBER_CHARACTERS:
         terms = _TERM.findall(folded)
         if _PLAIN_NUMBER.fullmatch(folded):

@@ -178,3 +178,10 @@ async def gather_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
     """Like asyncio.gather, but the first failure cancels the others and waits for them."""
     async with start_tasks(*coroutines) as tasks:
         return await asyncio.gather(*tasks)
+
+
+async def wait_for_first(*coroutines: Coroutine[Any, Any, T]) -> T:
+    """Return or raise the outcome of the first to end, and cancel the others. Their order breaks a tie."""
+    async with start_tasks(*coroutines) as tasks:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()

@@ -1,6 +1,7 @@
 """The access log: who read which blob from a server, and whom it refused (journal/280).
 
-A read is never left out. Its line precedes its first byte, and a reader that needs too many lines waits.
+While the log is being read, a read is never left out. Its line precedes its first byte, and a reader that
+needs too many lines waits.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from typing import Any
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Identity
 from fedvault.ledger.governance_changes import get_public_keys
-from fedvault.network.connection import run_callback
+from fedvault.network.callbacks import run_callback
 from fedvault.network.server import Call, Reply, Server
 
 # Within a period, a repeated read or refusal gets no further line.

@@ -7,15 +7,20 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from fedvault.errors import FedvaultError
-from fedvault.formats.config import Endpoint
+from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.formats.config import Config, Endpoint, format_aggregator_process
 from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
+from fedvault.home.trusted_epochs import apply_trusted_epoch
+from fedvault.ledger.config_rules import list_endpoints
+from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Server
+from fedvault.remote.ledger_client import CONFIRMATION_SECONDS, LedgerClient
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks
 from fedvault.services.disk_check import DiskCheck
 from fedvault.services.owner_marker import DirectoryOwner, check_marker, write_marker
+from fedvault.services.server_usage import count_requests
 
 # A server whose key the ledger has replaced reads its key file again at this interval.
 KEY_POLL_SECONDS = 1.0
@@ -43,6 +48,24 @@ class ServiceOptions:
     @property
     def directory_owner(self) -> DirectoryOwner:
         return DirectoryOwner(self.home.genesis.consortium_id.hex(), self.home.name, self.key_name)
+
+    @property
+    def bootstrap_path(self) -> Path:
+        """The home's cached head, which may have newer validator addresses than the data directory."""
+        return self.home.directory / "cache" / "head"
+
+    def create_ledger_client(self, pool: ConnectionPool) -> LedgerClient:
+        home = self.home
+        ledger = LedgerClient(
+            home.genesis, pool, home.name, self.data_directory / "head", self.bootstrap_path
+        )
+        apply_trusted_epoch(home, ledger.verifier)
+        return ledger
+
+    def find_endpoint(self, config: Config) -> Endpoint | None:
+        member = config.members_by_name.get(self.home.name)
+        process = format_aggregator_process(self.machine_index) if self.machine_index else self.key_name
+        return dict(list_endpoints(member)).get(f"{member.name}-{process}") if member else None
 
     def load_keys(self) -> list[SigningKey]:
         return self.home.load_signing_keys(self.key_name)
@@ -129,29 +152,54 @@ class ServerIdentity:
                     return
 
 
+async def _fetch_own_address(identity: ServerIdentity) -> str | None:
+    options = identity.options
+    pool = ConnectionPool(identity.key, load_keys=options.load_keys)
+    try:
+        ledger = options.create_ledger_client(pool)
+        # The quorum may depend on this very server, so one validator's head must suffice.
+        async with asyncio.timeout(3 * CONFIRMATION_SECONDS):
+            head = await ledger.find_confirmed_head() or await ledger.wait_for_head()
+    except (TimeoutError, FedvaultError):
+        return None
+    finally:
+        await pool.close()
+    endpoint = options.find_endpoint(head.config)
+    return endpoint.address if endpoint else None
+
+
+async def _start_listening(server: Server, identity: ServerIdentity, address: str) -> None:
+    """If `address` is from an outdated copy of the ledger and cannot be bound, use the current one."""
+    try:
+        return await server.start(address)
+    except UnavailableError as error:
+        if identity.options.listen_address:
+            raise
+        logger.warning("%s; looking for a newer address in the ledger", error)
+        if (current := await _fetch_own_address(identity)) is None or current == address:
+            raise UnavailableError(
+                f"{error}; correct it with `fedvault governance set-address`, or bind another with --listen"
+            ) from error
+    identity.address = current
+    await server.start(current)
+
+
 async def run_server(
     server: Server,
     identity: ServerIdentity,
     *task_functions: Callable[[], Awaitable[None]],
-    is_address_outdated: Callable[[FedvaultError], Awaitable[bool]] | None = None,
     check_writes: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
     """Listen, and run `task_functions` until the first one ends. Then cancel the others and close `server`.
 
-    A failure to listen is raised, unless `is_address_outdated` returns True for it. `check_writes` is
-    that of DiskCheck.
+    `check_writes` is that of DiskCheck.
     """
     disk_check = DiskCheck(identity.options.data_directory, identity.options.directory_owner, check_writes)
-    server.handler = disk_check.wrap_handler(server.handler)
+    server.handler = disk_check.wrap_handler(count_requests(server))
     logger.info("using public_key=%s, address=%s", identity.key.public_key.hex(), identity.address)
     try:
-        try:
-            if identity.address:
-                await server.start(identity.address)
-        except FedvaultError as error:
-            if is_address_outdated and await is_address_outdated(error):
-                return
-            raise
+        if identity.address:
+            await _start_listening(server, identity, identity.address)
         tasks = [asyncio.ensure_future(function()) for function in task_functions]
         try:
             finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

@@ -15,7 +15,7 @@ from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import BlobHeader
-from fedvault.formats.config import ROUND_KEY_COUNT, GroupKey, KeyId, WrappedSecret
+from fedvault.formats.config import GROUP_KEY_VERSION, ROUND_KEY_COUNT, GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import Tag, encode
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 
@@ -126,7 +126,9 @@ def wrap_group_secret(
 def build_group_key(secret: bytes, key_id: KeyId, reader_keys: Iterable[bytes]) -> GroupKey:
     """Return the only valid generation with this `secret` for these readers."""
     wrapped_secrets = tuple(wrap_group_secret(secret, key_id, reader_key) for reader_key in reader_keys)
-    key = GroupKey(key_id.group, key_id.generation, b"", wrapped_secrets, version=2, task=key_id.task)
+    key = GroupKey(
+        key_id.group, key_id.generation, b"", wrapped_secrets, version=GROUP_KEY_VERSION, task=key_id.task
+    )
     round_keys = b"".join(
         _derive_public_key(derive_round_secret(secret, key_id, index), key)
         for index in range(ROUND_KEY_COUNT if key_id.group == "updates" else 0)

@@ -4,10 +4,10 @@ Any `data_shards + 1` chunks of a stripe, a *group*, satisfy one linear equation
 a common linear map. Each holder returns its term of that equation plus one mask for each other holder of the
 group. Both holders of a pair add the same mask, so the terms sum to zero, and any fewer of them look random.
 
-A node fails if it is in no group that passes, while another group does. Every group is checked, or a sample
-if there are more than 512. So up to `parity_shards - 1` holders without chunks are found; with more, no group
-passes. If another member is in all of the node's groups, the node must also fail for a blob in which that
-member is not. journal/165-parity-checks.md has the cases that the check cannot resolve.
+A node fails if it is in no group that passes, while another group does. After a failed group, every one is
+checked, or a sample if there are more than 512. So up to `parity_shards - 1` holders without chunks are
+found; with more, no group passes. `parity_shards` liars can fail every group of a correct holder, so a
+failure only raises an alert.
 """
 
 from collections.abc import Iterable, Sequence
@@ -40,7 +40,9 @@ def _combine_rows(seed: bytes, chunk: bytes) -> bytes:
     for index, factor in enumerate(blake3(seed).digest(len(chunk) // TERM_BYTES)):
         totals[factor] ^= int.from_bytes(chunk[index * TERM_BYTES : (index + 1) * TERM_BYTES])
     return add_terms(
-        total.to_bytes(TERM_BYTES).translate(get_product_table(factor)) for factor, total in enumerate(totals)
+        total.to_bytes(TERM_BYTES).translate(get_product_table(factor))
+        for factor, total in enumerate(totals)
+        if total
     )
 
 

@@ -1,37 +1,42 @@
-"""The scheduler of a process's transfers in one direction (journal/177).
+"""The scheduler of a process's transfers in one direction (journal/177, journal/680, journal/681).
 
-It keeps about one round trip of the link's measured rate in flight, so that the link is busy and its queue
-stays short for the ledger's messages. A transfer that takes much longer than its recent peers is late: it no
-longer counts as in flight, and another source is asked beside it.
+Transfers start in the order of their priority while the link's limit allows. One that a duplicate would
+probably overtake is late: it no longer counts against the limit, and another source is asked beside it.
 """
 
 import math
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from functools import cache
+from typing import NamedTuple, Protocol
 
 from fedvault.formats.config import Endpoint
-from fedvault.transfers.estimates import SAMPLE_COUNT, LinkEstimates
+from fedvault.transfers.durations import Durations, Transfer
+from fedvault.transfers.link_limit import TARGET_DELAY_SECONDS, LinkLimit, TrafficClass
+from fedvault.transfers.peer_health import PeerHealth
 
-# A connection's rate adapts slowly, so fewer transfers leave the link idle, whatever their size.
-# Transfers with a lower priority do not count towards this minimum, because a lying sender can stall them.
-MIN_TRANSFER_COUNT = 6
-# With a longer target, the link's queue overflows, and a transfer that loses packets takes five times as
-# long.
-QUEUE_SECONDS = 0.05
-INITIAL_WINDOW_BYTES = 12 * 10**6
-# A rate that was measured beside other traffic would limit a short download in many rounds. So for this long
-# after as long a pause, the window is doubled, up to INITIAL_WINDOW_BYTES.
-PROBE_SECONDS = 0.5
-LATE_FACTOR = 2.0
-# This many last transfers of a priority are late sooner, because their duplicates displace little.
-TAIL_TRANSFER_COUNT = 3
-BUSY_SLACK_FACTOR = 2.0
-# While no transfer completes, the own link may be the cause, and a duplicate would make that worse.
-STALL_FACTOR = 3.0
-INITIAL_STALL_SECONDS = 3.0
-INITIAL_STALL_BYTES_PER_SECOND = 2_000_000
+# The interval at which the progress of running transfers is read.
+UPDATE_SECONDS = 0.05
+# While other transfers wait for the link, a duplicate displaces one, and must gain this many times as much.
+BUSY_LATE_FACTOR = 2.0
+# If most peers are silent, none is slower than the median. They are late after the longer of these times.
+MIN_STALL_SECONDS, STALL_FACTOR = 2.5, 3.0
+# A peer can lengthen its measured round trip.
+MAX_EXCUSED_ROUND_TRIP_SECONDS = 0.1
+MIN_SLOWNESS_SAMPLE_COUNT = 4
+
+
+class Direction(NamedTuple):
+    """`slack_seconds` is the variation of a transfer's duration that its size does not explain."""
+
+    is_outbound: bool
+    slack_seconds: float
+
+
+DOWNLOAD = Direction(is_outbound=False, slack_seconds=0.2)
+# An upload includes the holder's write to its disk.
+UPLOAD = Direction(is_outbound=True, slack_seconds=0.5)
 
 
 class Source(NamedTuple):
@@ -43,21 +48,16 @@ class Source(NamedTuple):
     route: Hashable = None
 
 
-@dataclass(slots=True)
-class Transfer:
-    start_time: float
-    is_hedge: bool = False
-    is_late: bool = False
-
-
 @dataclass(eq=False, slots=True)
 class Job:
     """The transfer of any `required_count` distinct parts, of `byte_count` bytes each.
 
     `list_sources(job)` returns the candidates; among equals, the first is preferred. The job fails once each
-    has been tried, unless it `expects_sources`. A lower priority goes first, and then an older job. A job
-    with a `byte_count` of 0 is not limited by the link, and its transfers are late after `hedge_seconds`.
-    Without `uses_link`, the peer moves the bytes over other links. A transfer is late `wait_seconds` later.
+    has been tried, unless it `expects_sources`. A lower class goes first, then a lower priority, and then an
+    older job. A job with a `byte_count` of 0 is not limited by the link, and its transfers are late after
+    `hedge_seconds`. Without `uses_link`, the peer moves the bytes over other links. A transfer is late
+    `wait_seconds` later than otherwise, but at once if its source `is_withdrawn`. `admit(source)` is asked
+    last before a transfer starts, and returns 0 or the seconds after which to ask again.
     """
 
     required_count: int
@@ -68,9 +68,18 @@ class Job:
     expects_sources: Callable[[], bool] = bool
     uses_link: bool = True
     wait_seconds: float = 0.0
+    # A transfer that makes progress is late this many of its round trips later.
+    slack_round_trips: int = 0
+    get_traffic_class: Callable[[], TrafficClass] = lambda: TrafficClass.OWN
+    is_withdrawn: Callable[[Source], bool] = lambda _: False
+    admit: Callable[[Source], float] = lambda _: 0.0
     tried: set[Source] = field(default_factory=set)
     running: dict[Source, Transfer] = field(default_factory=dict)
     completed: set[int] = field(default_factory=set)
+
+    @property
+    def link_bytes(self) -> int:
+        return self.byte_count if self.uses_link else 0
 
     def list_covered_parts(self) -> set[int]:
         """Return the parts that are complete, or have a transfer that is not late."""
@@ -78,7 +87,7 @@ class Job:
 
     @property
     def has_late_hedge(self) -> bool:
-        """Then all other parts are requested, because each further silent source would repeat the wait."""
+        """Whether a hedge is late too. The scheduler then requests every remaining part."""
         return any(item.is_hedge and item.is_late for item in self.running.values())
 
 
@@ -90,157 +99,272 @@ class Decisions(NamedTuple):
     deadline: float
 
 
+class Link(Protocol):
+    """The measurements of the local link in the scheduler's direction."""
+
+    def get_round_trip(self, peer: Endpoint) -> float: ...
+
+    def count_body_bytes(self, peer: Endpoint) -> int:
+        """Return the body bytes that have been delivered from or to `peer` so far."""
+
+    def measure_queue_delay(self) -> float:
+        """Return the latest estimate, and start the next measurement."""
+
+
+@dataclass(slots=True)
+class _PeerQueue:
+    """The running transfers with a size and one peer, which delivers the oldest first."""
+
+    # The value of `count_body_bytes` without the bytes of `transfers`.
+    base_bytes: int
+    transfers: dict[tuple[Job, Source], Transfer] = field(default_factory=dict)
+
+
 class Scheduler:
     """The state machine that decides when each transfer starts, and from which source.
 
     The caller executes the Decisions of `poll`, and calls it again after every other method.
 
-    `slack_seconds` is the variation of a transfer's duration that its size does not explain.
+    A job's class is the later one of its own and `traffic_class`.
     """
 
-    def __init__(self, get_round_trip: Callable[[Endpoint], float], slack_seconds: float) -> None:
-        self._get_round_trip, self._slack_seconds = get_round_trip, slack_seconds
-        self.estimates = LinkEstimates()
-        self._jobs: dict[Job, None] = {}
-        self._peer_loads: Counter[Endpoint] = Counter()
-        # The round trip of each transfer that counts as in flight.
-        self._in_flight: dict[tuple[Job, Source], float] = {}
-        self._in_flight_bytes = 0
-        # During `poll`: the transfers in flight whose priority is at least that of the current job.
-        self._preceding_count = 0
-        self._last_time = self._last_completion_time = self._probe_end_time = -math.inf
+    def __init__(
+        self,
+        link: Link,
+        slack_seconds: float,
+        health: PeerHealth | None = None,
+        traffic_class: TrafficClass = TrafficClass.OWN,
+    ) -> None:
+        self._link, self._slack_seconds, self._traffic_class = link, slack_seconds, traffic_class
+        self.limit, self.health, self._durations = LinkLimit(), health or PeerHealth(), Durations()
+        # The sequence number of each job, and the jobs that may need another transfer or have ended.
+        self._jobs: dict[Job, int] = {}
+        self._job_count = 0
+        self._pending_jobs: set[Job] = set()
+        self._queues: dict[Endpoint, _PeerQueue] = {}
+        # The undelivered bytes of each job's transfers that are not late.
+        self.outstanding_bytes: Counter[Job] = Counter()
+        # The first class that waits for the limit.
+        self._limited_class: TrafficClass | None = None
+        # When a job may admit its next transfer.
+        self._admission_time = math.inf
+        self._update_time, self._next_update_time, self._delivered_bytes = 0.0, math.inf, 0
 
     def add_job(self, job: Job) -> None:
-        self._jobs[job] = None
+        self._job_count += 1
+        self._jobs[job] = self._job_count
+        self._pending_jobs.add(job)
 
-    def remove_job(self, job: Job, now: float) -> None:
+    def remove_job(self, job: Job) -> None:
         """Forget an ended or cancelled job. The caller cancels its transfers."""
         for source in list(job.running):
-            self._remove_transfer(job, source, now)
+            self._remove_transfer(job, source)
         self._jobs.pop(job, None)
+        self.outstanding_bytes.pop(job, None)
+        self._pending_jobs.discard(job)
 
-    def _advance_clock(self, now: float) -> None:
-        if self._in_flight:
-            self.estimates.record_busy_time(now - self._last_time)
-        elif now > self._last_completion_time + PROBE_SECONDS:
-            self._probe_end_time = now + PROBE_SECONDS
-        self._last_time = now
+    def _set_delivered_bytes(self, job: Job, transfer: Transfer, byte_count: int) -> None:
+        added_bytes, transfer.delivered_bytes = byte_count - transfer.delivered_bytes, byte_count
+        self._delivered_bytes += added_bytes
+        if not transfer.is_late:
+            self.outstanding_bytes[job] -= added_bytes
 
-    def _release_window(self, job: Job, source: Source) -> None:
-        if self._in_flight.pop((job, source), None) is not None:
-            self._in_flight_bytes -= job.byte_count
+    def _release_transfer(self, job: Job, transfer: Transfer) -> None:
+        if not transfer.is_late:
+            self.outstanding_bytes[job] -= job.link_bytes - transfer.delivered_bytes
+        self._pending_jobs.add(job)
 
-    def _remove_transfer(self, job: Job, source: Source, now: float) -> Transfer:
-        self._advance_clock(now)
-        self._release_window(job, source)
-        self._peer_loads[source.peer] -= 1
-        return job.running.pop(source)
+    def _remove_transfer(self, job: Job, source: Source) -> Transfer:
+        transfer = job.running.pop(source)
+        self._release_transfer(job, transfer)
+        if job.byte_count:
+            queue = self._queues[source.peer]
+            queue.base_bytes += transfer.delivered_bytes
+            del queue.transfers[job, source]
+            if not queue.transfers:
+                del self._queues[source.peer]
+        return transfer
 
     def record_failure(self, job: Job, source: Source, now: float, *, is_peer_at_fault: bool) -> None:
-        self._remove_transfer(job, source, now)
+        self._remove_transfer(job, source)
         if is_peer_at_fault:
-            self.estimates.record_failure(source.peer, now)
+            self.health.record_failure(source.peer, now)
+
+    def _record_slowness(self, transfer: Transfer, round_trip: float, now: float) -> None:
+        if self._durations.sample_count >= MIN_SLOWNESS_SAMPLE_COUNT:
+            ratio = self._durations.compute_slowness(transfer, round_trip, now)
+            self.health.record_slowness(transfer.peer, ratio, now)
 
     def record_completion(self, job: Job, source: Source, now: float) -> list[Source]:
         """Return the job's transfers that have become redundant, which the caller cancels."""
-        seconds = now - self._remove_transfer(job, source, now).start_time
+        self._set_delivered_bytes(job, job.running[source], job.link_bytes)
+        transfer = self._remove_transfer(job, source)
         job.completed.add(source.part)
         if job.byte_count:
-            self._last_completion_time = now
-            self.estimates.record_completion(source.peer, job.byte_count, seconds, now)
+            round_trip = self._link.get_round_trip(source.peer)
+            self._record_slowness(transfer, round_trip, now)
+            self._durations.record_completion(transfer, round_trip, now)
         is_complete = len(job.completed) >= job.required_count
         redundant = [other for other in job.running if is_complete or other.part == source.part]
         for other in redundant:
-            transfer = self._remove_transfer(job, other, now)
-            if transfer.is_late:
-                self.estimates.record_failure(other.peer, now)
-            if transfer.is_late and job.byte_count:
-                self.estimates.record_duration(other.peer, job.byte_count, now - transfer.start_time, now)
+            transfer = self._remove_transfer(job, other)
+            if transfer.is_late and transfer.progress_time == transfer.start_time:
+                self.health.record_failure(other.peer, now)
+            # Slowness counts for the host. Without a connection, the address may be on another member's.
+            if transfer.is_late and job.byte_count and (round_trip := self._link.get_round_trip(other.peer)):
+                self._record_slowness(transfer, round_trip, now)
         return redundant
 
-    def _compute_deadline(self, job: Job, transfer: Transfer, is_tail: bool) -> float:
-        if not job.byte_count:
-            return transfer.start_time + job.hedge_seconds
-        # The first transfers to complete are the nearest, and say little about the others.
-        if len(self.estimates.samples) < min(len(self._in_flight), SAMPLE_COUNT):
-            seconds = INITIAL_STALL_SECONDS + self._in_flight_bytes / INITIAL_STALL_BYTES_PER_SECOND
-            return transfer.start_time + seconds
-        seconds = LATE_FACTOR * self.estimates.get_typical_seconds(job.byte_count)
-        if self._last_completion_time <= transfer.start_time:
-            return transfer.start_time + STALL_FACTOR * (seconds + self._slack_seconds)
-        return transfer.start_time + (
-            max(seconds, self._slack_seconds)
-            if is_tail
-            else seconds + BUSY_SLACK_FACTOR * self._slack_seconds
-        )
+    def _read_progress(self, now: float) -> None:
+        for peer, queue in self._queues.items():
+            total_bytes, has_progress = self._link.count_body_bytes(peer), False
+            unassigned_bytes = max(0, total_bytes - queue.base_bytes)
+            queue.base_bytes = total_bytes
+            for (job, _), transfer in queue.transfers.items():
+                byte_count = min(unassigned_bytes, job.link_bytes)
+                if has_progress := has_progress or byte_count > transfer.delivered_bytes:
+                    transfer.progress_time = now
+                self._set_delivered_bytes(job, transfer, byte_count)
+                unassigned_bytes -= byte_count
+                queue.base_bytes -= byte_count
 
-    def _iterate_deadlines(self) -> Iterator[tuple[float, Job, Source]]:
-        counts = Counter(job.get_priority() for job, _ in self._in_flight)
-        for job in self._jobs:
-            for source, transfer in job.running.items():
-                if not transfer.is_late:
-                    is_tail = counts[job.get_priority()] <= TAIL_TRANSFER_COUNT
-                    yield self._compute_deadline(job, transfer, is_tail) + job.wait_seconds, job, source
+    def _list_late_transfers(self, is_link_full: bool, now: float) -> list[tuple[Job, Transfer]]:
+        running = [
+            (job, source, transfer)
+            for queue in self._queues.values()
+            for (job, source), transfer in queue.transfers.items()
+            if not transfer.is_late
+        ]
+        factor = 1.0 if self._limited_class is None else BUSY_LATE_FACTOR
 
-    def _has_window(self) -> bool:
-        if self._preceding_count < MIN_TRANSFER_COUNT:
+        @cache
+        def get_typical_seconds(byte_count: int) -> float:
+            seconds = self._durations.compute_typical_seconds(byte_count, [item[2] for item in running], now)
+            if is_link_full and self.limit.byte_rate:
+                # A duplicate would get an equal share of the link.
+                return max(seconds, len(running) * byte_count / self.limit.byte_rate)
+            return seconds
+
+        def is_late(job: Job, transfer: Transfer) -> bool:
+            seconds, silent_seconds = now - transfer.start_time, now - transfer.progress_time
+            if seconds < self._slack_seconds + job.wait_seconds:
+                return False
+            typical_seconds = get_typical_seconds(job.byte_count)
+            timeout = factor * (typical_seconds + self._slack_seconds) + job.wait_seconds
+            stall_seconds = STALL_FACTOR * self._durations.get_past_seconds(job.byte_count)
+            if silent_seconds >= min(timeout, max(MIN_STALL_SECONDS, stall_seconds) + job.wait_seconds):
+                return True
+            # At its mean rate, a transfer that was spared has ended by twice the timeout. A liar's has not.
+            is_overtaken = transfer.project_seconds(now) - seconds >= typical_seconds
+            round_trip = min(self._link.get_round_trip(transfer.peer), MAX_EXCUSED_ROUND_TRIP_SECONDS)
+            return seconds >= (timeout if is_overtaken else 2 * timeout) + job.slack_round_trips * round_trip
+
+        return [
+            (job, transfer)
+            for job, source, transfer in running
+            if job.is_withdrawn(source) or is_late(job, transfer)
+        ]
+
+    def _update_transfers(self, now: float) -> None:
+        seconds, self._update_time, self._next_update_time = now - self._update_time, now, math.inf
+        self._read_progress(now)
+        self._durations.refresh_medians()
+        self.limit.record_delivery(max(0, self._delivered_bytes), seconds)
+        self._delivered_bytes, is_link_full = 0, False
+        if (limited_class := self._limited_class) is not None:
+            queue_delay = self._link.measure_queue_delay()
+            # A pause of this process says nothing about the link.
+            self.limit.adjust_limit(limited_class, queue_delay, min(seconds, 2 * UPDATE_SECONDS))
+            is_link_full = queue_delay >= TARGET_DELAY_SECONDS[limited_class] / 2
+        for job, transfer in self._list_late_transfers(is_link_full, now):
+            self._mark_late(job, transfer)
+
+    def _mark_late(self, job: Job, transfer: Transfer) -> None:
+        self._release_transfer(job, transfer)
+        transfer.is_late = True
+
+    def _get_rank(self, job: Job) -> tuple[TrafficClass, int]:
+        return max(self._traffic_class, job.get_traffic_class()), job.get_priority()
+
+    def _has_window(self, job: Job) -> bool:
+        """Transfers of a later rank do not count against the minimum, because a liar can stall them."""
+        rank = self._get_rank(job)
+        if self.outstanding_bytes.total() < self.limit.get_bytes(rank[0]):
             return True
-        if (byte_rate := self.estimates.byte_rate) is None:
-            return self._in_flight_bytes < INITIAL_WINDOW_BYTES
-        round_trip = sum(self._in_flight.values()) / len(self._in_flight)
-        window_bytes = byte_rate * (round_trip + QUEUE_SECONDS)
-        if self._last_time < self._probe_end_time:
-            window_bytes = max(window_bytes, min(2 * window_bytes, INITIAL_WINDOW_BYTES))
-        return self._in_flight_bytes < window_bytes
+        preceding = (
+            count for other, count in self.outstanding_bytes.items() if self._get_rank(other) <= rank
+        )
+        return sum(preceding) < self.limit.get_min_bytes(rank[0])
 
     def _select_source(self, job: Job, covered: set[int], now: float) -> Source | None:
         """Return the untried source that is expected to finish first."""
 
         def estimate_duration(source: Source) -> float:
-            return (
-                source.cost * self.estimates.get_cost(source.peer, now) * (1 + self._peer_loads[source.peer])
-            )
+            load = len(queue.transfers) if (queue := self._queues.get(source.peer)) else 0
+            return source.cost * self.health.get_cost(source.peer, now) * (1 + load)
 
         sources = (
             item for item in job.list_sources(job) if item.part not in covered and item not in job.tried
         )
         return min(sources, key=estimate_duration, default=None)
 
+    def _add_transfer(self, job: Job, source: Source, now: float) -> None:
+        is_hedge = any(item.is_late for item in job.running.values())
+        is_replacement = is_hedge or len(job.tried) >= job.required_count
+        transfer = Transfer(source.peer, job.byte_count, now, now, is_hedge, is_replacement)
+        job.running[source] = transfer
+        job.tried.add(source)
+        if job.byte_count:
+            if source.peer not in self._queues:
+                self._queues[source.peer] = _PeerQueue(self._link.count_body_bytes(source.peer))
+            self._queues[source.peer].transfers[job, source] = transfer
+            self.outstanding_bytes[job] += job.link_bytes
+
     def _start_transfers(self, job: Job, now: float, decisions: Decisions) -> None:
-        while not (job.byte_count and job.uses_link) or self._has_window():
-            if len(covered := job.list_covered_parts()) >= job.required_count and not job.has_late_hedge:
+        while len(covered := job.list_covered_parts()) < job.required_count or job.has_late_hedge:
+            if job.link_bytes and self._limited_class is not None:
                 return
             if (source := self._select_source(job, covered, now)) is None:
                 if not job.running and not job.expects_sources():
                     decisions.ended.append(job)
                 return
-            job.tried.add(source)
-            job.running[source] = Transfer(now, any(item.is_late for item in job.running.values()))
-            self._peer_loads[source.peer] += 1
-            if job.byte_count:
-                self._in_flight[job, source] = self._get_round_trip(source.peer)
-                self._in_flight_bytes += job.byte_count
-                self._preceding_count += 1
+            if job.link_bytes and not self._has_window(job):
+                self._limited_class = self._get_rank(job)[0]
+                return
+            if delay := job.admit(source):
+                self._admission_time = min(self._admission_time, now + delay)
+                return
+            self._add_transfer(job, source, now)
             decisions.started.append((job, source))
+        self._pending_jobs.remove(job)
+
+    def _list_deadlines(self) -> list[tuple[float, Job, Transfer]]:
+        """Return when each transfer without a size becomes late."""
+        return [
+            (transfer.start_time + job.hedge_seconds + job.wait_seconds, job, transfer)
+            for job in self._jobs
+            if not job.byte_count
+            for transfer in job.running.values()
+            if not transfer.is_late
+        ]
 
     def poll(self, now: float) -> Decisions:
-        self._advance_clock(now)
-        for deadline, job, source in list(self._iterate_deadlines()):
+        if now >= self._next_update_time:
+            self._update_transfers(now)
+        for deadline, job, transfer in self._list_deadlines():
             if now >= deadline:
-                job.running[source].is_late = True
-                self._release_window(job, source)
-                # The wait for a stalled peer says nothing about the own link's rate.
-                self.estimates.restart_interval()
-        decisions = Decisions(
-            [], [job for job in self._jobs if len(job.completed) >= job.required_count], 0.0
-        )
-        priorities, self._preceding_count = {job: job.get_priority() for job in self._jobs}, 0
-        in_flight_counts = Counter(priorities[job] for job, _ in self._in_flight)
-        for job in sorted(priorities, key=priorities.__getitem__):
-            self._preceding_count += in_flight_counts.pop(priorities[job], 0)
-            self._start_transfers(job, now, decisions)
+                self._mark_late(job, transfer)
+        decisions, self._limited_class, self._admission_time = Decisions([], [], math.inf), None, math.inf
+        for job in sorted(self._pending_jobs, key=lambda job: (self._get_rank(job), self._jobs[job])):
+            if len(job.completed) >= job.required_count:
+                decisions.ended.append(job)
+            else:
+                self._start_transfers(job, now, decisions)
         for job in decisions.ended:
-            self.remove_job(job, now)
-        return decisions._replace(
-            deadline=min((item[0] for item in self._iterate_deadlines()), default=math.inf)
-        )
+            self.remove_job(job)
+        if self._next_update_time == math.inf and any(
+            job.byte_count and not item.is_late for job in self._jobs for item in job.running.values()
+        ):
+            self._update_time, self._next_update_time = now, now + UPDATE_SECONDS
+        deadlines = (item[0] for item in self._list_deadlines())
+        return decisions._replace(deadline=min([self._next_update_time, self._admission_time, *deadlines]))

@@ -1,25 +1,29 @@
 """An aggregator machine: the simulated driver of a production Coordinator for each round."""
 
+import math
 from collections import Counter
+from functools import partial
 
 from fedvault.aggregation.measurements import combine_measurements
 from fedvault.aggregation.partitions import Machine
 from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
-from fedvault.coordination.probes import select_probed_aggregator
+from fedvault.coordination.overdue import OverdueTimer
+from fedvault.coordination.probes import compute_probe_delay, select_probed_aggregator
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.round_records import ModelRecord
-from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS
-from fedvault.transfers.scheduler import Job, Source
+from fedvault.services.aggregator.publication import APPROVAL_TIMEOUT_SECONDS
+from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.scheduler import UPLOAD, Job, Source
 from tests.simulation.rounds.payloads import compute_rows, describe_model, get_rows
-from tests.simulation.rounds.reads import WAIT_SECONDS, read_blob
+from tests.simulation.rounds.reads import WAIT_SECONDS, read_blob, read_from_peers
 from tests.simulation.rounds.runtime import Process, sleep
 from tests.simulation.rounds.transfers import Transfers
 
-POLL_SECONDS, POLL_DELAY_SECONDS = 0.1, 0.02
+POLL_DELAY_SECONDS = 0.02
 RETRY_SECONDS = 0.5
-PROBE_INTERVAL_SECONDS = 1.0
+CHECK_INTERVAL_SECONDS = 1.0
 MAX_COMPUTE_SECONDS = 0.1
 
 
@@ -31,30 +35,28 @@ class RoundRunner:
         self._process, self._simulation, self._checker = process, simulation, simulation.checker
         self.coordinator = Coordinator(simulation.genesis, process.key, process.machine, process.head)
         self.read_counts, self._results = Counter(), {}
+        self._completed_reads, self._failing_reads = set(), set()
         self._tasks, self._priorities, self._located = {}, {}, set()
-        self._is_poll_due, self._is_stopped = False, False
-        self._poll_periodically()
+        self._poll_time, self._is_stopped = math.inf, False
+        self.request_poll()
 
     def stop(self):
         self._is_stopped = True
         for task in self._tasks.values():
             task.cancel()
 
-    def _poll_periodically(self):
-        if not self._is_stopped:
-            self.request_poll()
-            self._process.schedule_call(POLL_SECONDS, self._poll_periodically)
+    def request_poll(self, delay=POLL_DELAY_SECONDS):
+        if (time := self._process.clock.now + delay) < self._poll_time:
+            self._poll_time = time
+            self._process.schedule_call(delay, self._poll_coordinator, time)
 
-    def request_poll(self):
-        if not self._is_poll_due:
-            self._is_poll_due = True
-            self._process.schedule_call(POLL_DELAY_SECONDS, self._poll_coordinator)
-
-    def _poll_coordinator(self):
-        if self._is_stopped:
+    def _poll_coordinator(self, time):
+        if self._is_stopped or time != self._poll_time:
             return
-        process, self._is_poll_due = self._process, False
+        process, self._poll_time = self._process, math.inf
         effects = self.coordinator.poll(process.clock.now)
+        self.request_poll(effects.deadline - process.clock.now + POLL_DELAY_SECONDS)
+        self._checker.observe_failures(self.coordinator.view, {member for member, _ in self._failing_reads})
         for machine, report in effects.reports:
             process.send_report(process.network.servers[machine.get_endpoint(process.head.config)], report)
         running = {job: task for job, task in self._tasks.items() if not task.is_done}
@@ -84,30 +86,47 @@ class RoundRunner:
     async def _read_input(self, job):
         process, inputs = self._process, self.coordinator.inputs
         update = self._simulation.updates[job.statement.blob]
+        key, request_times = (job.statement.member, job.slices), [process.clock.now]
+        if process.member in self._simulation.idle_aggregators:
+            raise UnavailableError("the disk is full")
         try:
             await process.read_update(
-                update, job.slices, lambda: self._priorities[job], lambda: job.statement not in self._located
+                job,
+                self.coordinator.view,
+                lambda: self._priorities[job],
+                lambda: job.statement not in self._located,
+                lambda: request_times.append(process.clock.now),
             )
         except UnavailableError:
-            self._simulation.write_trace(process, "cannot read", job.statement.member, job.slices)
-            return inputs.add_read_failure(job, process.clock.now)
+            self._simulation.write_trace(process, "cannot read", *key, "from peers" * job.uses_peers)
+            if job.statement in self._located and not self.read_counts[job.statement, job.slices]:
+                self._failing_reads.add(key)
+            return inputs.add_read_failure(job, process.clock.now, process.clock.now - request_times[-1])
+        assert job not in self._completed_reads, f"{process} reads the same slices again"
+        self._completed_reads.add(job)
+        self._failing_reads.discard(key)
         self.read_counts[job.statement, job.slices] += 1
-        self._checker.check_read_count(process, job.statement, self.read_counts[job.statement, job.slices])
+        self._checker.observe_read(process, job)
         parts = (
             InputMeasurement(update.verdicts.get(index), (update.square_sums[index],)) for index in job.slices
         )
-        inputs.add_measurement(job, combine_measurements(parts), process.clock.now)
+        inputs.add_measurement(job, combine_measurements(parts))
 
-    async def _compute_slices(self, job):
-        for statement in job.statements:
+    async def _compute_slices(self, job, statements):
+        for statement in statements:
             assert self.read_counts[statement, job.slices], (
                 f"{self._process} uses slices that it has not read"
             )
         await sleep(self._simulation.generator.uniform(0, MAX_COMPUTE_SECONDS))
 
+    def _approve_holders(self, header, holders):
+        self._checker.observe_holders(self._process, header, holders)
+        self.coordinator.approve_holders(holders)
+        self.request_poll()
+
     async def _store_model(self, blob):
         """Return the holders. A node takes at most one shard."""
-        geometry, ranking = self._simulation.model_geometry, self._simulation.rank_nodes(blob.header)
+        geometry, ranking = self._simulation.model_geometry, self._process.rank_holders(blob.header)
 
         def list_sources(job):
             used = {source.peer for source in job.tried}
@@ -119,12 +138,20 @@ class RoundRunner:
             job, lambda node, source: node.pull_shard(blob, source.part)
         )
 
-    async def _create_model_record(self, head, attested):
-        consortium, model = self._simulation.consortium, attested.manifest.model
+    async def _create_model_record(self, attested):
+        process, model = self._process, attested.manifest.model
         if model is None:
             return ModelRecord(attested, ())
-        receipts = consortium.create_receipts(head, model.blob, await self._store_model(model.blob))
-        return consortium.sign_holders(head, ModelRecord(attested, receipts), self._process.member)
+        holders = await self._store_model(model.blob)
+        self._approve_holders(model.blob.header, holders)
+        publish = partial(process.publish_manifest, self.coordinator, attested, holders)
+        await process.wait_until(publish, APPROVAL_TIMEOUT_SECONDS)
+        if (published := publish()) is None:
+            raise UnavailableError("the holders lack approvals")
+        self._simulation.counters[type(published).__name__] += 1
+        return ModelRecord(
+            published, self._simulation.consortium.create_receipts(process.head, model.blob, holders)
+        )
 
     async def _run_job(self, job):
         process, coordinator, view = self._process, self.coordinator, self.coordinator.view
@@ -138,13 +165,13 @@ class RoundRunner:
             case jobs.ReadInput():
                 await self._read_input(job)
             case jobs.SumInputs():
-                await self._compute_slices(job)
+                await self._compute_slices(job, job.added + job.removed)
                 coordinator.add_sum(job)
             case jobs.FetchDecision():
                 await process.network.transmit_bytes(self._simulation.ledger, process)
                 coordinator.add_decision(self._checker.decisions[number])
             case jobs.ComputePartition():
-                await self._compute_slices(job)
+                await self._compute_slices(job, job.statements)
                 rows = compute_rows(job.decision, job.slices, [item.fingerprint for item in job.statements])
                 self._results[job.slices, rows] = None
                 coordinator.add_rows(job, rows, process.clock.now)
@@ -153,7 +180,7 @@ class RoundRunner:
                 coordinator.add_model(job, model)
             case jobs.CertifyModel(table):
                 self._checker.check_table(process, table)
-                await process.submit_record(head, await self._create_model_record(head, table.attested))
+                await process.submit_record(head, await self._create_model_record(table.attested))
                 await sleep(RETRY_SECONDS)
             case jobs.SubmitRecord():
                 await process.submit_record(head, job.record)
@@ -185,8 +212,10 @@ class Aggregator(Process):
 
     def start(self):
         super().start()
-        self.downloads, self.uploads = Transfers(self), Transfers(self, UPLOAD_SLACK_SECONDS)
+        self.downloads = Transfers(self, traffic_class=TrafficClass.ROUND)
+        self.uploads = Transfers(self, UPLOAD)
         self.start_task(self._report_absences())
+        self.start_task(self._report_overdue_rounds())
 
     def stop(self):
         super().stop()
@@ -211,20 +240,54 @@ class Aggregator(Process):
             self.start_task(self.simulation.ledger.submit_record(self, record))
 
     async def _report_absences(self):
-        ledger, closed_round = self.simulation.ledger, None
         while True:
-            await sleep(PROBE_INTERVAL_SECONDS)
-            if (head := self.head) is None or head.state.round.phase != "closed":
-                continue
-            number, results = head.state.round.number, {}
-            while closed_round == number and (name := select_probed_aggregator(head, self.member, results)):
-                results[name] = ledger.is_aggregator_ready(self, name)
-                if not results[name]:
-                    self.start_task(ledger.report_absence(self, number, name))
-            closed_round = number
+            await self.wait_until(lambda: self.head and self.head.state.round.phase == "closed")
+            number, close_time = self.head.state.round.number, self.clock.now
+            while True:
+                await sleep(compute_probe_delay(self.clock.now - close_time))
+                if self.head.state.round.number != number:
+                    break
+                self._report_absent_neighbors(number)
 
-    async def read_update(self, update, slices, get_priority, is_uploading):
-        await read_blob(self, update.statement.blob, update.holders, slices, get_priority, is_uploading)
+    def _report_absent_neighbors(self, number):
+        ledger, results = self.simulation.ledger, {}
+        while name := select_probed_aggregator(self.head, self.member, results):
+            results[name] = ledger.is_aggregator_ready(self, name)
+            if not results[name]:
+                self.start_task(ledger.report_absence(self, number, name))
+
+    async def _report_overdue_rounds(self):
+        timer = OverdueTimer(self.simulation.genesis)
+        await self.wait_until(lambda: self.head)
+        while True:
+            await sleep(CHECK_INTERVAL_SECONDS)
+            timer.observe_state(self.head.state, self.clock.now)
+            if report := timer.find_due_report(self.head.state, self.head.config, self.clock.now):
+                await self.simulation.ledger.report_overdue(self, report)
+
+    async def read_update(self, job, view, get_priority, is_uploading, on_request):
+        blob = job.statement.blob
+        if job.uses_peers:
+            peers = [machine.get_endpoint(view.config) for machine in view.list_peers(job.slices.start)]
+            await read_from_peers(self, blob, peers, job.slices, get_priority)
+        else:
+            holders = self.simulation.updates[blob].holders
+            await read_blob(self, blob, holders, job.slices, get_priority, is_uploading, on_request)
+
+    async def read_retained_stripe(self, blob, stripes):
+        """Only a completed read leaves stripes here. A real machine also has those of a failed one."""
+        runner = self.head and self.runners.get(self.head.state.round.number)
+        if not runner or not any(
+            statement.blob == blob and all(index in slices for index in stripes)
+            for statement, slices in runner.read_counts
+        ):
+            raise RefusedError(f"{self} lacks stripes={stripes}")
+
+    def rank_holders(self, header):
+        return self.simulation.rank_nodes(header)
+
+    def publish_manifest(self, coordinator, attested, holders):
+        return coordinator.publish_manifest(attested, holders)
 
     async def submit_record(self, head, record):
         error = await self.simulation.ledger.submit_record(self, record)
@@ -238,7 +301,7 @@ class Aggregator(Process):
 
     def add_report(self, organization, report):
         if (runner := self.runners.get(report.round_number)) and organization in self.head.config.aggregators:
-            runner.coordinator.board.add_report(Machine(organization, report.machine_index), report)
+            runner.coordinator.add_report(Machine(organization, report.machine_index), report)
             runner.request_poll()
 
     def add_announcement(self, statement):

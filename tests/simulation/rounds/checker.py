@@ -8,13 +8,16 @@ from msgspec.structs import replace
 from fedvault.coordination import inputs
 from fedvault.coordination.view import RoundView
 from fedvault.formats import round_records as records
+from fedvault.formats.blobs import list_holders
 from fedvault.formats.config import MAX_AGGREGATOR_MACHINES
 from fedvault.formats.statements import Exclusion, ManifestInput
 from fedvault.formats.thresholds import compute_quorum
 from tests.simulation.rounds.members import VERDICTS
 from tests.simulation.rounds.payloads import compute_rows, describe_model, get_rows
+from tests.support.independent_verifier import compute_expected_factors
 
-MAX_READING_BYTES, MIN_PROBE_DELAY_SECONDS = inputs.MAX_READING_BYTES, inputs.MIN_PROBE_DELAY_SECONDS
+MAX_READING_BYTES = inputs.MAX_READING_BYTES
+MIN_OVERDUE_SECONDS = 30
 MAX_DUPLICATE_RATIO = 0.25
 MAX_ENTRIES_PER_ITEM = 8
 
@@ -38,8 +41,14 @@ class Checker:
     def __init__(self, simulation):
         self._simulation, self._slices = simulation, simulation.model_geometry.stripes
         self.statements, self.decisions, self.model_records = defaultdict(dict), {}, {}
-        self._input_sets, self._unreadable, self._closed_rounds = defaultdict(set), defaultdict(set), set()
-        self._tables, self._first_read_times, self._aggregator_sets = {}, {}, set()
+        self._input_sets, self._unreadable = defaultdict(set), defaultdict(set)
+        self._tables, self._aggregator_sets = {}, set()
+        # By round number: the time of the close, and the worst rank of a holder that a correct machine chose.
+        self._close_times, self._holder_ranks = {0: 0.0}, Counter()
+        # `readers` has the organizations by round number and slices.
+        self.outage_rounds, self.readers = set(), defaultdict(set)
+        # By organization: the slices of updates that it has read.
+        self.read_slice_counts = Counter()
 
     def observe_commit(self, parent, record):
         number = parent.state.round.number
@@ -48,10 +57,10 @@ class Checker:
             case records.UpdateRecord(signed):
                 self.statements[number][signed.statement.member] = signed.statement
                 self._input_sets[number].add(signed.statement.member)
-            case records.RevocationRecord(revocation) if revocation.round_number not in self._closed_rounds:
+            case records.RevocationRecord(revocation) if revocation.round_number not in self._close_times:
                 self._input_sets[revocation.round_number].discard(revocation.member)
             case records.CloseRecord():
-                self._closed_rounds.add(number)
+                self._close_times[number] = self._simulation.clock.now
             case records.ExclusionRecord():
                 assert number not in self.decisions, f"an exclusion follows the decision of round {number}"
                 self._check_exclusion("the ledger", number, record.member)
@@ -66,6 +75,16 @@ class Checker:
             case records.ModelRecord(attested):
                 assert self._is_expected(attested.manifest), f"round {number} certifies a wrong model"
                 self.model_records[number] = record
+                if model := attested.manifest.model:
+                    rank = self._find_worst_rank(model.blob.header, list_holders(record.receipts))
+                    assert rank <= max(self._holder_ranks[number], len(record.receipts) - 1), (
+                        f"liars choose the holders of model {number}"
+                    )
+            case records.OverdueRecord(_, count, votes):
+                quorum = compute_quorum(len(parent.config.validators))
+                assert len(votes.signers) >= quorum, f"liars alone declare round {number} overdue"
+                seconds = self._simulation.clock.now - self._close_times[number]
+                assert seconds >= count * MIN_OVERDUE_SECONDS, f"committees grow after only {seconds:.1f} s"
             case records.AbsenceRecord():
                 quorum = compute_quorum(len(parent.config.validators))
                 assert len(record.votes.signers) >= quorum, f"liars alone declare {record.member} absent"
@@ -83,17 +102,11 @@ class Checker:
                 excluded.append(Exclusion(member, min(update.verdicts.values(), key=VERDICTS.index)))
             else:
                 norms[member] = math.sqrt(math.fsum(update.square_sums))
-        nonzero, members = sorted(filter(None, norms.values())), simulation.genesis.config.members_by_name
-        is_clipped = nonzero and simulation.scenario.rule == "clipped_mean"
-        bound = 2 * nonzero[(len(nonzero) - 1) // 2] if is_clipped else math.inf
+        weights = [simulation.genesis.config.weights[name] for name in norms]
+        factors = compute_expected_factors(simulation.scenario.rule, list(norms.values()), weights)
         return tuple(
-            ManifestInput(
-                name,
-                statements[name].fingerprint,
-                members[name].weight,
-                bound / norm if norm > bound else 1.0,
-            )
-            for name, norm in norms.items()
+            ManifestInput(name, statements[name].fingerprint, weight, factor)
+            for name, weight, factor in zip(norms, weights, factors, strict=True)
         ), tuple(excluded)
 
     def get_table(self, number):
@@ -134,11 +147,9 @@ class Checker:
     def check_report(self, machine, report):
         number, faults = report.round_number, self._simulation.faults
         for item in report.partitions:
-            if item.attestation:
-                self.check_rows(
-                    machine, number, range(item.first_slice, item.end_slice), item.attestation.rows
-                )
-            for member in (member for member, signature in item.unreadable.items() if signature):
+            for signed in filter(None, (item.attestation, item.proof)):
+                self.check_rows(machine, number, range(item.first_slice, item.end_slice), signed.rows)
+            for member in item.unreadable:
                 self._check_exclusion(machine, number, member)
                 faults.observe_phase(number, "exclusion_signed")
         if report.decision_signature:
@@ -160,15 +171,24 @@ class Checker:
                 f"{machine} reads {totals[priority]} bytes at once"
             )
 
-    def check_read_count(self, machine, statement, read_count):
-        """Only a probe repeats a read."""
-        now = self._simulation.clock.now
-        seconds = now - self._first_read_times.setdefault(statement, now)
-        assert read_count <= 1 + seconds / MIN_PROBE_DELAY_SECONDS, (
-            f"{machine} reads the same slices {read_count} times in {seconds:.1f} s"
-        )
+    def observe_read(self, machine, job):
+        self.readers[job.statement.round_number, job.slices].add(machine.member)
+        self.read_slice_counts[machine.member] += len(job.slices)
         if machine.is_correct:
-            self._simulation.faults.observe_phase(statement.round_number, "read")
+            self._simulation.faults.observe_phase(job.statement.round_number, "read")
+
+    def observe_failures(self, view, members):
+        """A closed round in which over a third of the inputs fail has the long timeout for exclusions."""
+        if view.is_closed and len(members.intersection(view.members)) > max(1, len(view.members) // 3):
+            self.outage_rounds.add(view.round.number)
+
+    def _find_worst_rank(self, header, holders):
+        ranking = [node.node_id for node in self._simulation.rank_nodes(header)]
+        return max(map(ranking.index, holders))
+
+    def observe_holders(self, machine, header, holders):
+        if machine.is_correct:
+            self._holder_ranks |= {header.round_number: self._find_worst_rank(header, holders)}
 
     def check_memory(self, machine, coordinator):
         """A liar can report as any machine of its organization."""

@@ -12,6 +12,7 @@ FAULTY_ROUND = 1
 PHASES = ("open", "read", "closed", "decision_signed", "exclusion_signed", "decided", "manifest_signed")
 # All temporary faults that can make a read fail lie in one such interval, so none justifies an exclusion.
 MAX_OUTAGE_SECONDS = 0.8 * UNREADABLE_SECONDS
+MAX_RESTART_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -60,12 +61,22 @@ class MessageFaults(Fault):
 class LoseInput(Fault):
     """A fault that makes an input unreadable.
 
-    Every holder returns corrupt chunks of the member's update: of all slices, or of `slice_index`.
+    Every holder returns corrupt chunks of the member's update: of all slices, or of `slice_index`. As
+    the sender's accomplices, the holders still serve the aggregators of `readers`.
     """
 
     member: int
     seconds: float = math.inf
     slice_index: int | None = None
+    readers: tuple = ()
+
+
+@dataclass(frozen=True)
+class StoreOutage(Fault):
+    """A fault that stops every storage node, or its replies. After `seconds`, they return one by one."""
+
+    seconds: float
+    is_silent: bool = False
 
 
 @dataclass(frozen=True)
@@ -87,23 +98,29 @@ class ReplaceAggregator(Fault):
 class FaultInjector:
     def __init__(self, simulation):
         self._simulation, self._clock = simulation, simulation.clock
-        self._phases, self._losses, self._restart_times, self._outage_end_time = set(), [], {}, None
+        self.phase_times, self._losses, self._restart_times, self._outage_end_time = {}, [], {}, None
+        self.store_return_time = 0.0
 
     def observe_phase(self, round_number, phase):
-        if round_number == FAULTY_ROUND and phase not in self._phases:
-            self._phases.add(phase)
+        if round_number == FAULTY_ROUND and phase not in self.phase_times:
+            self.phase_times[phase] = self._clock.now
             for fault in self._simulation.scenario.faults:
                 if fault.phase == phase:
                     self._clock.schedule_call(fault.delay, self.inject_fault, fault)
 
-    def is_lost(self, header, slices, time=None):
+    def is_lost(self, header, slices, time=None, reader=None):
         """Return whether one of the update's `slices` is unreadable at `time`, by default now."""
         return any(
             (header.round_number, header.member) == (FAULTY_ROUND, member)
             and (time or self._clock.now) <= end_time
             and (slice_index is None or slice_index in slices)
-            for member, slice_index, end_time in self._losses
+            and reader not in readers
+            for member, slice_index, end_time, readers in self._losses
         )
+
+    @property
+    def has_permanent_loss(self):
+        return any(end_time == math.inf for _, _, end_time, _ in self._losses)
 
     def _compute_end_time(self, seconds, affects_reads=True):
         if seconds == math.inf or not affects_reads:
@@ -143,8 +160,19 @@ class FaultInjector:
                 network.partitions.append((self._compute_end_time(seconds), simulation.list_names(members)))
             case MessageFaults():
                 network.message_faults.append((self._clock.now + fault.seconds, fault))
-            case LoseInput(_, _, member, seconds, slice_index):
-                self._losses.append((simulation.names[member], slice_index, self._compute_end_time(seconds)))
+            case LoseInput(_, _, member, seconds, slice_index, readers):
+                end_time, names = self._compute_end_time(seconds), simulation.list_names(readers)
+                self._losses.append((simulation.names[member], slice_index, end_time, names))
+            case StoreOutage(_, _, seconds, is_silent):
+                self.store_return_time = self._clock.now + seconds
+                for node in simulation.nodes:
+                    end_time = self.store_return_time + simulation.generator.uniform(0, MAX_RESTART_SECONDS)
+                    if is_silent:
+                        delay = end_time - self._clock.now
+                        self._clock.schedule_call(delay, setattr, node, "reply_faults", node.reply_faults)
+                        node.reply_faults = ("stall",)
+                    else:
+                        self._crash_process(node, end_time)
             case Revoke(_, _, member):
                 if statement := simulation.checker.statements[FAULTY_ROUND].get(simulation.names[member]):
                     update = UpdateRecord(SignedStatement(statement, b""), ())

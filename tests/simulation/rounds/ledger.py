@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from fedvault.coordination.overdue import OverdueTimer
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag
@@ -64,6 +65,8 @@ class LedgerProcess(Process):
         self._consortium, self._generator = simulation.consortium, simulation.generator
         self._ledger = Ledger(simulation.genesis, MemoryStore())
         self.head, self.is_running = self._ledger.head, True
+        self._timer = OverdueTimer(simulation.genesis)
+        self._timer.observe_state(self.head.state, self.clock.now)
 
     async def wait_for_new_head(self, client):
         await self.wait_until(lambda: self.head is not client.head)
@@ -82,6 +85,7 @@ class LedgerProcess(Process):
         self._consortium.commit(self._ledger, record)
         self._consortium.rotate_due_keys(self._ledger)
         self.head = self._ledger.head
+        self._timer.observe_state(self.head.state, self.clock.now)
         self.simulation.observe_commit(parent, record)
         if self.head.state.round.number != parent.state.round.number:
             self.start_task(self._close_round(self.head.state.round.number))
@@ -107,7 +111,14 @@ class LedgerProcess(Process):
         def is_complete():
             return is_round_complete(self.head.state.round, self.head.round_config, self.head.config)
 
-        await self.wait_until(is_complete, self.simulation.scenario.deadline_seconds)
+        def has_new_keys():
+            return self.head.state.round.number == number and self.head.state.round.config_digest != digest
+
+        digest, timeout = self.head.state.round.config_digest, self.simulation.scenario.deadline_seconds
+        await self.wait_until(lambda: is_complete() or has_new_keys(), timeout)
+        if has_new_keys():
+            # Every upload starts again, and validators move the deadline by the updates' delay.
+            await self.wait_until(is_complete, timeout)
         await self.wait_until(
             lambda: len(self.head.state.round.updates) >= self.head.config.rounds.min_updates
         )
@@ -129,3 +140,8 @@ class LedgerProcess(Process):
         value = (self.head.state.epoch, round_number, name)
         votes = self._consortium.sign_quorum(self.head.config.validator_keys, Tag.ABSENCE, value)
         await self.submit_record(client, AbsenceRecord(round_number, name, votes))
+
+    async def report_overdue(self, client, report):
+        await self.network.transmit_bytes(client, self)
+        if report == self._timer.find_due_report(self.head.state, self.head.config, self.clock.now):
+            await self.submit_record(client, self._consortium.create_overdue(self.head))

@@ -24,7 +24,7 @@ class Member(Process):
 
     def __init__(self, simulation, name, link, kind):
         super().__init__(simulation, name, name, link)
-        self._kind, self._generator = kind, simulation.generator
+        self._kind, self.generator = kind, simulation.generator
         self.downloads, self._submitted_round, self.next_model_round = Transfers(self), 0, 0
 
     def start(self):
@@ -37,7 +37,7 @@ class Member(Process):
             self.start_task(self._submit_update(self.head))
 
     def _create_update(self, head, variant):
-        simulation, generator = self.simulation, self._generator
+        simulation, generator = self.simulation, self.generator
         statement = simulation.consortium.create_update(head, self.name, variant).signed.statement
         header, slices = statement.blob.header, simulation.model_geometry.stripes
         scale = {"large": 1000.0, "unchanged": 0.0}.get(self._kind, 1.0)
@@ -60,8 +60,11 @@ class Member(Process):
         holder.notify_waiters()
 
     async def _submit_update(self, head):
+        await sleep(self.generator.uniform(0, self.simulation.scenario.arrival_seconds))
+        await self._request_certificate(head)
+
+    async def _request_certificate(self, head):
         simulation, consortium = self.simulation, self.simulation.consortium
-        await sleep(self._generator.uniform(0, simulation.scenario.arrival_seconds))
         updates = [
             self._create_update(head, variant) for variant in range(1 + (self._kind == "equivocating"))
         ]
@@ -80,10 +83,19 @@ class Member(Process):
             consortium.create_receipts(head, statement.blob, holders),
         )
         await simulation.ledger.submit_record(self, record)
+        before, latest = head.state.round, simulation.ledger.head
+        if (
+            before.number == latest.state.round.number
+            and before.config_digest != latest.state.round.config_digest
+        ):
+            # The round has adopted new keys, so the client encrypts the update again.
+            await self._request_certificate(latest)
 
     async def _download_early(self, head):
         await fetch_model_table(self, head)
-        routes = ModelRoutes(self.simulation.genesis, head.config, head.state.absent_aggregators)
+        routes = ModelRoutes(
+            self.simulation.genesis, head.config, head.state.absent_aggregators, head.state.overdue_count
+        )
         order = routes.order_slices(self.name)
         rows = await self.gather_all(
             fetch_slice(self, head, index, routes.list_sources(index, self.name)) for index in order

@@ -1,23 +1,27 @@
 """Deliberate bugs in the round and in transfers. Each has a scenario that exposes it under every seed."""
 
 import math
+from dataclasses import replace
 from typing import NamedTuple
 
 from fedvault.aggregation.measurements import assess_input
 from fedvault.aggregation.partitions import Partition, plan_partitions
-from fedvault.coordination import board, inputs, view
+from fedvault.coordination import board, inputs, overdue, view
 from fedvault.coordination.coordinator import Coordinator
-from fedvault.coordination.tally import Tally
+from fedvault.coordination.tally import Agreement, Tally
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import ExclusionRecord
 from fedvault.ledger import authorization, decisions, evidence, rules
+from fedvault.ledger.model_holders import rank_model_nodes
 from fedvault.ledger.transition import Transition
 from fedvault.transfers.model_routes import ModelRoutes
 from fedvault.transfers.scheduler import Job, Scheduler
-from tests.simulation.rounds.faults import LoseInput, Revoke
-from tests.simulation.rounds.scenario import SETTINGS, SMALL, Scenario, Setting, list_ring
+from tests.simulation.rounds.faults import LoseInput, Revoke, StoreOutage
+from tests.simulation.rounds.ledger import RoundConsortium
+from tests.simulation.rounds.scenario import ONE_SLICE, SETTINGS, SMALL, Scenario, Setting, list_ring
 
 LARGE = Setting(8, (1,) * 5, 15_000_000)
+SIX = Setting(8, (1,) * 6, 160_000)
 FORGERY = Scenario(SMALL, lying_aggregators=(0, 1), lies={"records": ("forged",)})
 LATE_REVOCATION = Scenario(SMALL, (Revoke("decision_signed", 0.5, 7),), close_delay_seconds=3)
 
@@ -77,6 +81,21 @@ def forget_failed_source(self, job, source, *arguments, record_failure=Scheduler
     job.tried.remove(source)
 
 
+def shorten_timeout(self, *arguments, list_unreadable=inputs.InputTable.list_unreadable):
+    self._exclusion_timeout = inputs.UNREADABLE_SECONDS
+    return list_unreadable(self, *arguments)
+
+
+def accept_any_proof(self, rows=Agreement.rows.func):
+    return next((proof.rows for proof in self.forwarded), rows(self))
+
+
+def find_first_holder():
+    """While this holder of model 0 stalls, a liar's other holders finish first."""
+    genesis = RoundConsortium(Scenario(SMALL)).genesis
+    return rank_model_nodes(genesis.config, genesis.consortium_id, 0)[0]
+
+
 def end_started_jobs(result):
     return result._replace(ended=[job for job, _ in result.started[:1]])
 
@@ -95,7 +114,7 @@ MAJORITY_OF_ACTIVE = (
     ),
 )
 LATE_EXCLUSION_RULES = rules.RULES_BY_VERSION | {
-    2: rules.RULES_BY_VERSION[2] | {ExclusionRecord: accept_late_exclusion}
+    3: rules.RULES_BY_VERSION[3] | {ExclusionRecord: accept_late_exclusion}
 }
 
 PLANTED_BUGS = {
@@ -168,7 +187,48 @@ PLANTED_BUGS = {
         Scenario(
             SETTINGS["members"], down_members=list_ring(SETTINGS["members"])[:3], progress_timeout_seconds=30
         ),
-        (view, "plan_partitions", lambda genesis, config, absent: plan_partitions(genesis, config)),
+        (view, "plan_partitions", lambda genesis, config, *growth: plan_partitions(genesis, config)),
+    ),
+    "exclusion_timeout_shortens": create_bug(
+        "excludes the readable",
+        Scenario(ONE_SLICE, (StoreOutage("open", 0, 22), LoseInput("open", 20, 7, 10))),
+        (inputs.InputTable, "list_unreadable", shorten_timeout),
+    ),
+    "peers_are_not_asked": create_bug(
+        "no progress",
+        Scenario(
+            SMALL, (LoseInput("open", 0, 7, readers=(1, 2)),), down_members=(0,), progress_timeout_seconds=40
+        ),
+        (view.RoundView, "list_peers", lambda *_: []),
+    ),
+    "rounds_are_never_overdue": create_bug(
+        "no progress",
+        Scenario(SIX, idle_aggregators=list_ring(SIX)[:3], progress_timeout_seconds=45),
+        (overdue.OverdueTimer, "find_due_report", ignore_call),
+    ),
+    "rounds_are_overdue_at_once": create_bug(
+        "committees grow after only",
+        Scenario(SIX, lying_aggregators=(0,), lies={"overdue": ("early",)}, round_count=2),
+        (overdue, "compute_overdue_seconds", lambda *_: 0),
+    ),
+    "overdue_votes_unchecked": create_bug(
+        "liars alone declare round",
+        Scenario(SIX, lying_aggregators=(0,), lies={"overdue": ("forged",)}),
+        (decisions, "verify_quorum", ignore_call),
+    ),
+    "forwarded_signatures_unchecked": create_bug(
+        "sends a wrong manifest",
+        create_lie_scenario(proof="wrong_rows"),
+        (Agreement, "rows", property(accept_any_proof)),
+    ),
+    "holder_approvals_unchecked": create_bug(
+        "liars choose the holders",
+        replace(
+            create_lie_scenario(holders="worst_ranked"),
+            lying_nodes=(find_first_holder(),),
+            reply_faults=("stall",),
+        ),
+        skip_signature_check(authorization, Tag.SUBSTITUTE_HOLDERS),
     ),
     "invented_partitions_are_kept": create_bug(
         "entries, expected at most",
@@ -176,7 +236,9 @@ PLANTED_BUGS = {
         (board.ReportBoard, "add_report", keep_all_partitions),
     ),
     "unbounded_reads": create_bug(
-        "bytes at once", Scenario(LARGE, arrival_seconds=0), (inputs, "MAX_READING_BYTES", 10**12)
+        "bytes at once",
+        Scenario(Setting(16, (1,) * 5, 15_000_000), arrival_seconds=0),
+        (inputs, "MAX_READING_BYTES", 10**12),
     ),
     "measurements_are_forgotten": create_bug(
         "reads the same slices", Scenario(SMALL), (inputs.InputTable, "add_measurement", ignore_call)

@@ -2,14 +2,14 @@
 
 import math
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats.blobs import Code, PayloadShape
 from fedvault.formats.thresholds import compute_fault_limit
 from tests.simulation.rounds import faults
-from tests.simulation.rounds.ledger import RoundConsortium
-from tests.simulation.rounds.lying_aggregator import LIES
+from tests.simulation.rounds.ledger import THRESHOLD, RoundConsortium
+from tests.simulation.rounds.lying_aggregator import COALITION_LIES, LIES
 from tests.simulation.rounds.members import SENDER_KINDS
 from tests.simulation.rounds.network import REPLY_FAULTS
 
@@ -30,10 +30,13 @@ class Setting:
 
 # One slice for each committee, and no relays.
 SMALL = Setting(8, (1,) * 5, 160_000)
+ONE_SLICE = Setting(8, (1,) * 5, 30_000)
 SETTINGS = {
     "five": Setting(8, (1,) * 5),
     "machines": Setting(8, (2, 1, 3, 2, 1), 400_000),
     "members": Setting(10, (1,) * 10, 400_000),
+    "five-small": SMALL,
+    "members-small": Setting(8, (1,) * 8, 160_000),
     "five-60mb": Setting(40, (1,) * 5, 15_000_000, Code(10, 4)),
     "machines-60mb": Setting(40, (4,) * 5, 15_000_000, Code(10, 4)),
     "members-60mb": Setting(40, (1,) * 40, 15_000_000, Code(10, 4)),
@@ -46,6 +49,7 @@ class Scenario:
 
     `lies` has the choices for each field of LIES; `informed_members` get true reports. Lying aggregators and
     `lying_nodes`, which are holders and relays, draw the fault of each reply from `reply_faults`.
+    `idle_aggregators` answer probes and measure nothing, as with a full disk.
     """
 
     setting: Setting
@@ -63,6 +67,7 @@ class Scenario:
     lies: dict = field(default_factory=dict)
     redraws_lies: bool = False
     informed_members: tuple = ()
+    idle_aggregators: tuple = ()
     lying_nodes: tuple = ()
     reply_faults: tuple = ("none",)
     progress_timeout_seconds: float = PROGRESS_TIMEOUT_SECONDS
@@ -190,4 +195,45 @@ def generate_scenario(setting_name, seed):
         lying_nodes=_draw_subset(generator, members, 0, spare_count),
         reply_faults=_draw_subset(generator, REPLY_FAULTS, 1, 3),
         **options,
+    )
+
+
+def generate_coalition_scenario(setting_name, seed):
+    """Return the seed's scenario with a long outage of the store, a withheld input or idle aggregators."""
+    scenario, generator = (
+        generate_scenario(setting_name, seed),
+        random.Random(f"coalition/{setting_name}/{seed}"),
+    )
+    setting, planned = scenario.setting, scenario.faults
+    members, aggregators = range(setting.member_count), range(len(setting.machine_counts))
+    lies = scenario.lies | {
+        name: _draw_subset(generator, values, 1, 2) for name, values in COALITION_LIES.items()
+    }
+    lies |= generator.choice(({}, {"unreadable": ("signed",)}))
+    timeout = scenario.progress_timeout_seconds
+    # The retries in an outage take ten times as long to simulate as another seed.
+    match generator.randrange(10):
+        case 0:
+            seconds = generator.uniform(20, 60)
+            planned, timeout = (
+                (faults.StoreOutage("open", 0, seconds, generator.random() < 0.3),),
+                timeout + seconds,
+            )
+        case 1 | 2 | 3 | 4 | 5:
+            for member in _draw_subset(generator, members, 1, 2):
+                readers = _draw_subset(generator, aggregators, 1, len(aggregators) // 2)
+                planned += (faults.LoseInput("open", 0, member, readers=readers),)
+                planned += generator.choice(((), (faults.LoseInput("decided", 0, member),)))
+    faulty = {*scenario.lying_aggregators, *scenario.down_members}
+    faulty.update(
+        *(item.members for item in planned if isinstance(item, faults.Crash) and item.seconds == math.inf)
+    )
+    working = [index for index in aggregators if index not in faulty]
+    # A proposal may remove one more.
+    spare_count = (
+        len(working) - THRESHOLD - any(isinstance(item, faults.ReplaceAggregator) for item in planned)
+    )
+    idle = _draw_subset(generator, working, 0, max(spare_count, 0))
+    return replace(
+        scenario, faults=planned, lies=lies, idle_aggregators=idle, progress_timeout_seconds=timeout
     )

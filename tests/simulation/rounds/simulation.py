@@ -1,16 +1,16 @@
 """Runs a scenario: every round must end in bounded time, and every member must get each model.
 
 A run has round 0 and one or two more rounds. The bound is 150 s plus three downloads of all updates on the
-slowest link. A small seed takes about a second, and a 60 MB seed a minute or more, so pytest runs only small
-ones. If a decided round loses an input that fewer than 3 correct machines of a committee have, the members
-roll it back.
+slowest link, and 300 s more for a lost input after an outage of the store. A small seed takes about a second,
+and a 60 MB seed a minute or more, so pytest runs only small ones. If a decided round loses an input that no
+correct machine of a committee has, the members roll it back.
 
 `coordination`, the Scheduler, ModelRoutes and the ledger's rules are production code. Their drivers, the
 links, holders, relays and members are simulated, and the validators are one chain that never halts. A change
 to a driver in `services` or `remote` needs the same change here.
 
 No payload is hashed, encrypted or coded, and a reader always detects a corrupt reply. Senders upload without
-the scheduler. Reads of the parent model, forwarding between aggregators, permits and message encoding are
+the scheduler. Reads of the parent model, permits and message encoding are
 left to the cluster tests and the history checker.
 """
 
@@ -22,12 +22,13 @@ from fedvault.aggregation.partitions import Machine
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import DEFAULT_LINK_MBIT
 from fedvault.formats.round_records import DecisionRecord, TimedCloseRecord
+from fedvault.ledger.model_holders import rank_model_nodes
 from fedvault.ledger.placement import rank_nodes
 from fedvault.shards.geometry import Geometry
 from tests.simulation.rounds.aggregator import Aggregator
 from tests.simulation.rounds.checker import Checker
 from tests.simulation.rounds.faults import FaultInjector, RollBack
-from tests.simulation.rounds.ledger import THRESHOLD, LedgerProcess, RoundConsortium
+from tests.simulation.rounds.ledger import LedgerProcess, RoundConsortium
 from tests.simulation.rounds.lying_aggregator import LyingAggregator
 from tests.simulation.rounds.members import Member
 from tests.simulation.rounds.network import Link, Network
@@ -41,6 +42,7 @@ STEP_SECONDS = 0.1
 # The members roll back a decided round whose input is lost once it has been open for this long.
 ROLLBACK_SECONDS = 30.0
 EVIDENCE_SECONDS = 1.5
+OUTAGE_SECONDS = 300.0
 
 
 class Simulation:
@@ -59,6 +61,7 @@ class Simulation:
         self.names = [member.name for member in self.genesis.config.members]
         self.down_members = self.list_names(scenario.down_members)
         self.lying_aggregators = self.list_names(scenario.lying_aggregators)
+        self.idle_aggregators = self.list_names(scenario.idle_aggregators)
         self.informed_members = self.list_names(scenario.informed_members)
         self.checker, self.faults, self.ledger = Checker(self), FaultInjector(self), LedgerProcess(self)
         # `updates` is by blob, and `nodes` by node id.
@@ -88,9 +91,8 @@ class Simulation:
             self.aggregators.append(machine)
 
     def rank_nodes(self, header):
-        ranking = rank_nodes(
-            self.genesis.config, self.genesis.consortium_id, header.round_number, header.member
-        )
+        arguments = self.genesis.config, self.genesis.consortium_id, header.round_number
+        ranking = rank_model_nodes(*arguments) if header.is_model else rank_nodes(*arguments, header.member)
         return [self.nodes[node_id] for node_id in ranking]
 
     def write_trace(self, *parts):
@@ -113,7 +115,7 @@ class Simulation:
         )
 
     def _lacks_decided_input(self):
-        """Return whether a partition needs a lost input that under THRESHOLD of its correct machines have."""
+        """Return whether a partition needs a lost input that none of its correct machines has."""
         head = self.ledger.head
         number = head.state.round.number
         if (decision := self.checker.decisions.get(number)) is None:
@@ -125,17 +127,14 @@ class Simulation:
                 item.runners[number] for item in machines if item.is_correct and number in item.runners
             ]
             for statement in statements:
-                copy_count = sum((statement, partition.slices) in runner.read_counts for runner in runners)
-                if copy_count < THRESHOLD and self.faults.is_lost(
-                    statement.blob.header, partition.slices, math.inf
-                ):
+                has_copy = any((statement, partition.slices) in runner.read_counts for runner in runners)
+                if not has_copy and self.faults.is_lost(statement.blob.header, partition.slices, math.inf):
                     return True
         return False
 
-    def _advance_time(self, start_time, description):
-        assert self.clock.now < start_time + self.scenario.progress_timeout_seconds, (
-            f"no progress: {description}"
-        )
+    def _advance_time(self, start_time, description, added_seconds=0.0):
+        deadline = start_time + self.scenario.progress_timeout_seconds + added_seconds
+        assert self.clock.now < deadline, f"no progress: {description}"
         self.clock.advance_time(STEP_SECONDS)
 
     def _run_round(self, number):
@@ -144,9 +143,9 @@ class Simulation:
             if self.clock.now > start_time + ROLLBACK_SECONDS and self._lacks_decided_input():
                 self.counters["rollbacks for lost inputs"] += 1
                 self.faults.inject_fault(RollBack("decided", 0))
-            self._advance_time(
-                start_time, f"round {number} stays {'decided' if state.decision else state.round.phase}"
-            )
+            has_long_timeout = self.faults.has_permanent_loss and number in self.checker.outage_rounds
+            description = f"round {number} stays {'decided' if state.decision else state.round.phase}"
+            self._advance_time(start_time, description, OUTAGE_SECONDS if has_long_timeout else 0.0)
         self.longest_round_seconds = max(self.longest_round_seconds, self.clock.now - start_time)
 
     def _run_rounds(self):

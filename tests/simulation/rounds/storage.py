@@ -1,9 +1,9 @@
 """A storage node: a holder of updates and models, and a relay on the production ModelRoutes."""
 
 from fedvault.errors import RefusedError
-from fedvault.transfers.model_routes import ModelRoutes, list_committee_sources
+from fedvault.transfers.model_routes import ModelRoutes
 from tests.simulation.rounds.network import CORRUPT_REPLY
-from tests.simulation.rounds.reads import WAIT_SECONDS, fetch_model_table, fetch_slice, list_partitions
+from tests.simulation.rounds.reads import WAIT_SECONDS, fetch_model_table, fetch_slice
 from tests.simulation.rounds.runtime import Process
 from tests.simulation.rounds.transfers import Transfers
 
@@ -18,7 +18,7 @@ class _RelayedModel:
         }
 
     async def _fetch_slice(self, index):
-        sources = self._routes.list_aggregators(index, self._routes.relays.index(self._node.endpoint))
+        sources = self._routes.list_relay_sources(index, self._node.endpoint)
         rows = await fetch_slice(self._node, self.head, index, sources)
         await self._table
         return rows
@@ -49,10 +49,14 @@ class StorageNode(Process):
         super().start()
         self.downloads, self._pulls, self._relayed, self._decided_round = Transfers(self), {}, None, None
 
+    def _create_routes(self):
+        config, state = self.head.config, self.head.state
+        return ModelRoutes(self.simulation.genesis, config, state.absent_aggregators, state.overdue_count)
+
     def observe_head(self):
         state = self.head.state
         if state.decision and state.round.number != self._decided_round:
-            routes = ModelRoutes(self.simulation.genesis, self.head.config, state.absent_aggregators)
+            routes = self._create_routes()
             self._decided_round = state.round.number
             self._relayed = _RelayedModel(self, routes) if self.endpoint in routes.relays else None
 
@@ -65,7 +69,7 @@ class StorageNode(Process):
             raise RefusedError(f"{self} does not relay the model of round {number}")
         return await self._relayed.read_slice(reader_head, index)
 
-    async def read_shard(self, blob, shard_index, stripes):
+    async def read_shard(self, reader, blob, shard_index, stripes):
         if blob.header.is_model:
             assert (blob, shard_index) in self._model_shards, f"{self} lacks its shard of a certified model"
             return None
@@ -73,21 +77,22 @@ class StorageNode(Process):
         await self.wait_until(lambda: not stripes or shard_index in stored_shards, WAIT_SECONDS)
         if stripes and shard_index not in stored_shards:
             raise RefusedError(f"{self} has not received shard {shard_index}")
-        return CORRUPT_REPLY if self.simulation.faults.is_lost(blob.header, stripes) else None
+        return (
+            CORRUPT_REPLY
+            if self.simulation.faults.is_lost(blob.header, stripes, reader=reader.member)
+            else None
+        )
 
     async def _pull_partitions(self, blob, shard_index):
         number, chunk_bytes = blob.header.round_number, self.simulation.model_geometry.chunk_bytes
 
-        async def pull_partition(rotation, partition):
+        async def pull_partition(slices, machines):
             await self.downloads.fetch_one(
-                list_committee_sources(head.config, partition, rotation),
-                len(partition.slices) * chunk_bytes,
-                lambda server: server.read_chunks(number, partition.slices),
+                machines, len(slices) * chunk_bytes, lambda server: server.read_chunks(number, slices)
             )
 
-        head = self.head
-        partitions = list_partitions(self.simulation, head)
-        await self.gather_all(pull_partition(*item) for item in enumerate(partitions, shard_index))
+        sources = self._create_routes().list_holder_sources(shard_index)
+        await self.gather_all(pull_partition(*item) for item in sources.items())
         self._model_shards.add((blob, shard_index))
 
     async def pull_shard(self, blob, shard_index):

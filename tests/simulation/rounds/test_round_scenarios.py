@@ -2,10 +2,11 @@
 
 import pytest
 
-from tests.simulation.rounds.faults import Crash, LoseInput, ReplaceAggregator, Revoke, RollBack
-from tests.simulation.rounds.lying_aggregator import LIES
+from fedvault.aggregation.partitions import plan_partitions
+from tests.simulation.rounds.faults import Crash, LoseInput, ReplaceAggregator, Revoke, RollBack, StoreOutage
+from tests.simulation.rounds.lying_aggregator import ALL_LIES, LIES
 from tests.simulation.rounds.network import REPLY_FAULTS
-from tests.simulation.rounds.scenario import SETTINGS, SMALL, Scenario, Setting, list_ring
+from tests.simulation.rounds.scenario import ONE_SLICE, SETTINGS, SMALL, Scenario, Setting, list_ring
 from tests.simulation.rounds.simulation import Simulation
 
 OMISSIONS = dict.fromkeys(("partitions", "decision_signature", "signed_manifest", "records"), ("omitted",))
@@ -36,7 +37,21 @@ def test_update_with_one_invalid_slice_is_excluded_although_liars_accept_it(sett
     assert [item.member for item in manifest.inputs if item.clip_factor < 1] == ["member-07"]
 
 
-@pytest.mark.parametrize(("field", "lie"), [(field, lie) for field in LIES for lie in LIES[field][1:]])
+@pytest.mark.parametrize("setting_name", ["five", "machines", "members"])
+def test_partitions_agree_on_scaled_bounds_although_liars_change_measurements(setting_name):
+    manifest = certify_round(
+        SETTINGS[setting_name],
+        rule="scaled_clipped_mean",
+        senders={7: "large"},
+        lying_aggregators=(0, 1),
+        lies=LIES,
+    )
+    assert [item.member for item in manifest.inputs if item.clip_factor < 1] == ["member-07"]
+
+
+@pytest.mark.parametrize(
+    ("field", "lie"), [(field, lie) for field in ALL_LIES for lie in ALL_LIES[field][1:]]
+)
 def test_no_single_lie_changes_the_inputs(field, lie):
     assert len(certify_round(SMALL, lying_aggregators=(0, 1), lies={field: (lie,)}).inputs) == 8
 
@@ -90,10 +105,51 @@ def test_aggregators_that_return_after_their_absence_record_still_substitute():
     assert len(manifest.inputs) == 7
 
 
-def test_input_that_one_correct_machine_has_read_is_excluded_once_it_is_lost():
+def test_input_that_one_correct_machine_has_read_is_used_although_it_is_lost():
     faults = [Crash("open", 0, "aggregator", (3, 4), 4), LoseInput("open", 3.9, 7)]
-    manifest = certify_round(SMALL, *faults, lying_aggregators=(0, 1), lies=OMISSIONS)
-    assert manifest.unreadable_members == ("member-07",)
+    manifest = certify_round(
+        SMALL, *faults, lying_aggregators=(0, 1), lies=OMISSIONS, reply_faults=("refuse",)
+    )
+    assert len(manifest.inputs) == 8
+
+
+@pytest.mark.parametrize("reader_count", range(4))
+@pytest.mark.parametrize("fault", ["refuse", "corrupt", "stall"])
+def test_withheld_input_is_excluded_only_if_no_correct_machine_can_read_it(reader_count, fault):
+    loss = LoseInput("open", 0, 7, readers=(1, 2, 3)[:reader_count])
+    manifest = certify_round(SMALL, loss, lying_aggregators=(0,), lies=OMISSIONS, reply_faults=(fault,))
+    assert list_excluded(manifest) == ([] if reader_count else ["member-07"])
+
+
+@pytest.mark.parametrize(("setting", "running_indexes"), [(ONE_SLICE, (0,)), (SMALL, (0, 2))])
+def test_decided_round_ends_while_one_machine_has_the_lost_input(setting, running_indexes):
+    """The machines that keep running include an active one of each partition."""
+    restarted = tuple(item for index, item in enumerate(list_ring(setting)) if index not in running_indexes)
+    faults = LoseInput("decided", 0, 7), Crash("decided", 0, "aggregator", restarted, 1)
+    assert len(certify_round(setting, *faults).inputs) == 8
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_two_liars_exclude_nothing_when_the_store_returns(is_silent):
+    manifest = certify_round(
+        ONE_SLICE,
+        StoreOutage("open", 0, 50, is_silent),
+        link_mbit=dict.fromkeys(range(5), 10),
+        lying_aggregators=(0, 1),
+        lies={"unreadable": ("signed",), "measurements": ("omitted",)},
+        reply_faults=("refuse",),
+    )
+    assert len(manifest.inputs) == 8
+
+
+def test_added_standbys_read_only_the_partitions_that_lack_an_agreement():
+    setting = SETTINGS["members"]
+    simulation = Simulation(Scenario(setting, idle_aggregators=list_ring(setting)[5:8]), 0).run()
+    assert (simulation.counters["OverdueRecord"], simulation.counters["AbsenceRecord"]) == (1, 0)
+    for partition in plan_partitions(simulation.genesis, simulation.genesis.config):
+        readers = simulation.checker.readers[1, partition.slices]
+        lacks_agreement = partition.organizations.issuperset(simulation.idle_aggregators)
+        assert bool(readers - partition.organizations) == lacks_agreement
 
 
 def test_stalling_holder_does_not_turn_a_short_outage_into_an_exclusion():

@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 
 from tests.simulation.rounds.planted_bugs import PLANTED_BUGS
-from tests.simulation.rounds.scenario import generate_scenario
+from tests.simulation.rounds.scenario import generate_coalition_scenario, generate_scenario
 from tests.simulation.rounds.simulation import Simulation
 
 SAMPLE_SEEDS = range(8)
@@ -28,6 +28,13 @@ FAILED_SEEDS = {
 )
 def test_generated_round_is_safe_and_finishes(setting_name, seed):
     scenario = generate_scenario(setting_name, seed)
+    assert Simulation(scenario, seed).run().ledger.head.state.round.number > scenario.round_count
+
+
+@pytest.mark.parametrize("seed", SAMPLE_SEEDS)
+@pytest.mark.parametrize("setting_name", ["five-small", "members-small"])
+def test_generated_round_with_a_coalition_is_safe_and_finishes(setting_name, seed):
+    scenario = generate_coalition_scenario(setting_name, seed)
     assert Simulation(scenario, seed).run().ledger.head.state.round.number > scenario.round_count
 
 

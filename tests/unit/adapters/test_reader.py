@@ -222,7 +222,7 @@ def test_file_modified_during_the_read_is_refused(adapter):
         os.utime(adapter / WEIGHTS_FILE, ns=(1, 1))
 
 
-@settings(max_examples=300, derandomize=True, deadline=None, database=None)
+@settings(max_examples=300)
 @given(
     offset=st.integers(0, 3000), value=st.one_of(st.sampled_from(b'0123456789-[]{},"'), st.integers(0, 255))
 )

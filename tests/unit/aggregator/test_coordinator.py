@@ -1,96 +1,14 @@
-"""The coordinators of one round, with a manual clock, instant jobs and reports that the test may drop."""
-
-from collections import Counter
+"""Which machine of a committee does which job, and when."""
 
 import pytest
 from msgspec.structs import replace
 
-from fedvault.aggregation.partitions import plan_partitions
 from fedvault.coordination import inputs, jobs
-from fedvault.coordination.coordinator import Coordinator
-from fedvault.formats.aggregator_requests import InputMeasurement
-from fedvault.formats.round_records import DecisionRecord
-from tests.support.consortium import Consortium, get_key
-from tests.unit.ledger.support import get_outcome
-
-STEP_SECONDS = 0.25
-TIMEOUT_SECONDS = 60
-MEASUREMENT = InputMeasurement(None, (1.0,))
-
-
-class Round:
-    """A round 1 in which all members have submitted. `committee` has the 5 aggregators, active ones first."""
-
-    def __init__(self, member_count=5, **options):
-        self.consortium = consortium = Consortium(member_count, aggregator_count=5, **options)
-        self.ledger = ledger = consortium.create_ledger()
-        self.updates = {
-            member: consortium.create_update(ledger.head, member) for member in ledger.head.config.trainers
-        }
-        consortium.commit(ledger, *self.updates.values())
-        self.committee = plan_partitions(consortium.genesis, ledger.head.config)[0].committee
-        self.coordinators = {machine: self.create_coordinator(machine) for machine in self.committee}
-        self.now, self.job_counts, self.reports, self.decision, self.tables = 0.0, Counter(), [], None, []
-        self.change_report = lambda sender, receiver, report: report
-        self.is_stalled = lambda machine, job: False
-        self.is_unreadable = lambda machine, member: False
-
-    def create_coordinator(self, machine):
-        key = get_key(machine.organization, "aggregator")
-        return Coordinator(self.consortium.genesis, key, machine, self.ledger.head)
-
-    def commit(self, record):
-        self.consortium.commit(self.ledger, record)
-        for coordinator in self.coordinators.values():
-            coordinator.set_head(self.ledger.head)
-
-    def close(self):
-        self.commit(self.consortium.create_close(self.ledger.head))
-
-    def run_job(self, machine, job):
-        coordinator = self.coordinators[machine]
-        self.job_counts[machine, type(job)] += 1
-        match job:
-            case jobs.LocateInput(member):
-                coordinator.inputs.add_certified(self.updates[member].signed.statement)
-            case jobs.ReadInput(statement) if self.is_unreadable(machine, statement.member):
-                coordinator.inputs.add_read_failure(job, self.now)
-            case jobs.ReadInput():
-                coordinator.inputs.add_measurement(job, MEASUREMENT, self.now)
-            case jobs.SumInputs():
-                coordinator.add_sum(job)
-            case jobs.FetchDecision():
-                coordinator.add_decision(self.decision)
-            case jobs.ComputePartition():
-                coordinator.add_rows(job, job.decision_digest, self.now)
-            case jobs.DescribeModel():
-                coordinator.add_model(job, self.consortium.create_manifest(self.ledger.head).model)
-            case jobs.CertifyModel(table):
-                self.tables.append(table)
-            case jobs.SubmitRecord(_, record) if get_outcome(self.ledger, record) == "valid":
-                if isinstance(record, DecisionRecord):
-                    self.decision = record.decision
-                self.commit(record)
-
-    def run(self, seconds=TIMEOUT_SECONDS, step_seconds=STEP_SECONDS):
-        """Return the manifest that a machine begins to certify within `seconds`, or None."""
-        deadline = self.now + seconds
-        while self.now < deadline and not self.tables:
-            self.now += step_seconds
-            for machine, coordinator in self.coordinators.items():
-                effects = coordinator.poll(self.now)
-                for receiver, original in effects.reports:
-                    self.reports.append(original)
-                    report = self.change_report(machine, receiver, original)
-                    if report and receiver in self.coordinators:
-                        self.coordinators[receiver].board.add_report(machine, report)
-                for job in effects.jobs:
-                    if not self.is_stalled(machine, job):
-                        self.run_job(machine, job)
-        return self.tables[0].attested.manifest if self.tables else None
-
-    def list_machines(self, job_type):
-        return tuple(machine for machine in self.committee if self.job_counts[machine, job_type])
+from fedvault.coordination.coordinator import STALL_SECONDS
+from fedvault.coordination.timers import Timers
+from fedvault.formats.encoding import Tag
+from tests.support.consortium import get_key
+from tests.support.coordinated_round import MEASUREMENT, STEP_SECONDS, TIMEOUT_SECONDS, Round
 
 
 @pytest.fixture
@@ -172,7 +90,7 @@ def test_round_ends_although_false_reports_keep_starting_reads(cause):
         disputed = list(current.updates)[: int(current.now / 4) + 1] if cause == "disputes" else []
         is_retracted = cause == "retractions" and int(current.now) % 4 == 0
         items = tuple(
-            replace(item, measurements={}, unreadable=dict.fromkeys(disputed))
+            replace(item, measurements=None, unreadable=dict.fromkeys(disputed, bytes(64)))
             if is_retracted or receiver not in standbys[item.first_slice]
             else item
             for item in report.partitions
@@ -191,6 +109,32 @@ def test_round_ends_although_false_reports_keep_starting_reads(cause):
     current.change_report, current.is_stalled = change_report, is_stalled
     current.close()
     assert current.run(3 * TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("is_signature_valid", [False, True])
+@pytest.mark.parametrize("have_standbys_read", [False, True])
+def test_attestation_that_only_the_standbys_get_causes_no_stall(
+    current, have_standbys_read, is_signature_valid
+):
+    faulty, standbys = current.committee[0], current.committee[3:]
+
+    def change_report(sender, receiver, report):
+        (partition,) = report.partitions
+        if sender != faulty or (attestation := partition.attestation) is None:
+            return report
+        attestation = attestation if is_signature_valid else replace(attestation, signature=bytes(64))
+        partition = replace(partition, attestation=attestation if receiver in standbys else None, proof=None)
+        return replace(report, partitions=(partition,), signed_manifest=None)
+
+    def is_stalled(machine, job):
+        if isinstance(job, jobs.ReadInput):
+            return machine in standbys and not have_standbys_read and current.now < 0.4
+        return machine == faulty and isinstance(job, jobs.CertifyModel)
+
+    current.change_report, current.is_stalled = change_report, is_stalled
+    current.close()
+    assert current.run(STALL_SECONDS / 2, step_seconds=0.01)
+    assert current.list_machines(jobs.ComputePartition) == current.committee[: 3 if is_signature_valid else 5]
 
 
 def test_standbys_compute_the_slices_whose_attesters_serve_no_chunks(current):
@@ -216,13 +160,13 @@ def test_nothing_of_a_candidate_model_is_sent_before_the_decision(current):
 
 
 @pytest.mark.parametrize("reader_count", range(6))
-def test_lost_input_is_excluded_unless_the_threshold_has_read_it(current, reader_count):
+def test_lost_input_is_excluded_unless_a_machine_has_read_it(current, reader_count):
     readers = current.committee[:reader_count]
     current.is_unreadable = lambda machine, member: member == "member-00" and machine not in readers
     current.run(2)
     readers = ()
     current.close()
-    assert current.run().unreadable_members == (("member-00",) if reader_count < 3 else ())
+    assert current.run().unreadable_members == (() if reader_count else ("member-00",))
 
 
 def test_round_ends_although_the_read_of_an_announced_update_never_does(current):
@@ -244,32 +188,30 @@ def test_round_waits_for_a_store_that_returns_no_input(current):
     assert current.run(inputs.OUTAGE_SECONDS).excluded == ()
 
 
-@pytest.mark.parametrize(
-    ("is_closed", "duration_seconds", "expected_counts"),
-    [(False, 600, [0]), (True, 3, [0]), (True, 600, range(1, 16))],
-)
-def test_false_reports_cause_a_few_reads_and_only_in_a_stalled_round(
-    current, is_closed, duration_seconds, expected_counts
-):
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_false_reports_cause_no_reads(current, is_closed):
     faulty, receiver, *others = current.committee
+    key, consortium_id = get_key(faulty.organization, "aggregator"), current.consortium.consortium_id
+    signature = key.sign(Tag.EXCLUSION, consortium_id, (1, "member-00"))
     for machine in others:
         del current.coordinators[machine]
     current.run(2)
 
     def change_report(sender, receiver, report):
-        partition = replace(report.partitions[0], unreadable={"member-00": None})
+        partition = replace(report.partitions[0], unreadable={"member-00": signature})
         return replace(report, partitions=(partition,)) if sender == faulty else report
 
     current.change_report = change_report
     current.job_counts.clear()
     if is_closed:
         current.close()
-    current.run(duration_seconds)
-    assert current.job_counts[receiver, jobs.ReadInput] in expected_counts
+    current.run(600)
+    assert current.job_counts[receiver, jobs.ReadInput] == 0
 
 
 def select_reads(table, members, now=0.0):
-    return list(table.select_reads([inputs.Demand(range(1), None, ())], members, True, now))
+    table.set_members(members, True)
+    return table.select_reads([inputs.Demand(range(1), None)], Timers(now))
 
 
 @pytest.mark.parametrize(
@@ -282,7 +224,7 @@ def test_concurrent_reads_are_bounded_by_their_bytes(current, slice_bytes, expec
         table.add_certified(update.signed.statement)
     while reads := select_reads(table, current.updates):
         counts.append(len(reads))
-        table.add_measurement(reads[0], MEASUREMENT, 0.0)
+        table.add_measurement(reads[0], MEASUREMENT)
     assert (max(counts), len(counts)) == (expected, 5)
 
 
@@ -296,15 +238,30 @@ def test_stalled_announcements_hold_up_no_certified_update(current):
     assert certified in [job.statement for job in select_reads(table, [certified.member])]
 
 
+def test_announced_read_takes_the_certified_priority_only_below_its_limit(current):
+    table, members = inputs.InputTable(inputs.MAX_READING_BYTES), []
+    for update in current.updates.values():
+        table.add_announced(update.signed.statement)
+        select_reads(table, members)
+        table.add_certified(update.signed.statement)
+        members.append(update.signed.statement.member)
+    reads = select_reads(table, members)
+    assert [job.priority for job in reads] == [inputs.CERTIFIED_PRIORITY, inputs.ANNOUNCED_PRIORITY]
+    table.add_measurement(reads[0], MEASUREMENT)
+    (promoted,) = select_reads(table, members)
+    assert (promoted.statement, promoted.priority) == (reads[1].statement, inputs.CERTIFIED_PRIORITY)
+
+
 def test_standby_reads_start_once_every_active_read_has(current):
     table, priorities = inputs.InputTable(inputs.MAX_READING_BYTES), []
     for update in current.updates.values():
         table.add_certified(update.signed.statement)
-    demands = [inputs.Demand(range(1), 0, ()), inputs.Demand(range(1, 2), None, ())]
+    table.set_members(current.updates, True)
+    demands = [inputs.Demand(range(1), 0), inputs.Demand(range(1, 2), None)]
     for _ in current.updates:
-        reads = list(table.select_reads(demands, current.updates, True, 0.0))
+        reads = table.select_reads(demands, Timers(0.0))
         priorities.append([job.priority for job in reads])
-        table.add_measurement(reads[0], MEASUREMENT, 0.0)
+        table.add_measurement(reads[0], MEASUREMENT)
     assert priorities == [[0], [0], [0], [0], [0, inputs.FIRST_STANDBY_PRIORITY]]
 
 
@@ -314,8 +271,8 @@ def test_failing_read_lets_the_other_inputs_go_first(current):
         table.add_certified(update.signed.statement)
     (failed,) = select_reads(table, current.updates)
     table.add_read_failure(failed, 0.0)
-    (following,) = select_reads(table, current.updates, TIMEOUT_SECONDS)
-    assert following != failed
+    from_peers, following = select_reads(table, current.updates, TIMEOUT_SECONDS)
+    assert from_peers.uses_peers and from_peers.statement == failed.statement != following.statement
 
 
 def test_stalled_read_lets_one_more_start(current):
@@ -324,7 +281,7 @@ def test_stalled_read_lets_one_more_start(current):
         table.add_certified(update.signed.statement)
     counts = [len(select_reads(table, current.updates, now)) for now in (0, 1, 10, 11)]
     assert counts == [1, 1, 2, 2]
-    table.add_measurement(select_reads(table, current.updates, 11)[0], MEASUREMENT, 11)
+    table.add_measurement(select_reads(table, current.updates, 11)[0], MEASUREMENT)
     assert len(select_reads(table, current.updates, 11)) == 1
 
 

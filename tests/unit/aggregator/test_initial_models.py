@@ -20,6 +20,7 @@ from fedvault.services.aggregator import initial_models
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.support.governance import TASK_SPEC, build_task_creation
 from tests.support.ledger_scenario import Scenario
+from tests.support.local_ledger import LocalLedgerClient
 from tests.unit.network.support import run_async
 
 PAYLOAD = build_payload_header(TASK_SPEC, "float32") + b"marker, " * 16
@@ -54,7 +55,7 @@ def peers():
 @pytest.fixture
 def models(scenario, peers, tmp_path):
     home = SimpleNamespace(genesis=scenario.consortium.genesis, load_secrets=lambda name: [bytes(32)])
-    return initial_models.InitialModels(home, tmp_path, scenario.ledger, peers)
+    return initial_models.InitialModels(home, tmp_path, LocalLedgerClient(scenario.ledger, tmp_path), peers)
 
 
 async def store(models, member, data, proposal_digest=bytes(32), fingerprint=FINGERPRINT, part_index=0):
@@ -63,16 +64,34 @@ async def store(models, member, data, proposal_digest=bytes(32), fingerprint=FIN
     await models.store_part(StoreInitialModel(proposal_digest, fingerprint, part_index), body)
 
 
+def create_task(scenario, name="second", fingerprint=FINGERPRINT):
+    """Return the digest of the proposal."""
+    change = build_task_creation(scenario.ledger.head, name, model_fingerprint=fingerprint)
+    records = scenario.create_approved_proposal(change)
+    scenario.commit(*records)
+    return records[0].proposal.compute_digest()
+
+
 @run_async
 async def test_model_is_encrypted_and_no_other_member_replaces_it(scenario, models, tmp_path):
-    await store(models, "member-01", PAYLOAD)
+    await store(models, "member-01", PAYLOAD, digest := create_task(scenario))
     for member in ("member-00", "member-02"):
-        await store(models, member, bytes(len(PAYLOAD)))
+        await store(models, member, bytes(len(PAYLOAD)), digest)
     assert not any(b"marker" in path.read_bytes() for path in tmp_path.glob("*/*/*"))
-    scenario.commit_changes(
-        build_task_creation(scenario.ledger.head, "second", model_fingerprint=FINGERPRINT)
-    )
     assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
+
+
+@pytest.mark.parametrize("name", ["private", "other"])
+@run_async
+async def test_task_does_not_get_the_model_of_another_proposal_by_its_fingerprint(scenario, models, name):
+    change = build_task_creation(scenario.ledger.head, "private", model_fingerprint=FINGERPRINT)
+    scenario.commit(record := scenario.create_proposal(change))
+    await store(models, "member-00", PAYLOAD, record.proposal.compute_digest())
+    create_task(scenario, name)
+    with pytest.raises(UnavailableError, match="no aggregator has model 0"):
+        await models.load_model(scenario.config.for_task(name))
+    with pytest.raises(RefusedError, match="lacks model 0"):
+        await start_peer_reads(scenario, models, name, 1)[0]
 
 
 @pytest.mark.parametrize(
@@ -81,10 +100,8 @@ async def test_model_is_encrypted_and_no_other_member_replaces_it(scenario, mode
 @run_async
 async def test_invalid_model_is_never_published(scenario, models, payload):
     """From a parent that is not finite, every correct update would be excluded as `non_finite`."""
-    await store(models, "member-01", payload, fingerprint=(fingerprint := compute_fingerprint(payload)))
-    scenario.commit_changes(
-        build_task_creation(scenario.ledger.head, "second", model_fingerprint=fingerprint)
-    )
+    fingerprint = compute_fingerprint(payload)
+    await store(models, "member-01", payload, create_task(scenario, fingerprint=fingerprint), fingerprint)
     with pytest.raises(InvalidInputError, match="finish the task"):
         await models.load_model(scenario.config.for_task("second"))
 
@@ -132,15 +149,12 @@ def start_peer_reads(scenario, models, task, read_count):
 
 @run_async
 async def test_concurrent_requests_share_one_read_of_a_wrong_model(scenario, models, monkeypatch):
-    await store(models, "member-00", bytes(len(PAYLOAD)))
-    scenario.commit_changes(
-        build_task_creation(scenario.ledger.head, "second", model_fingerprint=FINGERPRINT)
-    )
+    await store(models, "member-00", bytes(len(PAYLOAD)), digest := create_task(scenario))
     paths, read_bytes = [], Path.read_bytes
     monkeypatch.setattr(Path, "read_bytes", lambda path: paths.append(path) or read_bytes(path))
     errors = await asyncio.gather(*start_peer_reads(scenario, models, "second", 50), return_exceptions=True)
     assert ({error.code for error in errors}, len(paths)) == ({"not_found"}, 1)
-    await store(models, "member-01", PAYLOAD)
+    await store(models, "member-01", PAYLOAD, digest)
     assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
 
 
@@ -150,10 +164,7 @@ async def test_read_of_a_wrong_model_delays_no_other_task(scenario, models, monk
         ("member-00", "second", bytes(32)),
         ("member-01", "third", FINGERPRINT),
     ]:
-        await store(models, member, PAYLOAD, fingerprint=fingerprint)
-        scenario.commit_changes(
-            build_task_creation(scenario.ledger.head, task, model_fingerprint=fingerprint)
-        )
+        await store(models, member, PAYLOAD, create_task(scenario, task, fingerprint), fingerprint)
     is_released, read_bytes = threading.Event(), Path.read_bytes
 
     def read_slowly(path):
@@ -171,18 +182,11 @@ async def test_read_of_a_wrong_model_delays_no_other_task(scenario, models, monk
         await asyncio.gather(*reads, return_exceptions=True)
 
 
-def create_second_task(scenario):
-    scenario.commit_changes(
-        build_task_creation(scenario.ledger.head, "second", model_fingerprint=FINGERPRINT)
-    )
-    return scenario.config.for_task("second")
-
-
 @pytest.mark.parametrize("scenario", [{"aggregator_count": 5}], indirect=True, ids=["five"])
 @pytest.mark.parametrize("source", ["peer", "late peer", "late upload"])
 @run_async
 async def test_stalling_aggregators_do_not_delay_the_download(scenario, models, peers, source):
-    config = create_second_task(scenario)
+    digest, config = create_task(scenario), scenario.config.for_task("second")
     endpoints = [item.endpoint for item in config.active_aggregators.values()]
     peers.stalling, peers.has_model = set(endpoints[:2]), source == "peer"
     async with asyncio.timeout(20), start_tasks(models.load_model(config)) as (download,):
@@ -190,22 +194,23 @@ async def test_stalling_aggregators_do_not_delay_the_download(scenario, models, 
             await peers.has_refused.wait()
             peers.has_model = source == "late peer"
         if source == "late upload":
-            await store(models, "member-01", PAYLOAD)
+            await store(models, "member-01", PAYLOAD, digest)
         assert await download == PAYLOAD
 
 
 @run_async
 async def test_download_fails_once_every_aggregator_has_refused(scenario, models):
+    create_task(scenario)
     with pytest.raises(UnavailableError, match="task upload-model second"):
-        await models.load_model(create_second_task(scenario))
+        await models.load_model(scenario.config.for_task("second"))
 
 
 @pytest.mark.parametrize("machine_count", [1, 3])
 @run_async
 async def test_repeated_reads_of_one_aggregator_are_refused(scenario, models, monkeypatch, machine_count):
     monkeypatch.setattr(read_limits, "PERIOD_SECONDS", float("inf"))
-    await store(models, "member-01", PAYLOAD)
-    name = next(iter(create_second_task(scenario).active_aggregators))
+    await store(models, "member-01", PAYLOAD, create_task(scenario))
+    name = next(iter(scenario.config.active_aggregators))
     if addresses := tuple(f"127.0.0.1:{port}" for port in range(1, machine_count)):
         scenario.commit_changes(SetAggregatorMachines(name, added=addresses))
     replies = await asyncio.gather(*start_peer_reads(scenario, models, "second", 50), return_exceptions=True)

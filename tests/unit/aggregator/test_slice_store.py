@@ -17,7 +17,8 @@ SLICES = [bytes([index + 1]) * SLICE_BYTES for index in range(5)]
 @pytest.fixture
 def store(tmp_path, monkeypatch):
     monkeypatch.setattr(slice_store, "MAX_MEMORY_BYTES", 2 * SLICE_BYTES)
-    with closing(slice_store.SliceStore(tmp_path, slice_store.compute_slice_memory_limit(1))) as store:
+    budget = slice_store.MemoryBudget(slice_store.compute_slice_memory_limit(1))
+    with closing(slice_store.SliceStore(tmp_path, budget)) as store:
         yield store
 
 
@@ -47,6 +48,19 @@ def test_slices_beyond_the_limit_are_on_disk_only_as_ciphertext(store, tmp_path)
     assert read_open_files(tmp_path) == b""
 
 
+def test_idle_slices_leave_the_memory_first_and_survive_a_failed_write(store):
+    views = [memoryview(data) for data in SLICES]
+    for index in range(2):
+        store.put(index, views[index])
+    store.mark_idle(1)
+    with pytest.raises(OSError, match="memory limit"), limit_file_size(5):
+        store.put(2, views[2])
+    for index in (2, 3):
+        store.put(index, views[index])
+    assert [store.get(index) is views[index] for index in range(4)] == [True, False, True, False]
+    assert [store.get(index) for index in range(4)] == SLICES[:4]
+
+
 @pytest.mark.parametrize("free_bytes", [5, SLICE_BYTES, 2 * SLICE_BYTES])
 def test_failed_write_names_the_directory_and_loses_nothing(store, tmp_path, free_bytes):
     with pytest.raises(OSError, match=f"memory limit.*{tmp_path}"), limit_file_size(free_bytes):
@@ -73,15 +87,15 @@ def test_local_cluster_counts_the_slices_beyond_the_limit_as_disk(monkeypatch, a
 
 
 def test_aggregators_on_one_host_divide_a_quarter_of_its_memory(monkeypatch):
-    monkeypatch.setattr(slice_store, "read_memory_limit", lambda: 24 * 10**9)
+    monkeypatch.setattr(slice_store, "read_memory_limit", lambda: 80 * 10**9)
     limits = [slice_store.compute_slice_memory_limit(count) for count in (1, 5)]
-    assert limits == [2500 * 10**6, 1200 * 10**6]
+    assert limits == [16 * 10**9, 4 * 10**9]
 
 
 def test_rounds_of_all_tasks_share_the_memory_limit(tmp_path):
-    data = memoryview(bytes(range(100)))
-    with closing(slice_store.SliceStore(tmp_path, 150)) as second:
-        with closing(slice_store.SliceStore(tmp_path, 150)) as first:
+    data, budget = memoryview(bytes(range(100))), slice_store.MemoryBudget(150)
+    with closing(slice_store.SliceStore(tmp_path, budget)) as second:
+        with closing(slice_store.SliceStore(tmp_path, budget)) as first:
             first.put("a", data)
             second.put("b", data)
             assert first.get("a") is data and second.get("b") is not data and second.get("b") == data

@@ -49,7 +49,7 @@ def test_failing_round_is_retried_with_backoff_and_delays_no_other():
         ("non_finite", "verified", True, ("confirmed", False, False)),
         ("unreadable", "attested", True, ("confirmed", False, False)),
         ("unreadable", "readable", True, ("disputed", True, False)),
-        ("unreadable", "readable", False, ("confirmed", True, False)),
+        ("unreadable", "readable", False, ("incomplete", True, False)),
         ("corrupt_payload", "attested", True, ("incomplete", True, True)),
         ("non_finite", "erased", True, ("incomplete", True, False)),
     ],

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedvault.audit.bundle import get_payload_name
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.verify import verify_export
 from fedvault.cli.audit_text import format_report
@@ -15,6 +16,7 @@ from fedvault.ledger.health import scan_blobs
 from fedvault.ledger.retractions import get_annulment_prefix
 from tests.support import independent_verifier
 from tests.support.bundles import AuditedConsortium, export_bundle, read_ledger_files, write_ledger_files
+from tests.support.erasures import list_erasures
 from tests.support.governance import commit_changes, create_proposal
 from tests.support.memory_store import MemoryStore
 from tests.support.repair import create_move, create_relocation_record, create_state_record, get_entry
@@ -65,7 +67,8 @@ def test_erasure_names_exactly_one_certified_update():
         replace(erasure, blob=replace(erasure.blob, shard_root=other.blob.shard_root)),
         replace(erasure, blob=replace(erasure.blob, header=replace(erasure.blob.header, round_id=9))),
     ]
-    outcomes = [get_proposal_outcome(consortium, change) for change in changes]
+    further = list_erasures(consortium.ledger, 1, MEMBER)[1:]
+    outcomes = [get_proposal_outcome(consortium, change, *further) for change in changes]
     assert outcomes == ["valid", "unauthorized", "not_found", "not_found", "not_found"]
 
 
@@ -80,7 +83,10 @@ def test_update_of_an_unfinished_round_is_erased_only_with_a_rollback(phase):
         consortium.commit(consortium.ledger, consortium.create_decision(consortium.head))
     erasure = create_erasure(consortium)
     assert get_proposal_outcome(consortium, erasure) == "unauthorized"
-    commit_changes(consortium, consortium.ledger, erasure, RollBack(0, consortium.genesis.model_fingerprint))
+    erasures = list_erasures(consortium.ledger, 1, MEMBER)
+    commit_changes(
+        consortium, consortium.ledger, *erasures, RollBack(0, consortium.genesis.model_fingerprint)
+    )
     assert get_entry(consortium.ledger, 1, MEMBER).is_erased
     repeated = consortium.create_update(consortium.head, MEMBER, fingerprint=erasure.fingerprint)
     assert get_outcome(consortium.ledger, repeated) == "replay"
@@ -96,27 +102,35 @@ def test_erased_blob_is_neither_counted_nor_relocated():
     assert get_outcome(ledger, relocation) == "valid"
     request = ScanBlobs(first=BlobName(0, ""), unavailable_nodes=(), damaged=(), min_height=0)
     before = scan_blobs(ledger.store, ledger.head.config, request)
-    commit_changes(consortium, ledger, create_erasure(consortium))
+    erasures = list_erasures(ledger, 1, MEMBER)
+    degraded_count = sum(
+        entry.holders[0] in get_entry(ledger, 1, item.blob.header.member).holders for item in erasures
+    )
+    commit_changes(consortium, ledger, *erasures)
     after = scan_blobs(ledger.store, ledger.head.config, request)
-    assert (after.blob_count, after.degraded_count) == (before.blob_count - 1, before.degraded_count - 1)
+    assert (after.blob_count, after.degraded_count) == (
+        before.blob_count - len(erasures),
+        before.degraded_count - degraded_count,
+    )
     assert get_outcome(ledger, relocation) == "replay"
 
 
 @pytest.mark.parametrize(
     ("rule", "expected"),
     [
-        ("clipped_mean", ["its validity", "the clip factors", "the model"]),
-        ("mean", ["its validity", "the model"]),
-        ("trimmed_mean", ["its validity", "the model"]),
+        ("clipped_mean", ["the inputs' validity", "the clip factors", "the model"]),
+        ("mean", ["the inputs' validity", "the model"]),
+        ("trimmed_mean", ["the inputs' validity", "the model"]),
     ],
 )
 def test_bundle_says_what_an_erased_input_leaves_unverified(tmp_path, capsys, rule, expected):
-    consortium = create_consortium(rule=rule)
+    consortium = create_consortium(rule=rule, version=2)
     consortium.submit(0, consortium.create_payload(scale=30))
     consortium.finish_round()
     consortium.finish_round()
     erasure = create_erasure(consortium)
     ledger_index = commit_changes(consortium, consortium.ledger, erasure).state.record_count - 1
+    consortium.upgrade_ledger()
     del consortium.payloads[erasure.fingerprint]
     directory, genesis_path = export_bundle(consortium, tmp_path, 1, 2)
     report = verify_export(directory, consortium.genesis)
@@ -128,7 +142,10 @@ def test_bundle_says_what_an_erased_input_leaves_unverified(tmp_path, capsys, ru
         "test",
         expected,
     )
-    assert [item.norm is None for item in report.rounds[0].inputs] == [True, False, False, False]
+    assert [item.norm is None for item in report.rounds[0].inputs] == [True] * 4
+    models = {report.rounds[0].parent, *(item.fingerprint for item in report.rounds)}
+    later_inputs = {item.fingerprint for item in report.rounds[1].inputs}
+    assert {path.stem for path in directory.rglob("*.safetensors")} == models | later_inputs
     text = "\n".join(format_report(report))
     assert "round(s) 1 partly unverified" in text and "All checks passed" not in text
     path = consortium.export_record(
@@ -137,6 +154,40 @@ def test_bundle_says_what_an_erased_input_leaves_unverified(tmp_path, capsys, ru
     assert verify_export(path, consortium.genesis).erased_index == ledger_index
     assert list(independent_verifier.verify_bundle(directory, genesis_path)) == [2]
     assert "round 1 is not reproduced: an input is erased" in capsys.readouterr().err
+
+
+def test_bundle_of_release_0_2_with_the_other_inputs_verifies_but_no_later_one_has_them(tmp_path):
+    consortium = create_consortium(version=2)
+    _, *others = consortium.finish_round().inputs
+    commit_changes(consortium, consortium.ledger, create_erasure(consortium))
+    earlier = consortium.export_rounds(tmp_path / "earlier", 1)
+    for item in others:
+        (path := earlier / get_payload_name(item.fingerprint)).write_bytes(
+            consortium.payloads[item.fingerprint]
+        )
+    (report,) = verify_export(earlier, consortium.genesis).rounds
+    assert [item.norm is None for item in report.inputs] == [True, False, False, False]
+    path.write_bytes(consortium.create_payload())
+    with pytest.raises(CheckError, match="fingerprints"):
+        verify_export(earlier, consortium.genesis)
+
+    consortium.upgrade_ledger()
+    (report,) = verify_rounds(consortium, tmp_path / "later", 1).rounds
+    assert {path.stem for path in tmp_path.glob("later/payloads/*")} == {report.parent, report.fingerprint}
+
+
+def test_erased_update_is_not_exported_with_another_round_that_certified_it(tmp_path):
+    consortium = create_consortium(version=2)
+    payload = consortium.create_payload()
+    consortium.submit(0, payload)
+    consortium.close()
+    assert consortium.certify(consortium.aggregate()).model is None
+    consortium.submit(0, payload)
+    consortium.finish_round()
+    commit_changes(consortium, consortium.ledger, create_erasure(consortium, 2))
+    consortium.upgrade_ledger()
+    (report,) = verify_rounds(consortium, tmp_path / "bundle", 1).rounds
+    assert [path.stem for path in tmp_path.glob("bundle/payloads/*")] == [report.parent]
 
 
 def test_model_is_still_recomputed_without_updates_that_it_did_not_use(tmp_path):
@@ -160,7 +211,7 @@ def test_erasure_hides_no_false_exclusion_of_another_update(tmp_path):
         consortium.submit(member_index)
     consortium.close()
     consortium.certify(consortium.aggregate({"member-01": "non_finite"}))
-    commit_changes(consortium, consortium.ledger, create_erasure(consortium))
+    commit_changes(consortium, consortium.ledger, *list_erasures(consortium.ledger, 1, MEMBER))
     with pytest.raises(CheckError) as error:
         verify_rounds(consortium, tmp_path / "bundle", 1)
     assert error.value.check == Check.EXCLUSIONS
@@ -169,10 +220,11 @@ def test_erasure_hides_no_false_exclusion_of_another_update(tmp_path):
 def test_exporter_cannot_present_a_revocation_as_an_erasure(tmp_path):
     consortium = create_consortium()
     update = consortium.submit(0)
-    consortium.finish_round()
+    inputs = consortium.finish_round().inputs
     consortium.revoke(update)
     directory = consortium.export_rounds(tmp_path / "bundle", 1)
-    (directory / "payloads" / f"{update.signed.statement.fingerprint.hex()}.safetensors").unlink()
+    for item in inputs:
+        (directory / get_payload_name(item.fingerprint)).unlink()
     proof, blocks = read_ledger_files(directory)
     forged = (replace(proof.retractions.revocations[0], kind="erasure"),)
     write_ledger_files(
@@ -219,11 +271,15 @@ def test_annulled_revocation_cannot_be_replayed():
 
 
 def test_only_a_revocation_after_the_close_of_a_stored_update_is_annulled():
-    consortium = create_consortium()
-    updates = [consortium.submit(member_index) for member_index in range(4)]
-    consortium.revoke(updates[0])
+    consortium = create_consortium(member_count=7)
+    updates = {f"member-{index:02}": consortium.submit(index) for index in range(7)}
+    consortium.revoke(left_out := updates.pop(MEMBER))
     consortium.finish_round()
-    commit_changes(consortium, consortium.ledger, create_erasure(consortium, member="member-01"))
-    consortium.revoke(updates[2])
-    outcomes = [get_proposal_outcome(consortium, create_annulment(update)) for update in updates]
+    erasures = list_erasures(consortium.ledger, 1, "member-01")
+    commit_changes(consortium, consortium.ledger, *erasures)
+    erased, *_ = (updates.pop(item.blob.header.member) for item in erasures)
+    revoked, unrevoked, *_ = updates.values()
+    consortium.revoke(revoked)
+    annulments = map(create_annulment, (left_out, erased, revoked, unrevoked))
+    outcomes = [get_proposal_outcome(consortium, annulment) for annulment in annulments]
     assert outcomes == ["unauthorized", "erased", "valid", "not_found"]

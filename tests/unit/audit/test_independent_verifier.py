@@ -47,7 +47,9 @@ def list_fingerprints(*manifests):
 
 def get_committee(consortium, partition_index=0):
     head = consortium.head
-    partitions = plan_partitions(consortium.genesis, head.config, head.state.absent_aggregators)
+    partitions = plan_partitions(
+        consortium.genesis, head.config, head.state.absent_aggregators, head.state.overdue_count
+    )
     return partitions[partition_index].organizations
 
 
@@ -133,9 +135,12 @@ def test_committees_equal_those_of_plan_partitions(seed):
     )
     for absent_count in (0, 1, generator.randint(0, len(names)), len(names)):
         absent = generator.sample(names, absent_count)
-        partitions = plan_partitions(genesis, config, tuple(sorted(absent)))
+        overdue_count = generator.choice((0, 0, 1, 2))
+        partitions = plan_partitions(genesis, config, tuple(sorted(absent)), overdue_count)
         expected = [partition.organizations for partition in partitions for _ in partition.slices]
-        assert list_committees(msgspec.to_builtins(config), slice_count, set(absent)) == expected
+        assert (
+            list_committees(msgspec.to_builtins(config), slice_count, set(absent), overdue_count) == expected
+        )
 
 
 def test_substitute_of_an_absent_aggregator_signs_only_in_that_round(consortium, tmp_path, capsys):
@@ -153,6 +158,16 @@ def test_substitute_of_an_absent_aggregator_signs_only_in_that_round(consortium,
     record = create_model(consortium, consortium.finish_round(), signers)
     shutil.rmtree(tmp_path / "bundle")
     check_rejection(consortium, export_forged_bundle(consortium, tmp_path, record), "wrong committee")
+
+
+def test_added_standbys_sign_an_overdue_round_and_the_anchor_may_be_overdue(consortium, tmp_path):
+    committee = get_committee(consortium)
+    consortium.commit(consortium.ledger, consortium.create_overdue(consortium.head))
+    manifest, signers = consortium.aggregate(), sorted(get_committee(consortium) - committee)
+    consortium.commit(consortium.ledger, create_model(consortium, manifest, signers))
+    consortium.close()
+    consortium.commit(consortium.ledger, consortium.create_overdue(consortium.head))
+    assert verify_bundle(*export_bundle(consortium, tmp_path, 1, 1)) == list_fingerprints(manifest)
 
 
 def test_anchor_state_may_have_a_decision_and_an_absent_aggregator(consortium, tmp_path):
@@ -263,7 +278,7 @@ def test_signatures_after_a_key_change_are_reported_as_unchecked(tmp_path, capsy
     )
     expected = list_fingerprints(consortium.finish_round())
     assert verify_bundle(*export_bundle(consortium, tmp_path, 1, 1)) == expected
-    assert "signatures after record 1 are unchecked" in capsys.readouterr().err
+    assert "signatures after record 2 are unchecked" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("first_round", [0, 3, 4, 6])

@@ -40,7 +40,14 @@ def test_whole_ledger_is_verified(tmp_path):
     consortium.revoke(update)
     commit_evidence(consortium, "member-01")
     report = verify_export(consortium.export_ledger(tmp_path / "ledger"), consortium.genesis)
-    assert report.record_counts == {"close": 1, "evidence": 1, "model": 2, "revocation": 1, "update": 4}
+    assert report.record_counts == {
+        "close": 1,
+        "decision": 2,
+        "evidence": 1,
+        "model": 2,
+        "revocation": 1,
+        "update": 4,
+    }
     assert (report.block_count, report.ended_round_count, report.epoch_count) == (9, 2, 1)
     assert report.anchor.digest == consortium.head.digest.hex()
 
@@ -85,13 +92,13 @@ def test_certificate_is_one_small_file(tmp_path):
     consortium = AuditedConsortium(40)
     statement = consortium.submit(7).signed.statement
     consortium.finish_round()
-    path = consortium.export_record(tmp_path / "certificate", 1)
+    path = consortium.export_record(tmp_path / "certificate", 2)
     report = verify_export(path, consortium.genesis)
     assert (report.record_kind, report.round, report.member, report.ledger_index) == (
         "update",
         1,
         "member-07",
-        1,
+        2,
     )
     assert (report.fingerprints, report.signed_by_genesis_key) == ([statement.fingerprint.hex()], True)
     assert path.stat().st_size < 4096
@@ -102,7 +109,7 @@ def test_certificate_is_one_small_file(tmp_path):
 def test_evidence_names_both_fingerprints(tmp_path):
     consortium = AuditedConsortium()
     fingerprints = commit_evidence(consortium, "member-02")
-    report = verify_export(consortium.export_record(tmp_path / "evidence", 1), consortium.genesis)
+    report = verify_export(consortium.export_record(tmp_path / "evidence", 2), consortium.genesis)
     assert (report.record_kind, report.member, report.fingerprints) == ("evidence", "member-02", fingerprints)
     assert report.signed_by_genesis_key
 
@@ -113,7 +120,7 @@ def test_evidence_that_a_quorum_forged_is_not_attributed_to_the_genesis_key(tmp_
         consortium.create_update(consortium.head, "member-02", variant).signed for variant in (0, 1)
     )
     commit_unchecked(consortium, EvidenceRecord(first, replace(second, signature=bytes(64))))
-    report = verify_export(consortium.export_record(tmp_path / "evidence", 1), consortium.genesis)
+    report = verify_export(consortium.export_record(tmp_path / "evidence", 2), consortium.genesis)
     assert not report.signed_by_genesis_key
 
 

@@ -12,7 +12,7 @@ from fedvault.audit.verify import verify_export
 from fedvault.formats.blobs import SEGMENT_ELEMENTS, PayloadShape
 from tests.support.bundles import AuditedConsortium, create_spec
 
-both_versions = pytest.mark.parametrize("version", [1, 2])
+all_versions = pytest.mark.parametrize("version", [1, 2, 3])
 
 
 def verify_round(consortium, tmp_path, round_number=1, worker_count=None):
@@ -37,7 +37,7 @@ def create_bad_payload(consortium, reason):
 
 @pytest.mark.parametrize("rule", ["clipped_mean", "mean", "trimmed_mean"])
 @pytest.mark.parametrize("dtype", ["float32", "float16", "bfloat16"])
-@both_versions
+@all_versions
 def test_model_is_reproduced(tmp_path, rule, dtype, version):
     consortium = AuditedConsortium(
         spec=create_spec(payloads.RANGE_ELEMENTS + 1000, dtype), rule=rule, version=version
@@ -80,7 +80,7 @@ def test_round_without_a_model(tmp_path, update_count):
 
 
 @pytest.mark.parametrize("rule", ["clipped_mean", "trimmed_mean"])
-@both_versions
+@all_versions
 def test_exclusions_are_verified_or_attested(tmp_path, rule, version):
     consortium = AuditedConsortium(10, min_updates=3, rule=rule, version=version)
     for index, reason in enumerate(["spec_mismatch", "non_finite", "out_of_range"]):
@@ -127,7 +127,7 @@ def test_equal_updates_share_one_file(tmp_path):
     assert len(verify_round(consortium, tmp_path).rounds[0].inputs) == 4
 
 
-def create_closed_round(bad_reason=None, version=2):
+def create_closed_round(bad_reason=None, version=3):
     consortium = AuditedConsortium(version=version)
     bad_payload = b"too short" if bad_reason == "length" else None
     if bad_reason and not bad_payload:
@@ -199,7 +199,7 @@ def test_false_clip_factor_fails(tmp_path):
 
 
 @pytest.mark.parametrize("offset", [-4, 20], ids=["last_bit_of_an_element", "header"])
-@both_versions
+@all_versions
 def test_certified_model_with_one_wrong_bit_fails(tmp_path, offset, version):
     consortium = create_closed_round(version=version)
     manifest = consortium.aggregate()
@@ -217,7 +217,7 @@ def test_model_that_omits_a_listed_input_fails(tmp_path):
     assert get_failed_check(consortium, tmp_path) == Check.MODEL
 
 
-@both_versions
+@all_versions
 def test_payload_that_changes_between_hashing_and_arithmetic_fails(tmp_path, monkeypatch, version):
     """The certified model follows from other bytes than the certified input, and each reader gets its own."""
     consortium = create_closed_round(version=version)

@@ -18,6 +18,7 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.ledger import proofs
 from tests.support.bundles import AuditedConsortium, read_ledger_files, write_ledger_files
+from tests.support.repair import get_entry
 
 
 @pytest.fixture(scope="module")
@@ -75,8 +76,11 @@ def test_every_payload_matters(consortium, directory):
         path.write_bytes(original)
 
 
-def test_every_byte_of_a_record_file_matters(consortium, tmp_path):
-    path = consortium.export_record(tmp_path / "certificate", 1)
+@pytest.mark.parametrize("member", ["member-00", ""], ids=["update", "model"])
+def test_every_byte_of_a_record_file_matters(consortium, tmp_path, member):
+    path = consortium.export_record(
+        tmp_path / "certificate", get_entry(consortium.ledger, 1, member).ledger_index
+    )
     assert_every_byte_matters(path, path, consortium)
 
 

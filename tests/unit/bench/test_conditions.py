@@ -41,6 +41,13 @@ def test_uneven_network_slows_half_of_the_members_and_no_aggregator():
     assert first == repeated != other
 
 
+def test_profiles_combine_and_the_later_takes_precedence(tmp_path):
+    (path := tmp_path / "network.toml").write_text("mtu = 9000\n")
+    profile = load_profile(f"stock+uneven+{path}", loss_percent=0.1)
+    assert (profile.congestion_control, profile.scale, profile.slow_fraction) == ("cubic", 1, 0.5)
+    assert (profile.mtu, profile.loss_percent) == (9000, 0.1)
+
+
 def test_file_overrides_one_direction_of_a_link(tmp_path):
     (path := tmp_path / "network.toml").write_text("link_mbit = 400\n[links.member-01]\nup_mbit = 40\n")
     assert draw_topology(load_profile(str(path)), REGIONS, 4).links["member-01"] == Link("region-1", 10, 100)

@@ -1,7 +1,6 @@
 """A certification against a ledger in memory, while one member's nodes invalidate their receipts."""
 
 import asyncio
-from types import SimpleNamespace
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
@@ -13,6 +12,7 @@ from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import Transfers
 from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation
+from tests.support.pools import UnmeasuredPool
 
 MAX_LOOP_ITERATIONS = 1000
 
@@ -53,7 +53,7 @@ def test_member_that_invalidates_its_receipt_is_replaced_once_and_without_a_time
         return Receipt(0, consortium.sign(node.endpoint.public_key, Tag.RECEIPT, claim))
 
     async def certify():
-        transfers = Transfers(SimpleNamespace(get_round_trip=lambda endpoint: 0.0))
+        transfers = Transfers(UnmeasuredPool())
         upload = Upload(consortium_id, blob, config.storage, transfers, send)
         task = asyncio.create_task(certify_blob(MemoryLedgerClient(ledger, blob), upload, tuple))
         for _ in range(MAX_LOOP_ITERATIONS):

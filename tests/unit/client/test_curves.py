@@ -4,8 +4,8 @@ import sys
 
 import pytest
 
-from fedvault.cli.commands.metrics import MAX_CURVE_ROWS, format_curve
-from fedvault.client.curves import MAX_CURVE_COUNT, CurvePoint, compute_curves
+from fedvault.cli.commands.metrics import format_curve
+from fedvault.client.curves import MAX_CURVE_COUNT, CurvePoint, compute_curves, describe_omissions
 from fedvault.client.results import MetricsReport
 
 MAX_FLOAT = sys.float_info.max
@@ -28,6 +28,8 @@ def test_point_lies_among_the_correct_values(false_value, correct_count):
 def test_model_that_too_few_members_evaluated_has_no_point():
     reports = create_reports(1, 1, 2, 3, 4) + create_reports(2, MAX_FLOAT) + create_reports(3, MAX_FLOAT, 1)
     assert compute_curves(reports) == {"loss": [CurvePoint(1, 2.5, 2, 3, 4)]}
+    (sentence,) = describe_omissions(reports, compute_curves(reports))
+    assert sentence.endswith("too few members evaluated: 2, 3")
     assert compute_curves(create_reports(2, 7)) == {"loss": [CurvePoint(2, 7, 7, 7, 1)]}
 
 
@@ -37,10 +39,10 @@ def test_invented_names_displace_no_shared_metric():
     assert (next(iter(curves)), len(curves)) == ("loss", MAX_CURVE_COUNT)
 
 
-def test_drawn_curve_has_bounded_rows_for_any_values():
+def test_drawn_curve_has_a_row_of_bounded_width_for_each_model_and_any_values():
     reports = [
         item for index in range(1000) for item in create_reports(index, *[(-1) ** index * MAX_FLOAT] * 2)
     ]
     _, *rows = format_curve(compute_curves(reports)["loss"])
-    assert len(rows) == MAX_CURVE_ROWS and max(map(len, rows)) < 110
-    assert (rows[0].split()[0], rows[-1].split()[0]) == ("0", "999")
+    assert max(map(len, rows)) < 110
+    assert [int(row.split()[0]) for row in rows] == list(range(1000))

@@ -30,7 +30,7 @@ def test_validator_replaces_only_holders_that_are_not_active(drained_count):
     async def call(endpoint, request, response_type, timeout):
         return LocatedRecord(prover.create_record_proof(scenario.ledger, ledger_index, request.epoch), hint)
 
-    pool = SimpleNamespace(call=call, get_round_trip=lambda _: 0.0)
+    pool = SimpleNamespace(call=call, get_round_trip=lambda _: 0.0, is_down=lambda _: False)
     client = LedgerClient(scenario.consortium.genesis, pool, MEMBER)
     client.shared.head = scenario.ledger.head
     located = asyncio.run(client.find_record(1, MEMBER))

@@ -11,11 +11,13 @@ from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.remote.new_models import download_model
 from fedvault.remote.transfers import Transfers
+from fedvault.runtime.buffers import BufferPool
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.hashes import verify_table
 from fedvault.transfers.model_routes import ModelRoutes
-from tests.support.consortium import create_genesis
+from tests.support.consortium import create_genesis, create_member
 from tests.support.encoded_blobs import encode_blob
+from tests.support.pools import UnmeasuredPool
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 RECEIVER = "member-09"
@@ -45,7 +47,7 @@ def test_any_ten_consecutive_reads_reach_every_quarter_of_the_relays():
 
 
 @pytest.mark.parametrize(
-    ("trainer_count", "expected"), [(40, (77, 0)), (300, (3, pytest.approx(1.8, abs=0.01)))]
+    ("trainer_count", "expected"), [(40, (77, 0)), (300, (26, pytest.approx(1.8, abs=0.01)))]
 )
 def test_trainers_that_outnumber_the_relays_read_few_slices_at_a_time(trainer_count, expected):
     genesis = create_routes(trainer_count)[0]
@@ -68,20 +70,32 @@ def test_relays_send_every_slice_to_every_receiver_in_equal_shares(member_count)
     assert max(counts[name] for name in config.aggregators) < min(shares)
 
 
-def test_second_source_is_another_relay_that_serves_the_slice():
+def test_fallbacks_are_relays_of_two_other_members_that_serve_the_slice():
     genesis, routes = create_routes(40)
-    for (index, first), (_, second) in zip(*(list_choices(genesis, routes, n) for n in (0, 1)), strict=True):
-        assert second != first and index in routes.list_relayed_slices(second, as_fallback=True)
+    for choices in zip(*(list_choices(genesis, routes, rank) for rank in range(3)), strict=True):
+        assert len({genesis.config.identities[relay.public_key].organization for _, relay in choices}) == 3
+        assert all(
+            index in routes.list_relayed_slices(relay, as_fallback=True) for index, relay in choices[1:]
+        )
+
+
+def test_receiver_reads_each_slice_from_another_node_if_the_members_have_enough():
+    genesis = create_routes(40)[0]
+    members = tuple(create_member(index, node_count=4) for index in range(40))
+    routes = ModelRoutes(genesis, replace(genesis.config, members=members), ())
+    for name in genesis.config.trainers:
+        order = routes.order_slices(name)
+        assert len({routes.list_sources(index, name)[0].peer for index in order}) == len(order)
 
 
 def test_relays_spread_their_reads_over_all_aggregators():
     genesis, routes = create_routes(40)
     counts = Counter(
-        routes.list_aggregators(index, rotation)[0].peer
-        for rotation, relay in enumerate(routes.relays)
+        routes.list_relay_sources(index, relay)[0].peer
+        for relay in routes.relays
         for index in routes.list_relayed_slices(relay)
     )
-    assert counts.total() < genesis.model_shape.slice_count + len(routes.relays)
+    assert counts.total() < genesis.model_shape.slice_count + len(genesis.config.members)
     assert len(counts) == 3 and max(counts.values()) <= 1.25 * min(counts.values())
 
 
@@ -102,43 +116,47 @@ def test_relay_share_is_at_most_128_megabytes(member_count, link_rates):
         replace(member, link_mbit=rate) for member, rate in zip_longest(genesis.config.members, rates)
     )
     routes = ModelRoutes(genesis, replace(genesis.config, members=members), ())
-    counts = Counter(relay for _, relay in list_choices(genesis, routes, 0))
-    assert counts.keys() == set(routes.relays)
+    choices, identities = list_choices(genesis, routes, 0), genesis.config.identities
+    assert {relay for _, relay in choices} <= set(routes.relays)
+    counts = Counter(identities[relay.public_key].organization for _, relay in choices)
+    assert counts.keys() == {identities[relay.public_key].organization for relay in routes.relays}
     assert 600 * max(counts.values()) / counts.total() == pytest.approx(128, abs=0.5)
 
 
-def count_reads(faulty_relays, behavior, download_count=1):
-    """Return the last download's requests per slice, by the kind of their source.
+def run_downloads(faulty_relays, behavior, download_count=1):
+    """Return the last download's requests per slice, by the kind of their source, and the total seconds.
 
-    The relays in the slice `faulty_relays` are `silent` or `wrong`.
+    All relays of the members in the slice `faulty_relays` are `silent` or `wrong`.
     """
     genesis, routes = create_routes(40, 10**6)
     header, consortium_id = BlobHeader(1, MODEL_MEMBER, genesis.model_shape, Code(2, 1)), bytes(32)
     cipher, expected = BlobCipher(consortium_id, header, bytes(32)), b"\1" * header.length
     (blob, hashes, shards), counts = encode_blob(consortium_id, header, expected), Counter()
 
-    class Pool:
-        def get_round_trip(self, endpoint):
-            return 0.0
+    faulty = {node.endpoint for item in genesis.config.members[faulty_relays] for node in item.storage_nodes}
 
+    class Pool(UnmeasuredPool):
         async def call(self, endpoint, request, response_type, *, into, timeout):
-            fault = behavior if endpoint in routes.relays[faulty_relays] else None
+            fault = behavior if endpoint in faulty else None
             counts[fault or ("relay" if endpoint in routes.relays else "aggregator")] += 1
             await (asyncio.Event().wait() if fault == "silent" else asyncio.sleep(0.01))
             into[:] = b"".join(cipher.geometry.get_chunk(shard, request.slice_index) for shard in shards[:2])
             into[-1] ^= fault == "wrong"
 
-    payload, table = memoryview(bytearray(header.length)), verify_table(consortium_id, blob, hashes)
+    table = verify_table(consortium_id, blob, hashes)
     transfers = Transfers(Pool(), read_clock=read_loop_time)
 
     async def download_models():
         for _ in range(download_count):
             counts.clear()
-            await download_model(transfers, routes, RECEIVER, cipher, table, payload)
+            assert await download_model(transfers, routes, RECEIVER, cipher, table, BufferPool(0)) == expected
 
-    run_in_virtual_time(download_models())
-    assert payload == expected
-    return Counter({kind: count / header.size.slice_count for kind, count in counts.items()})
+    seconds = run_in_virtual_time(download_models())[1]
+    return Counter({kind: count / header.size.slice_count for kind, count in counts.items()}), seconds
+
+
+def count_reads(*arguments, **options):
+    return run_downloads(*arguments, **options)[0]
 
 
 def test_aggregators_are_not_asked_while_the_relays_answer():
@@ -152,7 +170,8 @@ def test_second_relay_replaces_a_faulty_one(behavior):
 
 @pytest.mark.parametrize("behavior", ["silent", "wrong"])
 def test_aggregators_replace_relays_that_are_all_faulty(behavior):
-    assert count_reads(slice(None), behavior)["aggregator"] == 1
+    counts, seconds = run_downloads(slice(None), behavior)
+    assert counts["aggregator"] == 1 and seconds <= 5.5
 
 
 @pytest.mark.parametrize("behavior", ["silent", "wrong"])

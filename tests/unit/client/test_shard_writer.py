@@ -2,100 +2,75 @@
 
 import asyncio
 from collections import Counter
-from itertools import count
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError, UnavailableError
-from fedvault.formats.blobs import Blob, BlobHeader, Code, PayloadShape, Receipt, ReceiptClaim
-from fedvault.formats.config import Endpoint, StorageNode
-from fedvault.formats.encoding import Tag
-from fedvault.ledger.authorization import check_receipts
-from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
-from fedvault.ledger.placement import rank_nodes, select_nodes
+from fedvault.formats.config import FormerReader
+from fedvault.ledger.model_holders import rank_model_nodes
+from fedvault.ledger.placement import rank_nodes
 from fedvault.remote import shard_writer
-from fedvault.remote.shard_writer import Upload
-from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
-from fedvault.transfers.scheduler import MIN_TRANSFER_COUNT
 from tests.support.consortium import Consortium
+from tests.support.uploader import Uploader, add_nodes, create_config
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 
-def create_config(consortium, host_of_member=lambda name: "127.0.0.1"):
-    """Return the config with 10 + 4 shards, and each member's processes on `host_of_member(name)`."""
+@pytest.fixture(autouse=True)
+def rank_added_nodes_first(monkeypatch):
+    """Give an update the worst ranking: it meets every node of a member with many nodes before the others."""
 
-    def move(item, name):
-        address = item.endpoint.address.replace("127.0.0.1", host_of_member(name))
-        return replace(item, endpoint=replace(item.endpoint, address=address))
+    def rank_by_node_count(config, *arguments):
+        owners = config.node_owners
+        return sorted(rank_nodes(config, *arguments), key=lambda node_id: -len(owners[node_id].storage_nodes))
 
-    config = consortium.genesis.config
-    members = tuple(
-        replace(
-            member,
-            storage_nodes=tuple(move(node, member.name) for node in member.storage_nodes),
-            aggregator=move(member.aggregator, member.name),
-        )
-        for member in config.members
-    )
-    storage = replace(config.storage, code=Code(10, 4), member_cap=1, region_cap=4)
-    return replace(config, members=members, storage=storage)
-
-
-class Uploader:
-    """One client of a consortium of 40 members. The node with id n has a round trip of n ms."""
-
-    def __init__(self, round_number=1):
-        self.consortium, self.round_number = Consortium(40), round_number
-        self.config = create_config(self.consortium, "{}.example".format)
-        self.round_trips = {node.endpoint: node_id / 1000 for node_id, node in self.config.nodes.items()}
-        pool = SimpleNamespace(get_round_trip=self.round_trips.get)
-        self.transfers = Transfers(pool, UPLOAD_SLACK_SECONDS, read_loop_time)
-
-    def select_holders(self, member="member-00"):
-        config, consortium_id = self.config, self.consortium.consortium_id
-        ranking = shard_writer.rank_upload_nodes(config, consortium_id, self.round_number, member)
-        return select_nodes(config, config.storage, (), ranking, 14)
-
-    async def upload_blob(self, transfer, member="member-00", length=1000, **options):
-        """Return the start time of each transfer by node id, in order. A node awaits `transfer(node_id)`."""
-        consortium, config, start_times = self.consortium, self.config, {}
-        header = BlobHeader(self.round_number, member, PayloadShape(0, length // 4, 4), Code(10, 4))
-        blob = Blob(header, bytes(32))
-
-        async def send(node, shard_index):
-            start_times[node.node_id] = read_loop_time()
-            await transfer(node.node_id)
-            claim = ReceiptClaim(blob, shard_index, 0)
-            return Receipt(0, consortium.sign(node.endpoint.public_key, Tag.RECEIPT, claim))
-
-        upload = Upload(consortium.consortium_id, blob, config.storage, self.transfers, send, **options)
-        self.receipts = await upload.complete(config)
-        check_receipts(consortium.consortium_id, config, config, blob, self.receipts)
-        return start_times
+    monkeypatch.setattr(shard_writer, "rank_nodes", rank_by_node_count)
 
 
 def create_transfer(silent_nodes=(), seconds=0.1):
     return lambda node_id: asyncio.Event().wait() if node_id in silent_nodes else asyncio.sleep(seconds)
 
 
-def test_retry_avoids_the_nodes_that_refused():
-    """A refusal arrives sooner than a receipt, so a retry in the same order would end the same way."""
+def create_refusing_transfer(refusing_nodes):
+    """A refusal arrives just before a receipt would."""
+
+    async def transfer(node_id):
+        await asyncio.sleep(0.6)
+        if node_id in refusing_nodes:
+            raise RefusedError("a node's refusal", "round_closed")
+        await asyncio.sleep(0.1)
+
+    return transfer
+
+
+def test_next_upload_avoids_the_nodes_that_refused():
     uploader = Uploader()
     refusing = uploader.select_holders()[:5]
 
-    async def transfer(node_id):
-        if node_id in refusing:
-            raise RefusedError("the round is not open yet", "round_not_open")
-        await asyncio.sleep(0.01)
-
     async def upload_twice():
-        with pytest.raises(RefusedError):
-            await uploader.upload_blob(transfer)
-        return await uploader.upload_blob(transfer)
+        return [await uploader.upload_blob(create_refusing_transfer(refusing)) for _ in range(2)]
 
-    assert run_in_virtual_time(upload_twice())[0].keys().isdisjoint(refusing)
+    assert [len(item.keys() & refusing) for item in run_in_virtual_time(upload_twice())[0]] == [5, 0]
+
+
+def test_former_reader_is_offered_no_shard_of_a_round_whose_key_it_has():
+    uploader = Uploader()
+    owners = uploader.config.node_owners
+    *default_holders, silent_node = uploader.select_holders()
+    names = {owners[node_id].name for node_id in default_holders} - {"member-00"}
+    uploader.config = replace(uploader.config, former_readers=tuple(FormerReader(name, 1) for name in names))
+    start_times, _ = run_in_virtual_time(uploader.upload_blob(create_transfer([silent_node])))
+    assert names.isdisjoint(owners[node_id].name for node_id in start_times)
+
+
+def test_stalling_member_with_many_nodes_costs_one_attempt_if_only_former_readers_can_replace_it():
+    uploader = Uploader()
+    faulty_nodes = add_nodes(uploader, ["member-01"])
+    former_readers = tuple(FormerReader(member.name, 1) for member in uploader.config.members[5:])
+    uploader.config = replace(uploader.config, former_readers=former_readers)
+    start_times, _ = run_in_virtual_time(uploader.upload_blob(create_transfer(faulty_nodes, 1.0)))
+    assert len(faulty_nodes.intersection(start_times)) == 1
 
 
 def test_few_shards_are_sent_at_a_time_the_nearest_four_and_then_the_most_distant():
@@ -105,7 +80,7 @@ def test_few_shards_are_sent_at_a_time_the_nearest_four_and_then_the_most_distan
     )
     by_distance = sorted(uploader.select_holders())
     assert list(start_times) == [*by_distance[:4], *reversed(by_distance[4:])]
-    assert max(Counter(start_times.values()).values()) == MIN_TRANSFER_COUNT <= 7
+    assert max(Counter(start_times.values()).values()) == 3
 
 
 @pytest.mark.parametrize("suspect_count", [0, 1])
@@ -122,6 +97,50 @@ def test_aggregators_ask_each_holder_for_the_same_shard(suspect_count):
 
     run_in_virtual_time(request_pulls())
     assert len(set(first.receipts) - set(second.receipts)) == suspect_count
+
+
+@pytest.mark.parametrize("distant_region_count", [1, 2, 4])
+@pytest.mark.parametrize("round_trip_count", [8, 15])
+def test_distance_alone_moves_no_shard(distant_region_count, round_trip_count):
+    """A shard takes `round_trip_count` round trips, of 90 ms to the distant regions and 20 ms to the rest."""
+    uploader, start_times, sent_bytes = Uploader(), {}, Counter()
+    config, round_trips = uploader.config, uploader.round_trips
+    distant_regions = sorted({member.region for member in config.members})[:distant_region_count]
+    for node_id, node in config.nodes.items():
+        round_trips[node.endpoint] = 0.09 if config.node_owners[node_id].region in distant_regions else 0.02
+
+    def get_peer(endpoint):
+        seconds = read_loop_time() - start_times.get(endpoint, read_loop_time())
+        fraction = seconds / (round_trip_count * round_trips[endpoint])
+        return SimpleNamespace(sent_body_bytes=sent_bytes[endpoint] + int(fraction * 6 * 10**6))
+
+    async def transfer(node_id):
+        endpoint = config.nodes[node_id].endpoint
+        start_times[endpoint] = read_loop_time()
+        await asyncio.sleep(round_trip_count * round_trips[endpoint])
+        sent_bytes[endpoint] = get_peer(endpoint).sent_body_bytes
+        del start_times[endpoint]
+
+    async def run_rounds():
+        for uploader.round_number in range(1, 21):
+            recipients = await uploader.upload_blob(transfer, length=60 * 10**6)
+            assert sorted(recipients) == sorted(uploader.select_holders())
+            await asyncio.sleep(600)
+
+    uploader.transfers.pool.get_peer = get_peer
+    run_in_virtual_time(run_rounds())
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_only_a_node_that_has_authenticated_makes_its_host_slow(is_connected):
+    """A liar can register an address on a correct member's host, where nothing answers."""
+    uploader = Uploader()
+    silent_node = uploader.select_holders()[0]
+    endpoint = uploader.config.nodes[silent_node].endpoint
+    uploader.round_trips[endpoint] = 0.01 if is_connected else 0.0
+    _, seconds = run_in_virtual_time(uploader.upload_blob(create_transfer([silent_node], 0.05)))
+    other_process = replace(endpoint, address=f"{endpoint.address}0")
+    assert uploader.transfers.health.is_slow(other_process, seconds) == is_connected
 
 
 def test_small_shards_are_not_queued():
@@ -144,7 +163,9 @@ def test_silent_node_is_replaced_after_a_time_that_follows_the_other_transfers(s
     uploader = Uploader()
     transfer = create_transfer(uploader.select_holders()[:2], seconds)
     start_times = list(run_in_virtual_time(uploader.upload_blob(transfer))[0].values())
-    assert len(start_times) == 16 and seconds < start_times[14] == start_times[15] < 2 * seconds + 0.6
+    assert len(start_times) == 16 and seconds < start_times[14] == start_times[15] < max(
+        seconds + 0.7, 1.45 * seconds
+    )
 
 
 @pytest.mark.parametrize("round_number", range(1, 9))
@@ -163,6 +184,22 @@ def test_silent_region_costs_one_hedge_and_none_in_the_next_upload(round_number)
     assert run_in_virtual_time(count_silent_sends())[0] == [expected_count, 0]
 
 
+@pytest.mark.parametrize("round_number", range(1, 9))
+def test_liars_that_feign_a_silent_region_do_not_remove_its_correct_nodes(round_number):
+    uploader = Uploader(round_number)
+    regions = {node_id: owner.region for node_id, owner in uploader.config.node_owners.items()}
+    [(region, _)] = Counter(map(regions.get, uploader.select_holders())).most_common(1)
+    faulty_nodes = {node_id for node_id in uploader.select_holders() if regions[node_id] == region}
+
+    async def list_suspects():
+        await uploader.upload_blob(create_transfer(faulty_nodes))
+        await asyncio.sleep(0.2)
+        health, nodes = uploader.transfers.health, uploader.config.nodes
+        return {key for key, node in nodes.items() if health.is_suspect(node.endpoint, read_loop_time())}
+
+    assert run_in_virtual_time(list_suspects())[0] == faulty_nodes
+
+
 @pytest.mark.parametrize(
     ("member_count", "host_format", "member", "is_avoided"),
     [
@@ -176,26 +213,12 @@ def test_silent_region_costs_one_hedge_and_none_in_the_next_upload(round_number)
 def test_update_avoids_the_hosts_of_aggregators(member_count, host_format, member, is_avoided):
     consortium = Consortium(member_count)
     config = create_config(consortium, lambda name: host_format.format(name.removeprefix("member-")))
-    expected = rank_nodes(config, consortium.consortium_id, 1, member)
+    arguments = config, consortium.consortium_id, 1
+    expected = rank_nodes(*arguments, member) if member else rank_model_nodes(*arguments)
     if is_avoided:
         avoided = [node_id for node_id in expected if config.node_owners[node_id].name in config.aggregators]
         expected = [node_id for node_id in expected if node_id not in avoided] + avoided
     assert shard_writer.rank_upload_nodes(config, consortium.consortium_id, 1, member) == expected
-
-
-def add_nodes(uploader, names):
-    """Give each of `names` the most nodes that a member can register alone, and return their ids."""
-    node_ids, members = count(max(uploader.config.nodes) + 1), []
-    for member in uploader.config.members:
-        nodes = list(member.storage_nodes)
-        while member.name in names and len(nodes) < MAX_NODES_PER_MEMBER:
-            node_id = next(node_ids)
-            endpoint = Endpoint(f"{member.name}.example:{node_id}", node_id.to_bytes(32))
-            nodes.append(StorageNode(node_id, f"{member.name}-storage-{node_id}", endpoint))
-            uploader.round_trips[endpoint] = 0.0
-        members.append(replace(member, storage_nodes=tuple(nodes)))
-    uploader.config = replace(uploader.config, members=tuple(members))
-    return {node_id for node_id, owner in uploader.config.node_owners.items() if owner.name in names}
 
 
 @pytest.mark.parametrize("behavior", ["refuse", "fail", "stall"])
@@ -203,7 +226,13 @@ def add_nodes(uploader, names):
 @pytest.mark.parametrize("member", ["member-09", ""])
 def test_faulty_member_with_many_nodes_costs_one_attempt(member, faulty_count, behavior):
     uploader = Uploader()
-    faulty_nodes = add_nodes(uploader, [f"member-{10 + index}" for index in range(faulty_count)])
+    names = [f"member-{10 + index}" for index in range(faulty_count)]
+    if not member:
+        # More nodes do not make a member a model's holder.
+        names = [
+            uploader.config.node_owners[item].name for item in uploader.select_holders("")[:faulty_count]
+        ]
+    faulty_nodes = add_nodes(uploader, names)
 
     async def transfer(node_id):
         await create_transfer(faulty_nodes if behavior == "stall" else ())(node_id)
@@ -226,3 +255,36 @@ def test_refusals_of_one_member_do_not_end_an_upload():
 
     with pytest.raises(UnavailableError, match="took 13 of the 14 shards"):
         run_in_virtual_time(uploader.upload_blob(transfer))
+
+
+@pytest.mark.parametrize("member", ["member-09", ""])
+@pytest.mark.parametrize("check_seconds", [0.1, 3600])
+def test_first_attempt_succeeds_although_f_members_refuse_with_all_nodes(member, check_seconds):
+    uploader = Uploader()
+    transfer = create_refusing_transfer(add_nodes(uploader, [f"member-{10 + index}" for index in range(13)]))
+
+    async def check_refusal():
+        await asyncio.sleep(check_seconds)
+        assert check_seconds < 3600, "the upload has waited for the ledger"
+
+    run_in_virtual_time(
+        uploader.upload_blob(transfer, member, uses_own_link=bool(member), check_refusal=check_refusal)
+    )
+    assert len(uploader.receipts) == 14
+
+
+def test_refusal_that_the_ledger_confirms_ends_the_upload_before_further_nodes_refuse():
+    uploader, refused_nodes = Uploader(), []
+
+    async def transfer(node_id):
+        await asyncio.sleep(0.6)
+        refused_nodes.append(node_id)
+        raise RefusedError("a node's refusal")
+
+    async def check_refusal():
+        await asyncio.sleep(0.1)
+        raise RefusedError("the ledger's reason", "round_closed")
+
+    with pytest.raises(RefusedError, match="the ledger's reason"):
+        run_in_virtual_time(uploader.upload_blob(transfer, check_refusal=check_refusal))
+    assert len(refused_nodes) == 14

@@ -6,11 +6,13 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 from fedvault import Client, InvalidInputError
 from fedvault.client import stage_log
+from fedvault.remote import head_cache
 from tests.cluster.harness import TIMEOUT, wait_until
 
 
@@ -35,6 +37,31 @@ def test_cancelled_call_ends_its_thread_and_keeps_the_client_usable(home):
     with ThreadPoolExecutor() as executor, Client(home, lambda _: is_waiting.set()) as client:
         # asyncio.run joins the threads of its own executor.
         executor.submit(asyncio.run, cancel_wait(client)).result(TIMEOUT)
+
+
+def test_close_waits_for_the_write_of_the_cached_head(home, monkeypatch):
+    is_joined, written_paths, path = threading.Event(), [], home / "cache" / "head"
+
+    def write_once_joined(path, data):
+        is_joined.wait(TIMEOUT)
+        written_paths.append(path)
+
+    def join_thread(thread, *arguments, join=threading.Thread.join):
+        """The write can end only once `close` joins a thread other than that of the event loop."""
+        if thread.name != "fedvault-client":
+            is_joined.set()
+        join(thread, *arguments)
+
+    async def store_head():
+        proof = SimpleNamespace(anchor=SimpleNamespace(epochs=()))
+        head_cache.HeadCache(path, bytes(32), client.session.pool.signing_key).store_head(proof, [])
+
+    monkeypatch.setattr(head_cache, "encode", lambda value: b"")
+    monkeypatch.setattr(head_cache, "write_file", write_once_joined)
+    monkeypatch.setattr(threading.Thread, "join", join_thread)
+    with Client(home) as client:
+        client.run(store_head())
+    assert written_paths == [path]
 
 
 def test_slow_stage_is_logged_and_later_repeated_as_a_warning(home, caplog, monkeypatch):

@@ -3,8 +3,15 @@
 import pytest
 
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
-from fedvault.consensus.events import RecordSubmitted
-from fedvault.consensus.messages import BlockProposal, CloseVote, PendingRecords, VoteKind
+from fedvault.consensus.events import RecordSubmitted, RoundReserved
+from fedvault.consensus.messages import (
+    BlockProposal,
+    CloseVote,
+    PendingRecords,
+    Vote,
+    VoteCertificate,
+    VoteKind,
+)
 from fedvault.consensus.round_activity import RoundActivity
 from fedvault.consensus.settings import (
     BURST_IDLE_MS_PER_VALIDATOR,
@@ -92,6 +99,64 @@ def test_continuing_burst_is_proposed_at_the_limit():
         forward_records(harness, harness.create_update(MIN_BURST_UPDATES + step))
         harness.advance_time(MAX_BURST_MS // 10)
     assert len(harness.get_proposed_records()) == MIN_BURST_UPDATES + 10
+
+
+def start_uploads(upload_count):
+    """Return the leader of 40, 2 s after `upload_count` members have reserved the round."""
+    harness = create_harness(40)
+    harness.commit(harness.create_update(39))
+    harness.become_leader()
+    harness.handle_events(*(RoundReserved(1, f"member-{index:02}") for index in range(upload_count)))
+    harness.advance_time(2000)
+    return harness
+
+
+def test_update_waits_for_a_burst_of_uploads_for_a_quarter_of_its_own():
+    harness = start_uploads(21)
+    forward_records(harness, harness.create_update(0))
+    harness.advance_time(499)
+    forward_records(harness, harness.create_update(1))
+    assert not harness.get_proposed_records()
+    harness.advance_time(1)
+    assert len(harness.get_proposed_records()) == 2
+
+
+def test_update_does_not_wait_for_the_uploads_of_a_minority():
+    harness = start_uploads(20)
+    forward_records(harness, harness.create_update(0))
+    assert harness.get_proposed_records()
+
+
+def test_block_does_not_outgrow_the_remaining_uploads():
+    harness = start_uploads(22)
+    forward_records(harness, *map(harness.create_update, range(10)))
+    harness.advance_time(BURST_IDLE_MS * 10)
+    assert not harness.get_proposed_records()
+    forward_records(harness, harness.create_update(10))
+    harness.advance_time(50)
+    assert len(harness.get_proposed_records()) == 11
+
+
+def test_last_upload_of_a_burst_does_not_wait():
+    harness = create_harness(40)
+    harness.handle_events(*(RoundReserved(1, f"member-{index:02}") for index in range(21)))
+    harness.advance_time(2000)
+    harness.commit(*map(harness.create_update, range(20)))
+    harness.become_leader()
+    forward_records(harness, harness.create_update(20))
+    assert harness.get_proposed_records()
+
+
+def test_view_timer_allows_for_a_leader_that_has_seen_more_uploads():
+    harness = create_harness(40)
+    harness.handle_events(*(RoundReserved(1, f"member-{index:02}") for index in range(11)))
+    harness.advance_time(1000)
+    forward_records(harness, harness.create_update(0))
+    view = harness.replica.view
+    harness.advance_time(500 + VIEW_TIMEOUT_MS - 1)
+    assert not harness.get_vote_kinds(view)
+    harness.advance_time(1)
+    assert harness.get_vote_kinds(view) == {VoteKind.NULLIFY}
 
 
 def test_view_timer_starts_when_the_burst_ends():
@@ -198,3 +263,50 @@ def test_uninterrupted_activity_leaves_part_of_each_cycle_to_relocations():
         activity.record_activity(now_ms)
         postponed_ms += activity.get_resume_time_ms(now_ms) > now_ms
     assert postponed_ms == 3 * MAX_POSTPONEMENT_MS
+
+
+def notarize_updates(harness, updates, forwarded_updates):
+    """Validator 1 forwards. Return the leader's index, and the recipients of the `finalize` vote."""
+    harness.receive(1, PendingRecords(0, tuple(forwarded_updates)))
+    leader = harness.get_leader(harness.replica.view)
+    harness.certify(VoteKind.NOTARIZE, harness.propose(*updates))
+    return leader, get_finalize_recipients(harness)
+
+
+def get_finalize_recipients(harness):
+    *_, send = (send for send in harness.get_sends(Vote) if send.message.kind is VoteKind.FINALIZE)
+    return set(map(harness.keys.index, send.recipients))
+
+
+def test_finalize_vote_for_an_update_goes_to_all_only_if_the_certificate_is_late():
+    harness = create_harness(40)
+    updates = [harness.create_update(0)]
+    leader, recipients = notarize_updates(harness, updates, updates)
+    assert recipients == {1, leader}
+    harness.advance_time(VIEW_TIMEOUT_MS // 4)
+    assert get_finalize_recipients(harness) == set(range(1, 40))
+
+
+@pytest.mark.parametrize(
+    ("committed_count", "update_count", "is_forwarded"),
+    [(39, 1, True), (1, 9, True), (1, 1, False)],
+    ids=["last_update", "many_updates", "unknown_submitter"],
+)
+def test_other_finalize_votes_go_to_all_at_once(committed_count, update_count, is_forwarded):
+    harness = create_harness(40)
+    harness.commit(*map(harness.create_update, range(committed_count)))
+    updates = [harness.create_update(committed_count + index) for index in range(update_count)]
+    assert notarize_updates(harness, updates, updates if is_forwarded else [])[1] == set(range(1, 40))
+
+
+def test_leader_sends_the_finalization_of_an_update_to_all():
+    harness = create_harness(40)
+    harness.commit(harness.create_update(0))
+    harness.become_leader()
+    forward_records(harness, harness.create_update(1))
+    header = harness.get_sent(BlockProposal)[-1].block.header
+    for kind in (VoteKind.NOTARIZE, VoteKind.FINALIZE):
+        for signer in range(1, 27):
+            harness.receive(signer, harness.create_vote(signer, kind, header.view, header.compute_digest()))
+    (send,) = harness.get_sends(VoteCertificate)
+    assert (send.message.kind, len(send.recipients)) == (VoteKind.FINALIZE, 39)

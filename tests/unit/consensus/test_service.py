@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
+from fedvault.formats.blocks import Header
 from fedvault.formats.governance import AddMember, SetState
 from fedvault.formats.round_records import EvidenceRecord
 from fedvault.services.validator.data_directory import DATABASE_NAME, write_recovery_request
@@ -29,8 +30,7 @@ def test_rounds_continue_without_one_validator_and_after_a_full_restart(tmp_path
         cluster.start(1, 2, 3)
         await cluster.wait_until_ready(1, 2, 3)
         await cluster.run_round(1, 2, 3)
-        head = await cluster.call(1, requests.ReadBarrier(0), requests.HeadProof)
-        assert head.anchor.commit.header.height >= 9
+        assert (await cluster.call(1, requests.ReadBarrier(), Header)).height >= 9
 
     run_scenario(tmp_path, scenario, ReplicaSettings(votes_through_leader=votes_through_leader))
 
@@ -123,6 +123,9 @@ def test_validators_join_and_leave(tmp_path):
         await cluster.wait_until_ready(4)
         await commit_changes(cluster, SetState("member-03", "removed"))
         assert cluster.ledger.head.state.epoch == 2
+        # The removed member has the open round's models key, and no aggregator runs to replace it.
+        generation = cluster.consortium.create_key_generation(cluster.ledger.head, "models")
+        await cluster.submit_record(0, generation)
         await cluster.stop(1)
         head = cluster.ledger.head
         proof = await cluster.submit_record(4, cluster.consortium.create_update(head, "member-00"))

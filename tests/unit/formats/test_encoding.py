@@ -3,6 +3,7 @@
 import importlib
 import pkgutil
 import random
+from bisect import bisect_right
 from itertools import permutations
 
 import msgspec
@@ -27,13 +28,14 @@ ENCODED_TYPES = [
     for value in vars(importlib.import_module(module.name)).values()
     if isinstance(value, type) and issubclass(value, Struct | Document) and value.__module__ == module.name
 ]
-VERSION_1_TAG_COUNT = 36
+# The index of the first tag of each ledger version.
+FIRST_TAG_INDEXES = (0, 36, 59)
 
 
 def test_tags_are_versioned_distinct_and_prefix_free():
     assert len(Tag.__members__) == len(Tag)
     for index, tag in enumerate(Tag):
-        version = 1 if index < VERSION_1_TAG_COUNT else 2
+        version = bisect_right(FIRST_TAG_INDEXES, index)
         assert tag.value == f"fedvault/{version}/{tag.name.lower().replace('_', '-')}\0".encode()
     assert not any(left.value.startswith(right.value) for left, right in permutations(Tag, 2))
 

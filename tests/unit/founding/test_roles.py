@@ -77,3 +77,14 @@ def test_public_file_cannot_claim_other_roles_than_the_configuration(tmp_path):
     organizations = list(map(read_public_file, tmp_path.glob("*/*/public.json")))
     with pytest.raises(InvalidInputError, match=r"roles is \[\], expected \['trainer'\] as in its public"):
         ceremony.assemble_draft(organizations, create_settings(AGGREGATOR), *create_spec(SMALL_MODEL))
+
+
+def test_roles_default_to_those_of_the_public_file(tmp_path):
+    notary = {"name": "notary", "roles": ["validator", "aggregator"]}
+    organizations = found_cluster(tmp_path, create_settings(TRAINER, notary)).organizations
+    trainers = [f"member-{index}" for index in range(4)]
+    entries = [{"name": name, "weight": 7} for name in (*trainers, "clinic")] + [{"name": "notary"}]
+    settings = convert_settings({"members": entries, "aggregation": {"aggregators": "members"}})
+    config = ceremony.assemble_draft(organizations, settings, *create_spec(SMALL_MODEL)).config
+    assert [member.roles for member in config.members[4:]] == [("trainer",), ("validator",)]
+    assert (config.total_weight, list(config.aggregators)) == (35, trainers)

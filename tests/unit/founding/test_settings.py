@@ -41,7 +41,7 @@ def create_genesis(tmp_path, text, encoding="utf-8"):
 
 def test_defaults(tmp_path):
     config = create_genesis(tmp_path, MEMBERS).config
-    assert (config.rule, config.update_readers) == ("clipped_mean", "auditors")
+    assert (config.rule, config.update_readers) == ("scaled_clipped_mean", "auditors")
     assert (config.aggregators, config.aggregator_threshold) == (("north", "east", "south"), 2)
     rounds = config.rounds
     assert (rounds.deadline_seconds, rounds.close_early, rounds.grace_seconds, rounds.min_updates) == (

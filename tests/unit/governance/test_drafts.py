@@ -159,6 +159,21 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
             "RISK: members can recover the update of north from a model of min_updates inputs, "
             "of which one update can make up 99%"
         ],
+        formats.ApproveAuditors("b", ("audit-co",), ("east", "north")): [
+            "let audit-co read every update and model in the task 'b'",
+            "it has finished, and its participants are east, north",
+        ],
+        formats.AggregatorTolerance("b", 0): [
+            "RISK: rounds in the task 'b' stop if 1 of their aggregators fail(s)"
+        ],
+        formats.KeyLoss("audit-co"): [
+            "RISK: the decryption key of audit-co is replaced while no other auditor has confirmed that it "
+            "reads every round, so earlier rounds depend on the old key or on former aggregators"
+        ],
+        formats.Restoration("b", 4, 90): [
+            "RISK: model 4 in the task 'b' is in force again, although the rollback at ledger index 90 "
+            "abandoned it"
+        ],
         formats.SetRoles("north", ("storage",), ("trainer",)): [
             "change the roles of north",
             "add storage",

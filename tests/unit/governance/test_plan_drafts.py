@@ -21,8 +21,8 @@ from fedvault.governance.plan_drafts import take_task_changes
     ],
 )
 def test_hyperparameter_keeps_its_type(text, expected):
-    (change,), _ = take_task_changes("b", [("plan.hyperparameters.Learning-Rate", text)])
-    assert repr(change) == repr(SetPlan("b", (("hyperparameters.learning_rate", expected),)))
+    (change,), _ = take_task_changes("b", [("plan.hyperparameters.Run-Name", text)])
+    assert repr(change) == repr(SetPlan("b", (("hyperparameters.run_name", expected),)))
 
 
 def test_other_parameters_are_left():

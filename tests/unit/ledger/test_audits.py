@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.audits import AuditsQuery, Dispute
-from fedvault.formats.governance import AddAuditor, DismissDispute, RollBack, SetState, TagModel
+from fedvault.formats.governance import AddAuditor, DismissDispute, Restoration, RollBack, SetState, TagModel
 from fedvault.formats.round_ids import TaskRound
+from fedvault.ledger.audits import get_rollback_prefix, list_model_disputes, list_open_disputes
 from fedvault.services.validator.round_pages import read_audits
 from tests.support.audits import create_audit
 from tests.support.consortium import create_digest
@@ -72,12 +73,48 @@ def test_auditor_has_one_range_however_many_rounds_it_disputes(consortium, ledge
     assert len(list_ranges(ledger)) == 2
 
 
-def test_rollback_closes_what_it_abandons_also_for_a_late_result(consortium, ledger):
+def list_first_rounds(ledger, model_number=None):
+    state = ledger.head.state
+    disputes = list_open_disputes(state) if model_number is None else list_model_disputes(state, model_number)
+    return [item.first_round for item in disputes]
+
+
+def test_disputes_follow_the_ancestry_also_for_a_late_result(consortium, ledger):
     commit_audits(consortium, ledger, "disputed", 2, 5)
-    commit_audits(consortium, ledger, "disputed", 4, auditor="other")
-    commit_changes(consortium, ledger, RollBack(3, create_digest("model", 3)))
     commit_audits(consortium, ledger, "disputed", 5, auditor="other")
-    assert list_ranges(ledger) == [("auditor-0", 2, 3)]
+    commit_changes(consortium, ledger, RollBack(3, create_digest("model", 3)))
+    commit_audits(consortium, ledger, "disputed", 4, auditor="other")
+    assert list_first_rounds(ledger) == [2]
+    for _ in range(2):
+        consortium.run_round(ledger)
+    commit_audits(consortium, ledger, "disputed", 8, auditor="other")
+    assert [list_first_rounds(ledger, number) for number in (1, 3, 5, 7, 8)] == [[], [2], [2, 4], [2], [2, 8]]
+
+
+def test_restored_model_needs_an_accepted_risk_and_has_its_dispute(consortium, ledger):
+    commit_audits(consortium, ledger, "disputed", 4)
+    commit_changes(consortium, ledger, RollBack(3, create_digest("model", 3)))
+    assert list_first_rounds(ledger) == []
+    rollback, index = RollBack(5, create_digest("model", 5)), ledger.head.state.rollbacks[0].ledger_index
+    for risks in ([], [Restoration("default", 4, index)], [Restoration("default", 5, index - 1)]):
+        proposal = create_proposal(consortium, ledger.head, rollback, *risks)
+        assert get_outcome(ledger, proposal) == "invalid_input"
+    commit_changes(consortium, ledger, rollback, Restoration("default", 5, index))
+    assert list_first_rounds(ledger) == list_first_rounds(ledger, 5) == [4]
+
+
+def test_auditor_repeats_a_dispute_once_after_a_rollback(consortium, ledger):
+    commit_audits(consortium, ledger, "disputed", 2)
+    dismissal = DismissDispute(ledger.head.state.disputes[0])
+    commit_changes(consortium, ledger, dismissal, RollBack(3, create_digest("model", 3)))
+    index = ledger.head.state.rollbacks[0].ledger_index
+    stale, repeated = (
+        create_audit(consortium, 2, "disputed", detail=get_rollback_prefix(item))
+        for item in (index - 1, index)
+    )
+    assert get_outcome(ledger, stale) == "duplicate"
+    consortium.commit(ledger, repeated)
+    assert (list_first_rounds(ledger), get_outcome(ledger, repeated)) == ([2], "duplicate")
 
 
 @pytest.mark.parametrize("later_round", [2, 4])

@@ -35,7 +35,7 @@ def commit_random_records(consortium, ledger, seed, block_count=60):
             consortium.create_revocation(head, generator.choice(updates[-6:])),
             EvidenceRecord(updates[-1].signed, generator.choice(updates[-6:]).signed),
             consortium.create_close(head, generator.random() < 0.5),
-            consortium.create_model(head),
+            *consortium.create_ending_records(head),
             *history[-20:-18],
         ]
         candidates += generator.sample(extras, 2)
@@ -136,7 +136,8 @@ def test_record_that_ends_a_round_ends_the_block(consortium, ledger):
         *(consortium.create_update(ledger.head, "member-00", n).signed for n in range(2))
     )
     consortium.commit(ledger, consortium.create_close(ledger.head))
-    model = consortium.create_model(ledger.head)
+    decision, model = consortium.create_ending_records(ledger.head)
+    consortium.commit(ledger, decision)
     block = ledger.build_block(ledger.head, 0, 9, [model, evidence]).block
     assert block.records == (model,)
     with pytest.raises(InvalidInputError, match="after the end"):

@@ -1,66 +1,18 @@
 """The rules for decisions, committees, absences and partition evidence, with 8 aggregators."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
-from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats import governance
 from fedvault.formats.blobs import Code
 from fedvault.formats.encoding import Tag
-from fedvault.formats.round_records import DecisionRecord, ExclusionRecord, PartitionEvidenceRecord
-from fedvault.formats.statements import Exclusion, PartitionClaim
+from fedvault.formats.round_records import DecisionRecord
+from fedvault.formats.statements import Exclusion
+from tests.support.closed_round import ClosedRound
 from tests.support.consortium import create_digest
-from tests.support.ledger_scenario import Scenario
-from tests.unit.ledger.support import MEMBER, commit_updates, get_outcome
-
-
-class ClosedRound(Scenario):
-    """A ledger whose round 1 is closed. `committee` has the first committee, and `outsiders` the others."""
-
-    def __init__(self):
-        super().__init__(8, aggregator_count=8, slice_count=8)
-        self.updates = commit_updates(self.consortium, self.ledger, self.config.trainers)
-        self.commit(self.consortium.create_close(self.ledger.head))
-        self.committee = sorted(self.list_committees()[0])
-        self.outsiders = sorted(set(self.config.aggregators) - set(self.committee))
-
-    def list_committees(self):
-        partitions = plan_partitions(self.consortium.genesis, self.config, self.state.absent_aggregators)
-        return [partition.organizations for partition in partitions]
-
-    def get_outcome(self, record):
-        return get_outcome(self.ledger, record)
-
-    def sign(self, tag, value, signers=None):
-        return self.consortium.sign_as_aggregators(self.ledger.head, tag, value, signers and sorted(signers))
-
-    def create_manifest(self):
-        return self.consortium.create_manifest(self.ledger.head)
-
-    def create_decision(self, manifest=None, signers=None):
-        return self.consortium.create_decision(self.ledger.head, manifest, signers and sorted(signers))
-
-    def create_exclusion(self, signers=None):
-        return ExclusionRecord(1, MEMBER, self.sign(Tag.EXCLUSION, (1, MEMBER), signers))
-
-    def create_absence(self, member, signers=None):
-        return self.consortium.create_absence(self.ledger.head, member, signers)
-
-    def create_model(self, manifest=None, signers=None):
-        record = self.consortium.create_model(self.ledger.head, manifest)
-        attestations = self.sign(Tag.ATTESTATION, record.attested.manifest, signers)
-        record = replace(record, attested=replace(record.attested, attestations=attestations))
-        return self.consortium.sign_holders(self.ledger.head, record)
-
-    def create_claim(self):
-        header = self.create_manifest().model.blob.header
-        return PartitionClaim(header, 0, self.state.decision.digest, 0, 1, create_digest("rows"))
-
-    def create_evidence(self, claim, attested_claim, witnesses=None):
-        """Accuse the committee's last member, which has signed `attested_claim`."""
-        (attestation,) = self.sign(Tag.PARTITION, attested_claim, self.committee[-1:])
-        signatures = self.sign(Tag.PARTITION, claim, witnesses)
-        return PartitionEvidenceRecord(claim, signatures, attested_claim.rows_hash, attestation)
+from tests.unit.ledger.support import MEMBER, get_outcome
 
 
 @pytest.fixture
@@ -110,7 +62,11 @@ def test_decision_and_model_need_the_threshold_of_the_first_committee(closed):
         for signers in ([first, second], [first, second, second], [first, second, closed.outsiders[0]]):
             assert closed.get_outcome(create_record(signers=signers)) == "unauthorized"
         assert closed.get_outcome(create_record(signers=closed.outsiders)) == "unauthorized"
-        assert closed.get_outcome(create_record(signers=others)) == "valid"
+        closed.commit(create_record(signers=others))
+
+
+def test_model_needs_an_earlier_decision(closed):
+    assert closed.get_outcome(closed.create_model()) == "round_not_open"
 
 
 def test_decision_needs_signatures_of_its_own_value_and_tag(closed):
@@ -213,6 +169,28 @@ def test_absence_lets_one_more_aggregator_sign_and_removes_none(closed):
     assert closed.get_outcome(closed.create_decision(signers=[*signers[1:], outsider])) == "unauthorized"
 
 
+def test_overdue_record_needs_a_closed_round_the_next_count_and_a_quorum(closed, consortium, ledger):
+    assert get_outcome(ledger, consortium.create_overdue(ledger.head)) == "round_not_open"
+    create_record = partial(closed.consortium.create_overdue, closed.ledger.head)
+    record = create_record()
+    assert closed.get_outcome(create_record(2)) == "invalid_input"
+    for forged in (create_record(signers=record.votes.signers[1:]), replace(create_record(2), count=1)):
+        assert closed.get_outcome(forged) == "integrity"
+    closed.commit(record)
+    assert closed.get_outcome(record) == "duplicate"
+    # Every committee has all 8 aggregators now.
+    assert closed.get_outcome(create_record(2)) == "invalid_input"
+
+
+def test_overdue_record_lets_more_aggregators_sign_until_the_round_ends(closed):
+    closed.commit(closed.consortium.create_overdue(closed.ledger.head))
+    closed.commit(closed.create_decision(signers=closed.outsiders))
+    closed.commit(closed.create_model(signers=closed.outsiders))
+    assert closed.state.overdue_rounds == ()
+    closed.commit(closed.consortium.create_close(closed.ledger.head))
+    assert closed.get_outcome(closed.create_decision(signers=closed.outsiders)) == "unauthorized"
+
+
 def test_wrong_partition_attestation_is_evidence_once_also_after_the_round(decided):
     claim = decided.create_claim()
     first, second = (
@@ -251,11 +229,11 @@ def test_attestation_of_another_claim_is_no_evidence(decided):
         assert decided.get_outcome(decided.create_evidence(claim, other)) == "unauthorized"
 
 
-def test_replaced_key_gives_no_partition_evidence(decided):
+def test_key_rotation_does_not_escape_partition_evidence(decided):
     claim = decided.create_claim()
     record = decided.create_evidence(claim, replace(claim, rows_hash=bytes(32)))
     decided.commit(decided.create_key_rotation(record.member, "aggregator"))
-    assert decided.get_outcome(record) == "unauthorized"
+    assert decided.get_outcome(record) == "valid"
 
 
 def test_round_without_a_decision_has_no_partition_evidence(decided):

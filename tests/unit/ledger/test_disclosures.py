@@ -50,7 +50,7 @@ def scenario():
     return RepeatedUpdate()
 
 
-@pytest.mark.parametrize("steps", [["decision"], ["decision", "model"], ["model"]], ids="-".join)
+@pytest.mark.parametrize("steps", [["decision"], ["decision", "model"]], ids="-".join)
 def test_input_of_a_disclosed_model_is_never_certified_again(scenario, steps):
     scenario.close_round()
     for step in steps:

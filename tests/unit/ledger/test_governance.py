@@ -151,6 +151,7 @@ def test_membership_changes_end_the_epoch_and_apply_from_the_next_round(scenario
     assert scenario.config.aggregators == ("member-01", "member-02")
     assert removed.client_key not in scenario.config.identities
     assert all(key.needs_rotation for key in scenario.config.group_keys)
+    scenario.consortium.rotate_due_keys(scenario.ledger)
     scenario.assert_refused(update)
     scenario.commit(scenario.consortium.create_update(scenario.ledger.head, "member-07"))
 

@@ -18,6 +18,7 @@ from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import create_digest, create_member
 from tests.support.governance import create_auditor
 from tests.support.ledger_scenario import Scenario
+from tests.unit.ledger.support import get_outcome
 
 REPLACE_AGGREGATOR = formats.SetAggregators(("member-06",), ("member-02",))
 
@@ -42,6 +43,32 @@ def list_due_groups(scenario):
 
 def list_round_generations(scenario):
     return [key.generation for key in scenario.ledger.head.round_config.group_keys]
+
+
+def commit_update(scenario):
+    scenario.commit(scenario.consortium.create_update(scenario.ledger.head, "member-05"))
+
+
+@pytest.mark.parametrize(
+    ("change", "has_update", "expected"),
+    [
+        (REPLACE_AGGREGATOR, False, [1, 1]),
+        (formats.SetState("auditor-0", "suspended"), False, [1, 1]),
+        (formats.SetState("member-06", "suspended"), False, [0, 1]),
+        (REPLACE_AGGREGATOR, True, [0, 0]),
+    ],
+)
+def test_round_without_an_update_adopts_the_keys_that_a_former_reader_lacks(
+    scenario, change, has_update, expected
+):
+    if has_update:
+        commit_update(scenario)
+    update = scenario.consortium.create_update(scenario.ledger.head, "member-04")
+    scenario.commit_changes(change)
+    assert get_outcome(scenario.ledger, update) == ("valid" if has_update else "unavailable")
+    scenario.consortium.rotate_due_keys(scenario.ledger)
+    assert (scenario.state.round.number, list_round_generations(scenario)) == (1, expected)
+    assert get_outcome(scenario.ledger, update) == ("invalid_input" if expected[0] else "valid")
 
 
 def test_generation_needs_the_aggregator_threshold_and_exactly_the_readers(scenario):
@@ -76,7 +103,7 @@ def test_generation_needs_the_aggregator_threshold_and_exactly_the_readers(scena
 def test_version_1_records_are_invalid(scenario):
     key = create_generation(scenario, "updates").key
     for record in (v1.UpgradeRecord(2), v1.GroupKeyRecord(key, bytes(32), bytes(64))):
-        scenario.assert_refused(record, InvalidInputError, "version 2 ledger takes no")
+        scenario.assert_refused(record, InvalidInputError, "version 3 ledger takes no")
 
 
 def test_generation_is_void_once_a_reader_leaves(scenario):
@@ -164,6 +191,7 @@ def test_no_two_rounds_of_a_generation_have_the_same_round_key(scenario, interva
 
 def test_only_a_new_aggregator_gets_a_round_secret_and_only_that_of_the_current_round(scenario):
     scenario.run_round()
+    commit_update(scenario)
     auditor = create_auditor("auditor-1")
     scenario.commit_changes(REPLACE_AGGREGATOR, formats.AddAuditor(auditor))
     for group in GROUPS:
@@ -189,6 +217,7 @@ def test_only_a_new_aggregator_gets_a_round_secret_and_only_that_of_the_current_
     assert find_shareable() == {(new_key, "updates", 0, 2)}
     scenario.commit(scenario.create_shares("member-00", create_share("updates", 0, new_key, bytes(80), 2)))
     assert find_shareable() == {(new_key, "updates", 0, 2)}
+    scenario.commit(scenario.consortium.create_close(scenario.ledger.head))
     scenario.run_round()
     assert find_shareable() == set()
 
@@ -201,6 +230,7 @@ def test_round_that_awaits_a_generation_has_no_secret_to_share(scenario):
 
 def test_share_of_a_round_secret_does_not_block_that_of_the_generation(scenario):
     """Else an auditor that copies a new aggregator's key would void every record of that signer."""
+    commit_update(scenario)
     scenario.commit_changes(REPLACE_AGGREGATOR)
     reader_key = scenario.config.members[6].aggregator.decryption_key
     scenario.commit(scenario.create_shares("member-00", create_share("updates", 0, reader_key, bytes(80), 1)))

@@ -163,7 +163,7 @@ def replace_key(organization, key_name):
             formats.SetParameters(min_updates=1),
             formats.Exposure((*map("member-{:02}".format, range(13)),), 100),
         ],
-        [replace_key("auditor-0", "decryption")],
+        [replace_key("auditor-0", "decryption"), formats.KeyLoss("auditor-0")],
         [replace_key("auditor-0", "admin")],
         [replace_key("member-01", "aggregator-decryption")],
         [replace_key("member-01", "aggregator")],

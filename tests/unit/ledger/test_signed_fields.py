@@ -1,13 +1,15 @@
 """A leader or relay can change nothing of a round's records, and can accuse no honest party."""
 
+from itertools import combinations
+
 import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
 from fedvault.formats.statements import AttestedManifest, Exclusion
-from fedvault.formats.v1 import UpgradeRecord
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND
 from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation
 from tests.support.memory_store import MemoryStore
@@ -45,6 +47,7 @@ def test_only_the_sender_chooses_the_holders_of_an_update(consortium, ledger):
 
 def test_only_an_attesting_aggregator_chooses_the_holders_of_a_model(consortium, ledger):
     blob = close_full_round(consortium, ledger).model.blob
+    consortium.commit(ledger, consortium.create_decision(ledger.head))
     forged = replace_holders(consortium, ledger, consortium.create_model(ledger.head), blob)
     assert get_outcome(ledger, forged) == "unauthorized"
     unpublished = AttestedManifest(forged.attested.manifest, forged.attested.attestations)
@@ -60,28 +63,81 @@ def test_upload_authorization_is_no_evidence(consortium, ledger):
         assert get_outcome(ledger, EvidenceRecord(*pair)) == "invalid_input"
 
 
-def test_replaced_submit_key_creates_no_evidence(consortium, ledger):
-    stolen = [consortium.create_update(ledger.head, MEMBER, variant).signed for variant in range(2)]
-    consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, "submit"))
-    genuine = consortium.create_update(ledger.head, MEMBER, 2).signed
-    for pair in ((stolen[0], genuine), stolen):
-        assert get_outcome(ledger, EvidenceRecord(*pair)) == "unauthorized"
+def rotate_key(consortium, ledger, key_name):
+    consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, key_name))
 
 
-def test_replaced_aggregator_key_creates_no_evidence(consortium, ledger):
+def end_round(consortium, ledger):
     manifest = close_full_round(consortium, ledger)
-    evidence = create_attestation_evidence(consortium, ledger, replace(manifest, model=None))
     consortium.commit(ledger, consortium.create_model(ledger.head))
-    assert get_outcome(ledger, evidence) == "valid"
-    consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, "aggregator"))
-    assert get_outcome(ledger, evidence) == "unauthorized"
+    return manifest
+
+
+def test_every_submit_key_of_a_round_creates_evidence(consortium, ledger):
+    requests = []
+    for variant in range(3):
+        requests.append(consortium.create_update(ledger.head, MEMBER, variant).signed)
+        rotate_key(consortium, ledger, "submit")
+    requests.append(consortium.create_update(ledger.head, MEMBER, 3).signed)
+    records = [EvidenceRecord(*pair) for pair in combinations(requests, 2)]
+    assert {get_outcome(ledger, record) for record in records} == {"valid"}
+    end_round(consortium, ledger)
+    rotate_key(consortium, ledger, "submit")
+    assert {get_outcome(ledger, record) for record in records} == {"valid"}
+
+
+def test_replaced_submit_key_creates_no_evidence_for_earlier_or_later_rounds(consortium, ledger):
+    earlier = [consortium.create_update(ledger.head, MEMBER, variant).signed for variant in range(2)]
+    end_round(consortium, ledger)
+    rotate_key(consortium, ledger, "submit")
+    stolen_head = ledger.head
+    rotate_key(consortium, ledger, "submit")
+    end_round(consortium, ledger)
+    later = [consortium.create_update(ledger.head, MEMBER, variant).signed for variant in range(2)]
+    for genuine in (earlier, later):
+        stolen = [consortium.sign_statement(stolen_head, item.statement, item.holders) for item in genuine]
+        assert get_outcome(ledger, EvidenceRecord(*genuine)) == "valid"
+        for pair in ((stolen[0], genuine[1]), stolen):
+            assert get_outcome(ledger, EvidenceRecord(*pair)) == "unauthorized"
+
+
+def test_replaced_submit_key_creates_no_evidence_for_a_round_of_version_2(monkeypatch):
+    monkeypatch.setattr("fedvault.ledger.chain.check_upgraded", lambda config, record: None)
+    consortium = Consortium(version=2)
+    ledger = Ledger(consortium.genesis, MemoryStore())
+    consortium.commit(ledger, consortium.create_model(ledger.head))
+    stolen = [consortium.create_update(ledger.head, MEMBER, variant).signed for variant in range(2)]
+    rotate_key(consortium, ledger, "submit")
+    genuine = consortium.create_update(ledger.head, MEMBER, 2).signed
+    records = [EvidenceRecord(stolen[0], genuine), EvidenceRecord(*stolen)]
+    assert {get_outcome(ledger, record) for record in records} == {"unauthorized"}
+    consortium.commit_upgrades(ledger)
+    assert {get_outcome(ledger, record) for record in records} == {"unauthorized"}
+
+
+def test_round_takes_no_update_under_a_key_that_it_cannot_record(consortium, ledger):
+    outcomes = []
+    for _ in range(MAX_KEYS_PER_ROUND):
+        rotate_key(consortium, ledger, "submit")
+        outcomes.append(get_outcome(ledger, consortium.create_update(ledger.head, MEMBER)))
+    assert outcomes == ["valid"] * (MAX_KEYS_PER_ROUND - 1) + ["unauthorized"]
+
+
+def test_replaced_aggregator_key_creates_evidence_only_for_its_rounds(consortium, ledger):
+    earlier = replace(end_round(consortium, ledger), model=None)
+    rotate_key(consortium, ledger, "aggregator")
+    consortium.rotate_due_keys(ledger)
+    own = replace(end_round(consortium, ledger), model=None)
+    records = [create_attestation_evidence(consortium, ledger, manifest) for manifest in (earlier, own)]
+    rotate_key(consortium, ledger, "aggregator")
+    assert [get_outcome(ledger, record) for record in records] == ["unauthorized", "valid"]
 
 
 def test_attestation_of_model_0_from_before_the_upgrade_is_no_evidence():
     consortium = Consortium(version=1)
     ledger = Ledger(consortium.genesis, MemoryStore())
     evidence = create_attestation_evidence(consortium, ledger, consortium.create_manifest(ledger.head))
-    consortium.commit(ledger, UpgradeRecord(2))
+    consortium.commit_upgrades(ledger)
     consortium.rotate_due_keys(ledger)
     consortium.commit(ledger, consortium.create_model(ledger.head))
     assert get_outcome(ledger, evidence) == "invalid_input"

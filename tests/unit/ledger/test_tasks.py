@@ -24,28 +24,9 @@ from tests.support.consortium import create_digest
 from tests.support.governance import TASK_SPEC, build_task_creation, create_auditor
 from tests.support.ledger_scenario import Scenario
 from tests.unit.ledger.support import get_outcome
+from tests.unit.ledger.task_scenario import PARTICIPANTS, TASK, TaskScenario
 
-TASK = "second"
-PARTICIPANTS = [f"member-{index:02}" for index in (3, 4, 5, 6)]
 MEMBER = PARTICIPANTS[0]
-
-
-class TaskScenario(Scenario):
-    """A ledger with two tasks, which are both in round 1."""
-
-    def __init__(self):
-        super().__init__()
-        self.commit_changes(build_task_creation(self.ledger.head, TASK, PARTICIPANTS))
-        self.consortium.run_round(self.ledger, TASK)
-
-    @property
-    def task_head(self):
-        return self.ledger.head.for_task(TASK)
-
-    def close_task_round(self):
-        consortium = self.consortium
-        self.commit(*(consortium.create_update(self.task_head, member) for member in PARTICIPANTS))
-        self.commit(consortium.create_close(self.task_head))
 
 
 @pytest.fixture
@@ -130,6 +111,7 @@ def test_models_of_two_tasks_share_a_block_that_takes_no_other_record(scenario):
     consortium, ledger = scenario.consortium, scenario.ledger
     scenario.close_task_round()
     scenario.commit(consortium.create_close(ledger.head))
+    scenario.commit(*map(consortium.create_decision, ledger.head.list_tasks()))
     models = [consortium.create_model(head) for head in ledger.head.list_tasks()]
     candidates = [models[0], scenario.create_tick(), models[1]]
     assert ledger.build_block(ledger.head, 0, 99, candidates).block.records == tuple(models)
@@ -162,9 +144,12 @@ def test_decided_round_of_a_finished_task_gets_its_model(scenario):
 
 def test_decided_round_of_a_finished_task_keeps_its_aggregators(scenario):
     scenario.commit_changes(formats.SetParameters(aggregator_threshold=3))
-    proposal = scenario.create_proposal(formats.ReplaceAggregators(None))
+    proposal = scenario.create_proposal(
+        formats.ReplaceAggregators(None), formats.AggregatorTolerance(TASK, 1)
+    )
     scenario.commit(proposal)
     scenario.approve(proposal, *range(1, 6))
+    scenario.consortium.rotate_due_keys(scenario.ledger, TASK)
     scenario.close_task_round()
     scenario.commit(scenario.consortium.create_decision(scenario.task_head))
     changes = formats.SetParticipants(TASK, (), tuple(PARTICIPANTS)), formats.SetTaskState(TASK, "finished")
@@ -194,7 +179,7 @@ def test_finished_default_task_leaves_the_others_and_governance_running(scenario
     assert not scenario.ledger.head.round_config.awaits_keys
     wrapped = WrappedSecret(scenario.config.auditors[0].decryption_key, bytes(80))
     shares = scenario.create_shares(MEMBER, SecretShare(KeyId("default", "models", 0), wrapped))
-    assert get_outcome(scenario.ledger, shares) == "task_finished"
+    assert get_outcome(scenario.ledger, shares) == "valid"
     assert get_outcome(scenario.ledger, update) == "task_finished"
     scenario.commit_changes(formats.SetWeight(MEMBER, 2, TASK))
     scenario.consortium.run_round(scenario.ledger, TASK)
@@ -203,7 +188,8 @@ def test_finished_default_task_leaves_the_others_and_governance_running(scenario
 
 def test_100_finished_tasks_leave_the_config_and_the_state_as_they_were():
     scenario = Scenario()
-    config, state = scenario.config, scenario.state
+    config = scenario.config.replace_tasks(past_participants=tuple(scenario.config.trainers))
+    state = replace(scenario.state, config_digest=config.digest)
     for batch in range(10):
         names = [f"task-{batch}-{index}" for index in range(10)]
         scenario.commit_changes(*(build_task_creation(scenario.ledger.head, name) for name in names))

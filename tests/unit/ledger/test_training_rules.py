@@ -82,6 +82,7 @@ def test_model_needs_and_follows_from_the_weight_share(consortium, ledger, sende
     consortium.run_round(ledger)
     commit_updates(consortium, ledger, [MEMBERS[index] for index in senders])
     consortium.commit(ledger, consortium.create_close(ledger.head))
+    consortium.commit(ledger, consortium.create_decision(ledger.head))
     manifest, fingerprint = consortium.create_manifest(ledger.head), create_digest("model", 2)
     stored_model = StoredModel(fingerprint, consortium.create_blob(ledger.head, MODEL_MEMBER, fingerprint), 0)
     outcomes = [

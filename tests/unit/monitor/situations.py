@@ -6,13 +6,21 @@ from dataclasses import replace
 import msgspec
 
 from fedvault.client import results
-from fedvault.client.storage_status import RepairStatus, StorageStatus
+from fedvault.client.storage_status import NodeStatus, RepairStatus, StorageStatus
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.governance import AddAuditor, SetWeight
 from fedvault.formats.requests import Status
+from fedvault.ledger.ancestry import Ancestry, RevokedInput
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition
-from fedvault.monitor.observation import Baseline, BlobCount, Observation, RoundSummary, TaskObservation
+from fedvault.monitor.observation import (
+    Baseline,
+    BlobCount,
+    ModelObservation,
+    Observation,
+    RoundSummary,
+    TaskObservation,
+)
 from fedvault.remote.status_probes import Probe, ServerEntry, list_servers
 from tests.support.consortium import get_key
 from tests.support.faulty_monitoring import sign_audit
@@ -22,6 +30,11 @@ from tests.support.ledger_scenario import Scenario
 VIEWER, PEER = "member-00", "member-04"
 NODE, VALIDATOR = f"{VIEWER}-storage-0", f"{VIEWER}-validator"
 HEALTHY_GAUGES = {"free_bytes": 10**12, "used_bytes": 10**9, "disk_free_bytes": 10**12}
+
+
+def observe_revoked_model(ledger_index):
+    revoked = RevokedInput("default", 1, PEER, "", ledger_index, False, "")
+    return ModelObservation("default", 1, None, Ancestry(revoked_inputs=(revoked,)))
 
 
 class Situation(Scenario):
@@ -58,6 +71,7 @@ class Situation(Scenario):
             tasks=[TaskObservation(item, **fields) for item in head.list_tasks()],
             blobs=create_blob_count(0, 0),
             evidence=[],
+            models=[],
             baseline=self.baseline,
         )
         return replace(observation, **self.fields)
@@ -118,9 +132,11 @@ class Situation(Scenario):
         self.fields["evidence"] = [evidence]
 
 
-def create_blob_count(degraded_count, unreadable_count):
+def create_blob_count(degraded_count, unreadable_count, nodes=()):
     repair = RepairStatus(0, 0, 0, 0.0, None)
-    return BlobCount(StorageStatus(76, degraded_count, unreadable_count, 0, repair, [], []), time.time())
+    return BlobCount(
+        StorageStatus(76, degraded_count, unreadable_count, 0, repair, [], list(nodes)), time.time()
+    )
 
 
 def set_probe(name, **changes):
@@ -135,6 +151,7 @@ def stop_servers(*names):
     return lambda situation: situation.stop(*names)
 
 
+UNPROVEN_NODE = NodeStatus(NODE, VIEWER, "region", "active", True, 0, parity_reporters=(PEER,))
 PEER_NODES = [f"member-0{member}-storage-{index}" for member in range(2, 7) for index in range(2)]
 # By condition: its cause, its subject, and the other conditions that the cause implies.
 SITUATIONS = {
@@ -150,6 +167,7 @@ SITUATIONS = {
     Condition.DISK_ALMOST_FULL: (set_probe(VALIDATOR, gauges={"disk_free_bytes": 10**8}), VALIDATOR),
     Condition.STORAGE_ALMOST_FULL: (set_probe(NODE, gauges={"free_bytes": 10**8}), NODE),
     Condition.SHARDS_DAMAGED: (set_probe(NODE, gauges={"damaged_shard_count": 3}), NODE),
+    Condition.STORAGE_DATA_LOST: (set_probe(NODE, gauges={"seconds_since_data_loss": 60}), NODE),
     Condition.CLOCK_SKEW: (set_probe(VALIDATOR, clock_offset=5.0), VALIDATOR),
     Condition.PEER_DOWN: (set_probe(f"{PEER}-storage-0", disk_fault="cannot write"), f"{PEER}-storage-0"),
     Condition.TOO_FEW_NODES: (stop_servers(*PEER_NODES), None, Condition.PEER_DOWN),
@@ -160,6 +178,7 @@ SITUATIONS = {
     ),
     Condition.BLOBS_UNREADABLE: (set_fields(blobs=create_blob_count(70, 67)), None, Condition.BLOBS_DEGRADED),
     Condition.BLOBS_DEGRADED: (set_fields(blobs=create_blob_count(70, 0)), None),
+    Condition.PARITY_CHECK_FAILED: (set_fields(blobs=create_blob_count(0, 0, [UNPROVEN_NODE])), NODE),
     Condition.ROUND_OVERDUE: (
         lambda situation: situation.task_fields.update(remaining_seconds=-601.0),
         "default",
@@ -171,11 +190,13 @@ SITUATIONS = {
         lambda situation: situation.audit_first_round("disputed", 4),
         "default/auditor-0",
     ),
+    Condition.INPUT_REVOKED: (set_fields(models=[observe_revoked_model(2**30)]), "default"),
+    Condition.MODEL_RETRACTED: (set_fields(models=[observe_revoked_model(-1)]), "default"),
     Condition.AUDIT_LAGGING: (lambda situation: situation.audit_first_round("confirmed", 5), "default"),
     Condition.CLIENT_KEY_OUTDATED: (set_fields(is_client_key_outdated=True), None),
     Condition.PROPOSAL_OPEN: (
         lambda situation: situation.commit(situation.create_proposal(SetWeight(PEER, 2))),
-        "1",
+        "2",
     ),
     Condition.OWN_KEY_CHANGED: (lambda situation: situation.rotate_submit_key(VIEWER), VIEWER),
     Condition.PEER_KEY_CHANGED: (lambda situation: situation.rotate_submit_key(PEER), PEER),

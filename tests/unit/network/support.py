@@ -14,13 +14,17 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Struct
 from fedvault.formats.signatures import SigningKey
-from fedvault.network.limits import DEFAULT_LIMITS
+from fedvault.network.limits import DEFAULT_LIMITS, MAX_DATA_CONNECTIONS, Limits
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Server
 from fedvault.runtime.loop import run_event_loop
 
 SERVER_KEY, CLIENT_KEY, OTHER_KEY = (SigningKey(bytes([index]) * 32) for index in (1, 2, 3))
 CLIENT = Identity("member", "north", "north")
+# Any body on loopback gets every data connection, and none is closed because the test's process is slow.
+STRIPED_LIMITS = Limits(
+    min_striped_round_trip=0, byte_seconds_per_connection=1e-9, data_connection_timeout=600
+)
 
 
 class Echo(Struct, tag=1):
@@ -104,6 +108,16 @@ async def get_raw_connection(pool, endpoint):
     """Return the pool's connection, on which a test may send frames that the pool never would."""
     await pool.connect(endpoint)
     return pool.get_peer(endpoint).connection
+
+
+async def join_data_connections(pool, endpoint, server):
+    """Open all data connections of a pool with STRIPED_LIMITS; return both ends of the session."""
+    await pool.connect(endpoint, 1)
+    control = pool.get_peer(endpoint).connection
+    await wait_until(lambda: control.export_session_id() in server.sessions)
+    remote = server.sessions[control.export_session_id()]
+    await wait_until(lambda: len(remote.data_connections) == MAX_DATA_CONNECTIONS)
+    return control, remote
 
 
 async def open_stream(address, **options):

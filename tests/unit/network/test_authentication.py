@@ -98,7 +98,7 @@ async def test_client_without_a_certificate_is_rejected(version):
     seen = []
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode, context.maximum_version = False, ssl.CERT_NONE, version
-    context.set_alpn_protocols(["fedvault/2"])
+    context.set_alpn_protocols(["fedvault/3"])
     async with start_pair(find_identity=seen.append) as (_, endpoint, _):
         with pytest.raises(ssl.SSLError, match=r"CERTIFICATE_REQUIRED|PROTOCOL_VERSION"):
             host, port = endpoint.address.split(":")
@@ -163,16 +163,16 @@ async def test_modified_ciphertext_closes_the_connection():
 
 @run_async
 async def test_protocol_versions():
-    old, new = b"fedvault/1", b"fedvault/2"
+    old, new = b"fedvault/2", b"fedvault/3"
     for client, server in [((old,), (new, old)), ((new, old), (old,)), ((new, old), (new, old))]:
         async with start_pair(versions=server) as (_, endpoint, _):
             pool = ConnectionPool(CLIENT_KEY, versions=client)
             connection = await get_raw_connection(pool, endpoint)
-            assert connection._session.get_version() == (new if client == server else old)
+            assert connection._tls.get_version() == (new if client == server else old)
             await pool.close()
     async with start_pair() as (_, endpoint, server):
         call = ConnectionPool(CLIENT_KEY, versions=(old,)).call(endpoint, Echo(), bytes)
-        await expect_error(call, "invalid_input", "protocol fedvault/2 and this client fedvault/1; install")
+        await expect_error(call, "invalid_input", "protocol fedvault/3 and this client fedvault/2; install")
         assert not server.get_usage(CLIENT.organization).connections
 
 
@@ -278,7 +278,7 @@ async def test_session_is_never_resumed(tmp_path):
     )
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["fedvault/2"])
+    context.set_alpn_protocols(["fedvault/3"])
     context.load_cert_chain(path)
 
     def call_server(address, session):

@@ -2,6 +2,8 @@ import asyncio
 import gc
 import random
 import weakref
+from collections import Counter
+from contextlib import closing
 
 import pytest
 
@@ -10,6 +12,7 @@ from fedvault.formats.encoding import encode
 from fedvault.network import frames
 from fedvault.network.limits import BODY_WINDOW_BYTES, Limits
 from fedvault.network.server import Reply
+from fedvault.network.tls import RECORD_BYTES, TlsSession
 from tests.unit.network.body_service import DATA, Service
 from tests.unit.network.support import (
     Echo,
@@ -57,7 +60,7 @@ async def test_refused_bodies_leave_the_connection_usable():
             for _ in range(3):
                 task = asyncio.create_task(pool.call(endpoint, Echo(), bytes, body=DATA))
                 await asyncio.sleep(0)
-                (body,) = connection.outgoing_bodies.values()
+                (body,) = connection.sender.bodies.values()
                 await expect_error(task, code)
                 assert body.offset <= BODY_WINDOW_BYTES
             assert not pool.is_down(endpoint)
@@ -167,14 +170,12 @@ async def test_small_call_overtakes_a_large_body(is_upload):
         request, options = (
             (Transfer(), {"body": buffer}) if is_upload else (Transfer(length), {"into": buffer})
         )
-        connection = await get_raw_connection(pool, endpoint)
-        bodies = connection.outgoing_bodies if is_upload else connection.parser.bodies
+        peer = pool.get_peer(endpoint)
         task = asyncio.create_task(pool.call(endpoint, request, None, **options))
-        while not any(body.offset for body in bodies.values()):
+        while not peer.sent_body_bytes + peer.received_body_bytes:
             await asyncio.sleep(0)
-        (body,) = bodies.values()
         await pool.call(endpoint, Transfer(), None)
-        assert body.offset < length / 2
+        assert peer.sent_body_bytes + peer.received_body_bytes < length / 2
         await task
 
 
@@ -204,7 +205,7 @@ async def test_client_that_exceeds_the_window_is_disconnected():
         connection.send_frame(frames.NOTIFICATION, 0, encode(Echo()))
         await wait_until(lambda: calls)
         assert not connection.is_closed
-        connection.send_frame(frames.DATA, 1, b"x")
+        connection.send_frame(frames.DATA, 1, b"x", BODY_WINDOW_BYTES)
         await wait_until(lambda: connection.is_closed)
 
 
@@ -237,4 +238,29 @@ async def test_random_cancellations_corrupt_nothing(seed):
         await wait_until(lambda: service.held_count == 0 and not server.tasks)
         assert set(outcomes) == {"cancelled", "complete"}
         assert not connection.is_closed
-        assert connection._window_bytes == BODY_WINDOW_BYTES
+        assert connection.sender.window_bytes == BODY_WINDOW_BYTES
+
+
+@pytest.mark.parametrize("length", [20_000, 2 * RECORD_BYTES, 100_000])
+@run_async
+async def test_receiver_wakes_twice_for_a_piece_that_arrives_in_many_packets(length, monkeypatch):
+    class Packets(Relay):
+        async def forward(self, reader, writer, direction):
+            with closing(writer):
+                while data := await reader.read(1000):
+                    writer.write(data)
+                    await asyncio.sleep(0.001)
+
+    # No check of the peer reads the socket.
+    limits, read_counts = Limits(ping_interval=600), Counter()
+    async with (
+        start_pair(Service(), limits, limits=limits) as (pool, peer, _),
+        Packets(peer.address) as relay,
+    ):
+        await pool.call(relay.endpoint, Echo(), bytes)
+        set_input = TlsSession.set_input
+        monkeypatch.setattr(
+            TlsSession, "set_input", lambda *row: read_counts.update(row[:1]) or set_input(*row)
+        )
+        await pool.call(relay.endpoint, Transfer(length), None, into=memoryview(bytearray(length)))
+        assert max(read_counts.values()) == 2

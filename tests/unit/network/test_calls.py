@@ -11,6 +11,7 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import encode
 from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.pool import ConnectionPool
+from fedvault.network.server import Reply
 from fedvault.network.sockets import parse_address
 from fedvault.runtime.loop import DURABILITY_EXIT_STATUS
 from tests.unit.network.support import (
@@ -18,6 +19,7 @@ from tests.unit.network.support import (
     OTHER_KEY,
     Echo,
     Relay,
+    allocate_bytearray,
     create_endpoint,
     create_server,
     expect_error,
@@ -226,7 +228,7 @@ async def test_pool_reconnects_after_a_server_restart(trigger):
 
 @run_async
 async def test_connection_that_accepts_no_data_is_closed():
-    limits = Limits(dead_peer_timeout=0.5)
+    limits = Limits(ping_interval=0.1, dead_peer_timeout=0.5)
     async with start_pair(client_limits=limits) as (pool, endpoint, _), Relay(endpoint.address) as relay:
         await pool.connect(relay.endpoint)
         relay.budgets["request"] = 0
@@ -303,3 +305,26 @@ async def test_bug_before_a_deferred_reply_fails_the_call_and_is_logged(caplog):
     async with start_pair(handle_call) as (pool, endpoint, server):
         await expect_error(pool.call(endpoint, Echo(), None, timeout=20), "unavailable")
     assert "planted bug" in caplog.text
+
+
+@run_async
+async def test_echo_needs_no_handler_and_opens_no_connection():
+    async with start_pair(lambda call: 1 / 0) as (pool, endpoint, server):
+        await expect_error(pool.measure_echo(endpoint), "unavailable", "no established connection")
+        assert (server.connection_count, list(pool.iterate_quiet_peers())) == (0, [])
+        await pool.connect(endpoint)
+        (peer,) = pool.iterate_quiet_peers()
+        send_time, peer_time, receive_time = await pool.measure_echo(peer)
+        assert send_time <= peer_time <= receive_time
+
+
+@run_async
+async def test_peer_counts_body_bytes_and_is_not_quiet_during_a_body():
+    async def handle(call):
+        assert not list(pool.iterate_quiet_peers())
+        return Reply(None, bytes(700_000))
+
+    async with start_pair(handle, allocate_body=allocate_bytearray) as (pool, endpoint, _):
+        await pool.call(endpoint, Echo(), None, body=bytes(3_000_000), into=memoryview(bytearray(700_000)))
+        (peer,) = pool.iterate_quiet_peers()
+        assert (peer.sent_body_bytes, peer.received_body_bytes) == (3_000_000, 700_000)

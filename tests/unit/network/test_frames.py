@@ -8,7 +8,8 @@ import pytest
 from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.encoding import encode
 from fedvault.network import frames
-from fedvault.network.frames import HEADER, FrameParser, IncomingBody
+from fedvault.network.frames import HEADER, FrameParser
+from fedvault.network.incoming_body import IncomingBody
 from fedvault.network.limits import MAX_MESSAGE_BYTES
 from tests.unit.network.body_service import Service
 from tests.unit.network.support import Echo, Transfer, get_raw_connection, run_async, start_pair, wait_until
@@ -17,22 +18,29 @@ BODY_BYTES = 300
 
 
 class Recorder:
-    def __init__(self):
+    def __init__(self, buffer, spool):
         self.frames = []
+        self.bodies = {
+            1: IncomingBody(1, BODY_BYTES, buffer=memoryview(buffer)),
+            2: IncomingBody(2, BODY_BYTES, spool=spool),
+        }
 
     def handle_frame(self, *frame):
         self.frames.append(frame)
 
+    def find_body(self, call_id, end):
+        if body := self.bodies.get(call_id):
+            body.check_piece(end)
+        return body
+
     def handle_body_progress(self, body, length):
-        assert 0 < length <= body.offset <= body.length
+        assert 0 <= length <= body.received_bytes <= body.length
 
 
 def parse_stream(stream, generator=None):
     """Parse `stream` at once, or in random pieces; return the frames, the bodies and the error, if any."""
-    parser, recorder = FrameParser(), Recorder()
-    buffer, spool = bytearray(BODY_BYTES), bytearray()
-    parser.bodies[1] = IncomingBody(1, BODY_BYTES, buffer=memoryview(buffer))
-    parser.bodies[2] = IncomingBody(2, BODY_BYTES, spool=spool)
+    buffer, spool = bytearray(BODY_BYTES), bytearray(BODY_BYTES)
+    parser, recorder = FrameParser(), Recorder(buffer, spool)
     try:
         while stream:
             length = min(len(stream), generator.choice([1, 3, 21, 200])) if generator else len(stream)
@@ -50,16 +58,16 @@ def parse_stream(stream, generator=None):
 
 
 def generate_stream(generator):
-    stream, expected_frames, bodies = b"", [], {1: b"", 2: b"", 3: b""}
+    stream, expected_frames, bodies = b"", [], {index: bytearray(BODY_BYTES) for index in (1, 2, 3)}
     for _ in range(generator.randrange(12)):
         kind, call_id = generator.choice([1, 2, 3, 4, 5, 6, 7, 7, 7, 7]), generator.randint(1, 3)
-        payload = generator.randbytes(generator.choice([0, 1, 25]))
-        stream += HEADER.pack(kind, call_id, len(payload), 9) + payload
+        payload, offset = generator.randbytes(generator.choice([0, 1, 25])), generator.randrange(276)
+        stream += HEADER.pack(kind, call_id, len(payload), offset) + payload
         if kind == frames.DATA:
-            bodies[call_id] += payload
+            bodies[call_id][offset : offset + len(payload)] = payload
         else:
-            expected_frames.append((kind, call_id, payload, 9))
-    return stream, (expected_frames, bodies[1].ljust(BODY_BYTES, b"\0"), bodies[2], None)
+            expected_frames.append((kind, call_id, payload, offset))
+    return stream, (expected_frames, bodies[1], bodies[2], None)
 
 
 def test_header_known_answer():

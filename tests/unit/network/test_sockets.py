@@ -3,7 +3,7 @@
 import os
 import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -45,7 +45,9 @@ async def test_both_ends_have_the_same_options_on_loopback_as_on_any_link():
     listener.setblocking(True)
     with listener, client, listener.accept()[0] as server, socket.socket() as default:
         congestion = (socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3)
-        expected_congestion = b"bbr" if sockets.is_bbr_allowed() else default.getsockopt(*congestion)
+        with suppress(OSError):
+            default.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        expected_congestion = default.getsockopt(*congestion)
         default_bytes = default.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
         for stream in (client, server):
             assert stream.getsockopt(*congestion) == expected_congestion
@@ -56,7 +58,8 @@ async def test_both_ends_have_the_same_options_on_loopback_as_on_any_link():
                 (socket.TCP_NODELAY, 1),
                 (socket.TCP_KEEPIDLE, 5),
                 (socket.TCP_KEEPINTVL, 1),
-                (socket.TCP_USER_TIMEOUT, 10_000),
+                (socket.TCP_KEEPCNT, 5),
+                (socket.TCP_USER_TIMEOUT, 0),
                 (getattr(socket, "TCP_NOTSENT_LOWAT", 25), sockets.MAX_UNSENT_BYTES),
             ):
                 assert stream.getsockopt(socket.IPPROTO_TCP, option) == expected
@@ -71,7 +74,6 @@ async def test_kernel_without_bbr_still_connects(monkeypatch):
         set_option(stream, level, option, b"" if value == b"bbr" else value)
 
     monkeypatch.setattr(socket.socket, "setsockopt", request_unknown_algorithm)
-    assert not sockets.is_bbr_allowed()
     async with start_pair() as (pool, endpoint, _):
         assert await pool.call(endpoint, Echo(b"a"), bytes) == b"a"
 

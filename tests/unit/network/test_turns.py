@@ -37,12 +37,12 @@ class Clock:
 def test_share_is_regained_and_shrinks_with_the_organization_count():
     turns = TurnQueue(clock := Clock())
     turns.charge_time("north", 2 * SHARE_SECONDS)
-    assert turns.is_over_share("north") and not turns.is_over_share("east")
+    assert turns.start_step("north") is None and turns.start_step("east") is not None
     clock.now += DECAY_SECONDS
-    assert not turns.is_over_share("north")
+    assert turns.start_step("north") is not None
     for index in range(2 * MIN_SHARE_COUNT):
         turns.charge_time(str(index), 0)
-    assert turns.is_over_share("north")
+    assert turns.start_step("north") is None
 
 
 @run_async

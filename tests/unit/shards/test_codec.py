@@ -97,7 +97,7 @@ def test_seeded_subsets_of_wide_codes_decode(data_shards, parity_shards, count):
         assert blob.decode(generator.sample(range(data_shards + parity_shards), data_shards)) == blob.payload
 
 
-@settings(derandomize=True, deadline=None, database=None, max_examples=300)
+@settings(max_examples=300)
 @given(
     st.integers(1, 120_000)
     | st.builds(PayloadShape, st.integers(1, 5000), st.integers(0, 140_000), st.sampled_from([2, 4])),
@@ -122,7 +122,7 @@ def test_split_ranges_equal_the_whole(size, data_shards, parity_shards, member, 
     assert output == blob.payload
 
 
-@settings(derandomize=True, database=None, max_examples=500)
+@settings(max_examples=500)
 @given(st.integers(1, 2**36), st.integers(1, 32), st.sampled_from([4096, 2**18, 2**22]))
 def test_geometry_has_the_fewest_stripes_and_least_padding(length, data_shards, max_chunk_bytes):
     geometry = Geometry(BlobHeader(1, "a", length, Code(data_shards, 4, max_chunk_bytes)))

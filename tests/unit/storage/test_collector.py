@@ -1,8 +1,6 @@
 """A repaired shard stays while its receipt can commit. The ledger and the replica are the real ones."""
 
 import asyncio
-from contextlib import nullcontext
-from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -39,8 +37,7 @@ def test_shard_with_a_receipt_for_a_later_generation_is_kept_or_restored(tmp_pat
     node.files.get_path(key).parent.mkdir()
     node.files.get_path(key).touch()
     node.database.add_unassigned(key, 1, sender, 0)
-    client = SimpleNamespace(read_barrier=mock.AsyncMock(return_value=ledger.head))
-    node.connect_to_all_validators = lambda: nullcontext(client)
+    node.ledger.read_barrier = mock.AsyncMock(return_value=ledger.head)
     node.fetch_entry = mock.AsyncMock(return_value=entry)
     monkeypatch.setattr(collector, "verify_copy", mock.AsyncMock(return_value=True))
     asyncio.run(collector.Collector(node).collect_garbage())

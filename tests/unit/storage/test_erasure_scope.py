@@ -74,7 +74,7 @@ class SharedRoot:
 
     def collect_garbage(self, node):
         """Return which files remain while the validators are down, so that only an erasure deletes one."""
-        node.connect_to_all_validators = mock.Mock(side_effect=UnavailableError("no validator answers"))
+        node.fetch_entry = mock.AsyncMock(side_effect=UnavailableError("no validator answers"))
         with suppress(UnavailableError):
             asyncio.run(Collector(node).collect_garbage())
         return [self.files.get_size(key) is not None for key in self.keys]
@@ -93,3 +93,27 @@ def test_erasure_deletes_every_file_of_its_blob(tmp_path):
     with pytest.raises(RefusedError, match="erased"):
         scenario.read_shard(node)
     assert scenario.collect_garbage(node) == [False, False]
+
+
+def test_files_that_cannot_be_deleted_delay_the_erasure_of_no_other(tmp_path):
+    """A directory has each blocked name, so `unlink` fails also for root."""
+    scenario = SharedRoot(tmp_path)
+    files, keys = (
+        scenario.files,
+        [ShardKey.from_blob(scenario.blob, 0, generation) for generation in range(2, 6)],
+    )
+    blocked, *copies = (files.trash_directory / key.file_name for key in keys)
+    for path in (blocked, files.get_path(keys[0])):
+        path.mkdir()
+    for path in copies:
+        path.touch()
+    node = scenario.erase_update(HONEST)
+    node.database.add_unassigned(keys[0], 1, None, -1)
+    collector = Collector(node)
+    with pytest.raises(OSError, match="still has 1 files"):
+        asyncio.run(collector.collect_garbage())
+    asyncio.run(collector.collect_garbage())
+    assert list(map(files.get_size, scenario.keys)) == [None, None]
+    copies[0].touch()
+    files.purge_trash(0)
+    assert list(files.trash_directory.iterdir()) == [blocked]

@@ -96,4 +96,4 @@ async def test_terms_of_a_parity_challenge_are_charged_to_the_challenger(tmp_pat
     monkeypatch.setattr("fedvault.services.storage.reads.compute_terms", compute_slowly)
     answer = stored.reads.answer_parity_challenge(peer, ChallengeParity(stored.blob, bytes(32), ()))
     await turns.run_in_turns(peer.organization, answer)
-    assert turns.is_over_share(peer.organization)
+    assert turns.start_step(peer.organization) is None

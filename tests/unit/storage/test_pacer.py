@@ -8,16 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.state import UpdateEntry
-from fedvault.formats.storage_requests import PauseRepair
-from fedvault.network.server import Call
 from fedvault.runtime.tasks import start_tasks
-from fedvault.services.storage.pacer import Pacer
-from fedvault.services.storage.server import StorageServer
-from fedvault.transfers import pacing
+from fedvault.services.storage.pacer import BURST_SECONDS, SHARES, Pacer
 from tests.support.storage_node import create_node
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
-NODE_RATE = pacing.compute_node_rate(1000, 2)
+# Two nodes share the default link.
+NODE_RATE = 62_500_000
 # Half a second of the default link.
 UPDATE_BYTES = 62_500_000
 STEP_BYTES, STEP_SECONDS = 1_250_000, 0.01
@@ -58,19 +55,17 @@ def count_steps(node, work_classes, seconds, record_traffic):
     return counts
 
 
-@pytest.mark.parametrize(("uplink_bytes", "audit_factor"), [(UPDATE_BYTES, 1), (0, 4)])
-def test_each_class_gets_its_share_however_many_requests_wait(node, uplink_bytes, audit_factor):
-    record_traffic = partial(node.pacer.record_round_traffic, UPDATE_BYTES, uplink_bytes)
-    counts = count_steps(node, ["audit"] * 50 + [*pacing.SHARES] * 2, 30, record_traffic)
-    seconds = dict.fromkeys(pacing.SHARES, 30) | {"audit": (30 + 2) * audit_factor}
-    expected = {name: seconds[name] * share * NODE_RATE / STEP_BYTES for name, share in pacing.SHARES.items()}
+def test_each_class_gets_its_share_however_many_requests_wait(node):
+    record_traffic = partial(node.pacer.record_round_traffic, UPDATE_BYTES)
+    counts = count_steps(node, ["audit"] * 50 + [*SHARES] * 2, 30, record_traffic)
+    expected = {name: (30 + BURST_SECONDS[name]) * SHARES[name] * NODE_RATE / STEP_BYTES for name in SHARES}
     assert counts == pytest.approx(expected, abs=1)
 
 
 def test_occasional_audit_read_of_a_shard_does_not_wait(node):
     async def read_shards():
         for _ in range(5):
-            node.pacer.record_round_traffic(UPDATE_BYTES, UPDATE_BYTES)
+            node.pacer.record_round_traffic(UPDATE_BYTES)
             for _ in range(10):
                 await node.pacer.wait_for_budget("audit", UPDATE_BYTES // 100)
             await asyncio.sleep(5)
@@ -78,20 +73,21 @@ def test_occasional_audit_read_of_a_shard_does_not_wait(node):
     assert run_in_virtual_time(read_shards())[1] == pytest.approx(25)
 
 
-def test_continuous_round_traffic_leaves_repair_a_share(node):
+def test_continuous_round_traffic_leaves_repair_a_tenth_of_the_rate(node):
     record_traffic = partial(node.pacer.record_round_traffic, UPDATE_BYTES)
-    steps_per_task = count_steps(node, ["repair"] * 3, 160, record_traffic)["repair"] / 3
-    assert 0.25 <= steps_per_task * STEP_SECONDS / 160 <= 0.3
+    step_count = count_steps(node, ["repair"] * 3, 160, record_traffic)["repair"]
+    assert step_count == pytest.approx(0.1 * 160 * NODE_RATE / STEP_BYTES, abs=1)
 
 
 def measure_contention(node, record_traffic):
-    """Return the seconds for which a large repair waits after `record_traffic()`."""
+    """Return the seconds for which the step after a large one waits after `record_traffic()`."""
 
     async def wait_for_budget():
         record_traffic()
-        await node.pacer.wait_for_budget("repair", 10**12)
+        assert node.pacer.take_budget("repair", 10**12) == 0
+        await node.pacer.wait_for_budget("repair", 0)
 
-    return pytest.approx(run_in_virtual_time(wait_for_budget())[1])
+    return pytest.approx(run_in_virtual_time(wait_for_budget())[1], abs=0.002)
 
 
 @pytest.mark.parametrize(("update_bytes", "expected"), [(UPDATE_BYTES, 2), (UPDATE_BYTES // 4, 0.5)])
@@ -112,7 +108,7 @@ def test_end_of_a_round_releases_the_time_of_its_inputs(node):
 
 
 def test_continuous_rounds_with_small_updates_delay_nothing(node):
-    counts = count_steps(node, pacing.SHARES, 30, partial(node.pacer.record_round_traffic, 100_000, 100_000))
+    counts = count_steps(node, SHARES, 30, partial(node.pacer.record_round_traffic, 100_000))
     assert min(counts.values()) >= 0.95 * 30 / STEP_SECONDS
 
 
@@ -124,21 +120,17 @@ def test_max_seconds_includes_the_time_in_the_queue(node):
     assert run_in_virtual_time(wait_concurrently())[1] == pytest.approx(5.0)
 
 
-def test_node_rate_follows_the_declared_link():
-    assert pacing.compute_node_rate(100, 4) == 12.5e6 / 4
+@pytest.mark.parametrize(("slow_count", "expected"), [(1, 20), (3, 200)])
+def test_only_the_median_link_lengthens_the_timeout_for_a_peers_repair(node, slow_count, expected):
+    config = node.replica.config
+    members = [replace(member, link_mbit=100) for member in config.members[:slow_count]]
+    node.replica.config = replace(config, members=(*members, *config.members[slow_count:]))
+    assert node.pacer.compute_peer_timeout("repair", UPDATE_BYTES) == pytest.approx(expected)
 
 
-def test_only_a_members_first_announcement_in_a_round_pauses_repair(node):
-    keys = {(peer.role, peer.organization): key for key, peer in node.genesis.config.identities.items()}
-
-    async def announce_uploads(*senders):
-        storage, busy = StorageServer(node), []
-        storage.start_serving()
-        for sender in senders:
-            await asyncio.sleep(10)
-            await storage.server.handler(Call(keys[sender], PauseRepair()))
-            busy.append(node.pacer.is_pacing("repair"))
-        return busy
-
-    first, second, other = ("member", "member-01"), ("member", "member-02"), ("storage", "member-03")
-    assert run_in_virtual_time(announce_uploads(first, first, second, other))[0] == [True, False, True, False]
+def test_rate_follows_the_declared_link(node):
+    config = node.replica.config
+    members = tuple(replace(member, link_mbit=100) for member in config.members)
+    node.replica.config = replace(config, members=members)
+    counts = count_steps(node, ["repair"], 80, partial(node.pacer.record_round_traffic, UPDATE_BYTES))
+    assert counts["repair"] == pytest.approx(80 * SHARES["repair"] * NODE_RATE / 10 / STEP_BYTES, abs=1)

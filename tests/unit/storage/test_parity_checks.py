@@ -1,12 +1,15 @@
 """Parity checks prove that holders have their chunks, reveal none, and blame no correct holder."""
 
+import asyncio
 import random
 from itertools import combinations
+from types import SimpleNamespace
 
 import pytest
 
+from fedvault.errors import UnavailableError
 from fedvault.formats.signatures import SigningKey
-from fedvault.remote.parity_checks import attribute_failures, select_groups
+from fedvault.remote.parity_checks import attribute_failures, run_parity_check, select_groups
 from fedvault.shards.galois import compute_coding_matrix
 from fedvault.shards.multiply import multiply_chunks
 from fedvault.shards.parity_terms import add_terms, compute_terms
@@ -34,7 +37,9 @@ def find_failures(owners, data_shards, is_failing, silent=()):
     groups = select_groups(owners, data_shards)
     answered = set(range(len(owners))).difference(silent)
     passed = [group for group in groups if answered.issuperset(group) and not is_failing(set(group))]
-    return attribute_failures(owners, groups, passed, answered)
+    return {
+        index for index, is_proven in attribute_failures(groups, passed, answered).items() if not is_proven
+    }
 
 
 @pytest.mark.parametrize(("data_shards", "parity_shards"), [(1, 2), (3, 2), (10, 4), (32, 32)])
@@ -71,8 +76,8 @@ def test_holder_with_a_negated_key_does_not_cancel_the_mask_of_another():
 
 @pytest.mark.parametrize("owners", [DISTINCT_OWNERS, "aaabbbcccdddee", "aaabbbbccccddd"])
 def test_three_holders_without_chunks_are_found_and_four_leave_no_evidence(owners):
-    assert find_failures(owners, 10, {0, 1, 2}.intersection).keys() == {0, 1, 2}
-    assert find_failures(owners, 10, {0, 1, 2, 3}.intersection) == {}
+    assert find_failures(owners, 10, {0, 1, 2}.intersection) == {0, 1, 2}
+    assert find_failures(owners, 10, {0, 1, 2, 3}.intersection) == set()
 
 
 def test_three_colluding_holders_cannot_make_another_fail():
@@ -83,29 +88,49 @@ def test_three_colluding_holders_cannot_make_another_fail():
 
 
 @pytest.mark.parametrize(
-    ("owners", "data_shards"), [("aaaabbbbcccddd", 10), ("aabbccdd", 6), ("abcdefgh" * 4, 20)]
+    ("owners", "data_shards"),
+    [(DISTINCT_OWNERS, 10), ("aaaabbbbcccddd", 10), ("aabbccdd", 6), ("abcdefgh" * 4, 20)],
 )
-def test_member_that_makes_another_holder_fail_is_named_as_a_possible_cause(owners, data_shards):
-    for liar in set(owners) - {"a"}:
-        indexes = {index for index, owner in enumerate(owners) if owner == liar}
-        failures = find_failures(owners, data_shards, lambda group, own=indexes: 0 in group and group & own)
-        assert all(liar in members for members in failures.values())
+def test_one_holder_without_chunks_is_the_only_one_that_fails(owners, data_shards):
+    assert find_failures(owners, data_shards, {0}.intersection) == {0}
+
+
+@pytest.mark.parametrize("owners", [DISTINCT_OWNERS, "aaabbbcccdddee"])
+def test_holder_that_times_out_does_not_fail_and_hides_no_wrong_answer(owners):
+    for silent_count in range(1, len(owners) + 1):
+        assert not find_failures(owners, 10, lambda group: False, silent=range(silent_count))
+    assert find_failures(owners, 10, {0}.intersection, silent=[1, 2]) == {0}
 
 
 @pytest.mark.parametrize(
-    ("owners", "data_shards", "expected"),
+    ("damaged", "silent", "expected_failures", "max_term_count"),
     [
-        (DISTINCT_OWNERS, 10, ""),
-        ("aaabbbcccdddee", 10, ""),
-        ("aaaabbbbcccddd", 10, "b"),
-        ("aabbccdd", 6, "bcd"),
-        ("abcdefgh" * 4, 20, ""),
+        ((), (), set(), 22),
+        ((), (0, 13), set(), 44),
+        ((), (0, 1, 2, 3), None, 22),
+        ((5,), (), {5}, 22 + 364 * 11),
+        ((13,), (0,), {13}, 44 + 78 * 11),
     ],
 )
-def test_failure_is_ambiguous_only_if_another_member_is_in_every_group(owners, data_shards, expected):
-    assert find_failures(owners, data_shards, {0}.intersection) == {0: set(expected)}
+def test_every_group_is_checked_only_after_a_failure(damaged, silent, expected_failures, max_term_count):
+    chunks, indexes, term_counts = encode_stripe(10, 4), range(14), []
+    for index in damaged:
+        chunks[index] = bytes(CHUNK_BYTES)
 
+    async def call(index, request, response_type, timeout):
+        term_counts.append(len(request.groups))
+        if index in silent:
+            raise UnavailableError("timeout")
+        secrets = [KEYS[index].derive_shared_secret(key.public_key) for key in KEYS[:14]]
+        return compute_terms(request.nonce, index, chunks[index], request.groups, secrets)
 
-def test_group_with_a_silent_holder_does_not_exclude_a_lying_member_as_the_cause():
-    failures = find_failures("aaabbbcccdddee", 10, {0}.intersection, silent=[1])
-    assert failures == {0: set("bcd"), 1: set()}
+    nodes = [SimpleNamespace(endpoint=index, name=DISTINCT_OWNERS[index]) for index in indexes]
+    blob = SimpleNamespace(header=SimpleNamespace(code=SimpleNamespace(data_shards=10)))
+    config, entry = (
+        SimpleNamespace(nodes=nodes, node_owners=nodes),
+        SimpleNamespace(blob=blob, holders=indexes),
+    )
+    results = asyncio.run(run_parity_check(SimpleNamespace(call=call), config, entry))
+    answering = [] if expected_failures is None else [index for index in indexes if index not in silent]
+    assert results == {index: index not in expected_failures for index in answering}
+    assert sum(term_counts) <= max_term_count

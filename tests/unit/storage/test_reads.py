@@ -11,7 +11,12 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import ReadShard
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.read_limits import MAX_READS_PER_PERIOD, PERIOD_SECONDS, ReadLimiter
-from fedvault.services.storage.cache import ENTRY_OVERHEAD_BYTES, MAX_CACHE_BYTES, LruCache
+from fedvault.services.storage.cache import (
+    ENTRY_OVERHEAD_BYTES,
+    MIN_CACHE_BYTES,
+    LruCache,
+    compute_cache_bytes,
+)
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.reads import MAX_PACED_READS_PER_ORGANIZATION
 from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
@@ -44,7 +49,7 @@ def test_only_reads_that_the_round_does_not_need_are_paced(tmp_path, role, round
     stored.node.pacer = Pacer(stored.node.replica, stored.node.organization, read_clock=lambda: 0.0)
     waits = record_waits(stored.node)
     stored.read(role)
-    assert (waits, stored.node.pacer.is_pacing("repair")) == (
+    assert (waits, stored.node.pacer.compute_traffic_seconds() > 0) == (
         [("audit", len(stored.data))] * is_paced,
         not is_paced,
     )
@@ -71,16 +76,6 @@ def test_repeated_reads_of_only_the_table_are_paced(tmp_path, monkeypatch):
         reply.on_sent()
         assert reply.value == stored.table
     assert waits == [("audit", len(stored.table))] * 2
-
-
-def test_reads_that_an_aggregator_forwards_leave_the_priority_of_its_own(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedvault.services.read_limits.PERIOD_SECONDS", float("inf"))
-    stored = StoredShard(tmp_path, CURRENT_ROUND)
-    waits = record_waits(stored.node)
-    for _ in range(MAX_READS_PER_PERIOD + 1):
-        stored.read("aggregator", is_forwarded=True)
-    stored.read("aggregator")
-    assert len(waits) == 1
 
 
 def test_limit_is_for_one_organization_subject_and_period():
@@ -133,10 +128,19 @@ def test_repeated_read_stays_in_memory_until_the_round_fills_the_cache(tmp_path)
     stored.read()
     stored.path.unlink()
     stored.read()
-    stored.node.cache.put(dataclasses.replace(stored.shard, index=1, data=mmap.mmap(-1, MAX_CACHE_BYTES)))
-    assert stored.node.cache.byte_count == MAX_CACHE_BYTES
+    stored.node.cache.put(dataclasses.replace(stored.shard, index=1, data=mmap.mmap(-1, MIN_CACHE_BYTES)))
+    assert stored.node.cache.byte_count == MIN_CACHE_BYTES
     with pytest.raises(DamagedShardError):
         stored.read()
+
+
+@pytest.mark.parametrize(
+    ("memory_gib", "process_count", "expected_mib"),
+    [(2, 1, 128), (16, 1, 512), (256, 4, 1024), (128, 160, 128)],
+)
+def test_cache_grows_with_the_memory_of_its_host(monkeypatch, memory_gib, process_count, expected_mib):
+    monkeypatch.setattr("fedvault.services.storage.cache.read_memory_limit", lambda: memory_gib * 2**30)
+    assert compute_cache_bytes(process_count) == expected_mib * 2**20
 
 
 def test_cache_evicts_the_least_recently_used_value():

@@ -6,15 +6,18 @@ from blake3 import blake3
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.state import BlobEntry
-from fedvault.runtime.tasks import start_tasks
+from fedvault.remote.transfers import Transfers
+from fedvault.runtime.tasks import gather_all, start_tasks
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.rebuilder import PACED_WINDOW_STRIPES, Rebuilder
+from fedvault.services.storage.pacer import SHARES, Pacer
+from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
 from tests.support.consortium import create_genesis
 from tests.support.encoded_blobs import encode_blob
 from tests.support.storage_node import create_node
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 GENESIS = create_genesis(4)
 STRIPES = range(4)
@@ -85,23 +88,37 @@ def test_slow_repair_reads_do_not_block_the_round(tmp_path):
     assert asyncio.run(is_round_transfer_complete()) and reads
 
 
-def test_round_traffic_replaces_the_running_reads_with_paced_ones(tmp_path):
-    header = BlobHeader(1, "member-00", PayloadShape(96, 100_000, 2), Code(2, 2, 4096))
+def test_round_traffic_paces_the_queued_reads_and_finishes_the_oldest_blob_first(tmp_path, monkeypatch):
+    """The traffic starts while all six repairs have reads in the scheduler's queue."""
+    header = BlobHeader(1, "member-00", PayloadShape(0, 3 * 10**6, 4), Code(2, 2))
     blob, table, shards = encode_blob(GENESIS.consortium_id, header, blake3().digest(header.length))
     assignment = Assignment(BlobEntry(0, bytes(32), blob, (0, 2, 4, 6), (0,) * 4), 3, True, 1)
-    node, stripe_counts = create_node(tmp_path), []
+    node, start_times, byte_rate = create_node(tmp_path), [], SHARES["repair"] * 62_500_000
+    node.pacer = Pacer(node.replica, node.organization, read_loop_time)
+    node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time)
+    rebuilder = Rebuilder(node, read_loop_time)
+
+    async def call_function(function, *arguments):
+        return function(*arguments)
 
     async def call(endpoint, request, response_type, into, timeout):
-        if request.stripe_count == len(STRIPES):
+        start_times.append((read_loop_time(), len(into)))
+        await asyncio.sleep(0.01)
+        if into:
             node.pacer.record_round_traffic(10**12)
-            for _ in range(50):
-                await asyncio.sleep(0)
-        stripe_counts.append(request.stripe_count)
         into[:] = shards[request.shard_index][request.first_stripe * Geometry(header).chunk_bytes :][
             : len(into)
         ]
         return table
 
-    node.pool.call = call
-    assert asyncio.run(Rebuilder(node).obtain_shards(assignment, [3]))[3].data == shards[3]
-    assert max(stripe_counts) == PACED_WINDOW_STRIPES
+    async def repair_blob():
+        assert (await rebuilder.obtain_shards(assignment, [3]))[3].data == shards[3]
+        return read_loop_time()
+
+    monkeypatch.setattr(asyncio, "to_thread", call_function)
+    node.pool.call, node.pool.get_round_trip = call, lambda endpoint: 0.01
+    end_times, seconds = run_in_virtual_time(gather_all(repair_blob() for _ in range(6)))
+    paced_sizes = [size for start_time, size in start_times if start_time > 0.015]
+    assert sum(paced_sizes) > 4 * header.length
+    assert sum(paced_sizes[:-1]) / seconds == pytest.approx(byte_rate, rel=0.05)
+    assert end_times == sorted(end_times) and end_times[0] < seconds / 4

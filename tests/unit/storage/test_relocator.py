@@ -3,15 +3,17 @@
 import asyncio
 from types import SimpleNamespace
 
+from msgspec.structs import replace
+
 from fedvault.formats.blobs import Code
+from fedvault.formats.config import FormerReader
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import Relocation
-from fedvault.network.pool import ConnectionPool
-from fedvault.remote.transfers import Transfers
 from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.relocations import Relocator
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.transfers.peer_health import PeerHealth
 from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import commit_changes
@@ -22,10 +24,6 @@ from tests.support.repair import (
     create_update_on_nodes,
     get_entry,
 )
-
-
-def create_transfers():
-    return Transfers(ConnectionPool(get_key("member-00", "storage-0")))
 
 
 def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
@@ -63,7 +61,7 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
         ledger=SimpleNamespace(submit_record=submit_after_the_race, head=ledger.head),
         follower=SimpleNamespace(wait_for_height=wait_for_height),
         pacer=Pacer(replica, "member-00"),
-        repair_downloads=create_transfers(),
+        health=PeerHealth(),
         repair_needed=asyncio.Event(),
     )
     replica.apply_blocks(list_committed_blocks(ledger, 1))
@@ -78,20 +76,36 @@ def test_racing_repairer_delays_only_the_blob_of_which_it_moves_a_shard():
     assert not relocator.pending
 
 
-def test_member_whose_node_did_not_take_a_shard_is_tried_after_the_others():
-    """Otherwise a member with many nodes that time out could use up the attempts of every retry."""
+def create_relocator(former_readers=()):
+    """Return the relocator of node 0, and six blobs on nodes 0, 2 and 4, of which the last is lost."""
     consortium = Consortium(6)
     ledger = consortium.create_ledger()
     members = list(ledger.head.config.active_members)
     for member in members:
         consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, member, [0, 2, 4]))
     consortium.commit(ledger, create_state_record(consortium, ledger.head, 4, "lost"))
+    config = replace(
+        ledger.head.config, former_readers=tuple(FormerReader(name, 1) for name in former_readers)
+    )
     node = SimpleNamespace(
         node_id=0,
         consortium_id=consortium.consortium_id,
-        replica=ledger.head,
-        repair_downloads=create_transfers(),
+        replica=SimpleNamespace(config=config),
+        pool=SimpleNamespace(is_down=lambda endpoint: False),
+        health=PeerHealth(),
     )
-    relocator = Relocator(node)
-    for member in members:
-        assert relocator.plan_moves(get_entry(ledger, 1, member), failed_nodes=[6, 8, 10]) == {2: 5}
+    return Relocator(node), [get_entry(ledger, 1, member) for member in members]
+
+
+def test_member_whose_node_did_not_take_a_shard_is_tried_after_the_others():
+    """Otherwise a member with many nodes that time out could use up the attempts of every retry."""
+    relocator, entries = create_relocator()
+    for entry in entries:
+        assert relocator.plan_moves(entry, failed_nodes=[6, 8, 10]) == {2: 5}
+
+
+def test_former_reader_is_offered_a_shard_only_after_every_other_member_has_failed():
+    relocator, entries = create_relocator(["member-02", "member-03", "member-04"])
+    for entry in entries[:2]:
+        assert relocator.plan_moves(entry)[2] in (10, 11)
+        assert relocator.plan_moves(entry, failed_nodes=[10, 11])[2] in range(5, 10)

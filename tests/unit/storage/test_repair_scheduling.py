@@ -145,7 +145,7 @@ class Store:
                 self.write_shard,
                 asyncio.create_task,
             )
-            node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time)
+            node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time, health=node.health)
             repairer = Repairer(node, read_loop_time, lambda: 1e9 + read_loop_time())
             repairer.election.is_elected = lambda entry: bool(repair.find_movable_shards(self.config, entry))
             repairer.jobs.relocator.queue_relocation = self.commit_relocation
@@ -208,6 +208,24 @@ def test_member_that_has_failed_gets_the_shards_that_no_other_can_take(tmp_path)
 
     store.call = call
     assert not store.run_repairer(rounds, 15)
+
+
+def test_blob_is_read_at_most_once_while_every_recipient_is_down(tmp_path):
+    store, read_counts, failed_endpoints = Store(tmp_path), Counter(), set()
+    rounds, call_node = store.add_blobs((*CORRECT, LOST)), store.call
+
+    async def call(endpoint, request, *arguments, **options):
+        if read_loop_time() < 300:
+            if isinstance(request, StoreRepairedShard):
+                failed_endpoints.add(endpoint)
+                raise UnavailableError("the connection was refused")
+            read_counts[request.blob, request.shard_index] += request.stripe_count
+        return await call_node(endpoint, request, *arguments, **options)
+
+    store.call = call
+    store.node.pool.is_down = lambda endpoint: endpoint in failed_endpoints and read_loop_time() < 300
+    assert not store.run_repairer(rounds, 315)
+    assert max(read_counts.values()) == Geometry(next(iter(read_counts))[0].header).stripe_count
 
 
 def test_invalid_blobs_of_a_member_do_not_starve_the_restorations(tmp_path):

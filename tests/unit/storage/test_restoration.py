@@ -34,6 +34,7 @@ def test_one_members_claim_of_an_invalid_encoding_is_retried(lost_nodes, expecte
         replica=ledger.head,
         files=SimpleNamespace(buffers=BufferPool(0)),
         pool=SimpleNamespace(call=claim_invalid_encoding),
+        pacer=SimpleNamespace(compute_peer_timeout=lambda *arguments: 0.0),
     )
     with pytest.raises(expected):
         asyncio.run(Restorer(node, None).obtain_own_shard(ASSIGNMENT))

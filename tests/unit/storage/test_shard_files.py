@@ -11,7 +11,7 @@ from blake3 import blake3
 from fedvault.errors import DurabilityError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Code
 from fedvault.runtime.buffers import MIN_COLLECTION_BYTES, BufferPool
-from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardKey
+from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardKey, UnusableShardError
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_table
@@ -213,3 +213,26 @@ def test_check_repeats_a_failed_write_with_its_size_until_it_succeeds(files, mon
         monkeypatch.setattr(os, "write", function)
         files.check_writes(300)
     assert list_files(files) == []
+
+
+@pytest.mark.parametrize(
+    ("error_number", "expected"),
+    [
+        (errno.EIO, DamagedShardError),
+        (errno.EACCES, UnusableShardError),
+        (errno.ESTALE, UnusableShardError),
+        (errno.EMFILE, UnavailableError),
+    ],
+)
+def test_every_read_error_needs_a_repair_unless_the_process_caused_it(
+    files, monkeypatch, error_number, expected
+):
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError) as caught:
+        patch.setattr(os, "open", lambda *arguments: raise_error(error_number))
+        files.read(BLOB, KEY, GEOMETRY.stripes)
+    assert caught.type is expected
+
+
+def test_bucket_that_cannot_be_listed_counts_as_empty(files):
+    files.get_path(KEY).parent.touch()
+    assert files.list_bucket(KEY.bucket) == {}

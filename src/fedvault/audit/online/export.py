@@ -1,6 +1,6 @@
 """Exports from a running cluster.
 
-An export does not recompute the model: the bundle of a wrong model is the proof that it is wrong.
+An export recomputes only a model that it cannot read: the bundle of a wrong model proves that it is wrong.
 """
 
 from collections.abc import Mapping
@@ -11,54 +11,20 @@ from msgspec.structs import replace
 
 from fedvault.audit import bundle, writer
 from fedvault.audit.anchors import create_canonical_anchor
-from fedvault.audit.chain import EndedRound, create_genesis_opening
+from fedvault.audit.chain import create_genesis_opening
+from fedvault.audit.online.ledger_files import fetch_anchor, write_blocks, write_round_ledger
 from fedvault.audit.online.live import LiveCluster
+from fedvault.audit.online.measurer import LiveMeasurer
 from fedvault.audit.online.readers import Readers
 from fedvault.audit.rounds import PayloadKey, list_payloads
-from fedvault.audit.verify import derive_rounds
 from fedvault.client import ledger_reads
-from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
+from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.blocks import CommitProof, Header, RecordProof
+from fedvault.formats.blocks import CommitProof, RecordProof
+from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import RevocationEntry
+from fedvault.home.trusted_epochs import encode_trusted_epoch
 from fedvault.remote import blob_lookup
-
-
-def _write_blocks(
-    cluster: LiveCluster, directory: Path, first_height: int, last_height: int
-) -> Header | None:
-    """Return the last block's header."""
-    header = None
-    with writer.open_blocks_file(directory) as file:
-        for batch in cluster.iterate_batches(first_height, last_height):
-            file.writelines(map(bundle.encode_frame, batch.blocks))
-            header = batch.blocks[-1].header
-    return header
-
-
-def write_round_ledger(
-    cluster: LiveCluster, directory: Path, first_round: int, last_round: int
-) -> tuple[bundle.BundleProof, list[EndedRound]]:
-    if last_round < first_round:
-        raise InvalidInputError(f"last_round={last_round} is before first_round={first_round}")
-    genesis, head = cluster.genesis, cluster.get_head_after(last_round)
-    opening = cluster.fetch_opening(head, first_round)
-    last_height = cluster.get_round_state(head, last_round + 1).open_height
-    last = _write_blocks(cluster, directory, opening.header.height + 1, last_height)
-    if last is None:
-        raise IntegrityError(f"the validators name no block for round {first_round}")
-    recent, retractions = cluster.fetch_retractions(last, opening.state.record_count)
-    anchor = create_canonical_anchor(genesis, cluster.ledger.verifier.epoch_proofs, recent.head.anchor.commit)
-    proof = bundle.BundleProof(
-        genesis.consortium_id, "rounds", opening, recent.history_path, anchor, retractions, head.state.task
-    )
-    writer.write_proof(directory, proof)
-    rounds = derive_rounds(directory, genesis, proof)
-    if (rounds[0].state.number, rounds[-1].state.number) != (first_round, last_round):
-        raise IntegrityError(
-            f"the validators named the wrong blocks for rounds {first_round} to {last_round}"
-        )
-    return proof, rounds
 
 
 def _write_payload(
@@ -74,11 +40,18 @@ def export_rounds(
     payloads: dict[PayloadKey, bytes] = {}
     erased: list[RevocationEntry] = []
     written: set[bytes] = set()
+    measurer = LiveMeasurer(cluster, readers)
     with writer.stage_bundle(output_directory) as directory:
         for ended in write_round_ledger(cluster, directory, first_round, last_round)[1]:
             fingerprints = list_payloads(ended)
             keys = {value: key for key, value in fingerprints.items() if value not in written}
-            readers.read_payloads(cluster, keys.values(), partial(_write_payload, directory, fingerprints))
+            write_payload = partial(_write_payload, directory, fingerprints)
+            model_keys = [key for key in keys.values() if key[1] == MODEL_MEMBER]
+            readers.read_payloads(
+                cluster, [key for key in keys.values() if key not in model_keys], write_payload
+            )
+            for key in model_keys:
+                write_payload(key, measurer.read_model(key[0]))
             payloads |= fingerprints
             written.update(keys)
             erased += ended.erasures.values()
@@ -94,7 +67,7 @@ def export_ledger(cluster: LiveCluster, output_directory: Path) -> int:
         height, commit = cluster.run(ledger.read_barrier()).header.height, CommitProof(opening.header, None)
         if height:
             commit = cluster.run(ledger.fetch_batch(height, height)).anchor.commit
-        _write_blocks(cluster, directory, 1, commit.header.height)
+        write_blocks(cluster, directory, 1, commit.header.height)
         anchor = create_canonical_anchor(genesis, ledger.verifier.epoch_proofs, commit)
         writer.write_proof(
             directory, bundle.BundleProof(genesis.consortium_id, "ledger", opening, (), anchor)
@@ -103,13 +76,20 @@ def export_ledger(cluster: LiveCluster, output_directory: Path) -> int:
     return commit.header.height
 
 
+def export_epoch(cluster: LiveCluster, output_file: Path) -> int:
+    """Write the epoch that a quorum confirms as a trusted epoch, and return its number."""
+    cluster.run(cluster.ledger.read_barrier())
+    writer.write_new_file(output_file, encode_trusted_epoch(cluster.ledger.verifier), 0o666)
+    return cluster.ledger.verifier.epoch
+
+
 def _write_record(cluster: LiveCluster, proof: RecordProof, output_file: Path) -> int:
     """Return the record's ledger index."""
-    recent, retractions = cluster.fetch_retractions(proof.header, proof.ledger_index + 1)
-    proof = replace(proof, history_path=recent.history_path, anchor=recent.head.anchor)
-    writer.write_record_file(
-        output_file, cluster.genesis, cluster.ledger.verifier.epoch_proofs, proof, retractions
-    )
+    round_id = proof.record.attested.manifest.round_id if isinstance(proof.record, ModelRecord) else None
+    first_index = proof.ledger_index + 1 if round_id is None else 0
+    history_path, anchor, retractions = fetch_anchor(cluster, proof.header, round_id, first_index)
+    proof = replace(proof, history_path=history_path, anchor=anchor)
+    writer.write_record_file(output_file, cluster.genesis, anchor.epochs, proof, retractions)
     return proof.ledger_index
 
 

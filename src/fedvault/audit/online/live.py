@@ -120,10 +120,14 @@ class LiveCluster:
 
     def fetch_retractions(
         self, header: Header, first_index: int
-    ) -> tuple[requests.AncestorProof, Retractions | None]:
-        """Return a recent anchor of `header` and, in version 2, its retractions from `first_index` on."""
+    ) -> tuple[requests.AncestorProof, Retractions]:
+        """Return a current anchor of `header`, and its retractions from `first_index` on.
+
+        Without a quorum, the anchor is that of one validator, and the retractions say so.
+        """
         ledger = self.ledger
-        recent = self.run(ledger_reads.read_recent_head(ledger))
+        is_unconfirmed = self.run(ledger.find_confirmed_head()) is None
+        recent = ledger.head
 
         async def fetch_proof(endpoint: Endpoint, wait_ms: int) -> requests.AncestorProof | None:
             request = requests.GetAncestorProof(header.height, ledger.verifier.epoch)
@@ -139,7 +143,7 @@ class LiveCluster:
 
         proof = self.run(ledger.validators.ask_any(fetch_proof, HEDGE_SECONDS))
         revocations = self.run(ledger_reads.fetch_revocations(ledger, proof.head.state, first_index))
-        return proof, Retractions(proof.head.state, tuple(revocations)) if recent.config.version > 1 else None
+        return proof, Retractions(proof.head.state, tuple(revocations), is_unconfirmed=is_unconfirmed)
 
     def iterate_batches(self, first_height: int, last_height: int) -> Iterator[proofs.VerifiedBatch]:
         while first_height <= last_height:

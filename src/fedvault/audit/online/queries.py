@@ -5,53 +5,32 @@ from contextlib import closing
 from functools import partial
 
 from fedvault.audit.chain import ChainReplay, verify_opening
+from fedvault.audit.online.ledger_files import fetch_round_end
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.records import list_submit_signatures
 from fedvault.audit.reports import ImpactReport, SignatureReport
-from fedvault.client import ledger_reads
 from fedvault.client.api import Client
 from fedvault.client.blob_reads import read_model
 from fedvault.client.tasks import list_task_heads
 from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import RefusedError
-from fedvault.formats import requests
-from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import Block
-from fedvault.formats.config import Endpoint, Member
+from fedvault.formats.config import Member
 from fedvault.formats.records import get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import Manifest, StoredModel
 from fedvault.remote import blob_lookup
-from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
-from fedvault.runtime.tasks import set_stage
+from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.shards.fingerprints import compute_fingerprint
 
 MAX_CONCURRENT_QUERIES = 16
 
 
-async def _fetch_manifest(ledger: LedgerClient, head: Head, round_number: int) -> Manifest | None:
+async def _fetch_manifest(ledger: LedgerClient, round_number: int) -> Manifest | None:
     """Return the manifest of an ended round, or None if governance ended it."""
-    round_id = ledger.get_round_id(round_number)
-
-    async def find_record(endpoint: Endpoint, wait_ms: int) -> requests.LocatedRecord | None:
-        request = requests.FindRecord(round_id, MODEL_MEMBER, ledger.verifier.epoch)
-        located: requests.LocatedRecord | None = await ledger.validators.call(
-            endpoint, request, requests.LocatedRecord | None
-        )
-        if located:
-            ledger.verifier.verify_record(located.proof)
-        return located
-
-    set_stage(f"reading the end of round {round_number}")
-    record = (await ledger.validators.ask_any(find_record, HEDGE_SECONDS)).proof.record
-    if not isinstance(record, ModelRecord) or record.attested.manifest.round_id != round_id:
-        # Only a model record names the round that it ends, so one validator's answer is not enough here.
-        state = await ledger_reads.get_round_state(ledger, head, round_number)
-        if state.end_index is None:
-            raise AssertionError(f"round {round_number} has not ended at height {head.header.height}")
-        record = (await ledger.get_record(state.end_index)).record
+    record = (await fetch_round_end(ledger, round_number)).record
     return record.attested.manifest if isinstance(record, ModelRecord) else None
 
 
@@ -63,7 +42,7 @@ def _find_descendants(
     cluster.run(ledger.open_task())
     models: dict[int, StoredModel] = {}
     fingerprints: set[bytes] = set()
-    reads = (partial(_fetch_manifest, ledger, head, number) for number in range(first_round, end_round))
+    reads = (partial(_fetch_manifest, ledger, number) for number in range(first_round, end_round))
     with closing(cluster.run_ahead(reads, MAX_CONCURRENT_QUERIES)) as manifests:
         for number, manifest in enumerate(manifests, first_round):
             cluster.report_progress(number - first_round, end_round - first_round)
@@ -85,7 +64,7 @@ def _starts_from(cluster: LiveCluster, head: Head, models: Collection[StoredMode
     if all(item.blob.header.size != definition.model_shape.length for item in models):
         return False
     with Client(cluster.session.home.directory, task=head.state.task) as client:
-        _, payload = client.run(read_model(client.session, 0), cluster.get_timeout())
+        payload = client.run(read_model(client.session, 0), cluster.get_timeout())[-1]
         return compute_fingerprint(payload, len(payload)) in fingerprints
 
 
@@ -113,6 +92,20 @@ def _find_derived_tasks(
     return derived, unchecked - derived.keys()
 
 
+def _find_rollback_target(
+    cluster: LiveCluster, head: Head, affected_rounds: Iterable[int]
+) -> tuple[int | None, list[str]]:
+    """Return the round and the warnings of the parent of the current model's first affected ancestor."""
+    ancestries, current = cluster.session.ancestries, head.state.round.parent
+    cluster.run(ancestries.refresh(head))
+    ancestry = ancestries.get_ancestry(head, current.round_number if current else 0)
+    if (first_round := min(filter(ancestry.has_round, affected_rounds), default=None)) is None:
+        return None, []
+    target = cluster.get_round_state(head, first_round).parent
+    assert target
+    return target.round_number, ancestries.get_ancestry(head, target.round_number).list_warnings()
+
+
 def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> ImpactReport:
     """List every certified model that descends from the update, in any task, as of the call."""
     head, entry = cluster.run(blob_lookup.locate_blob(cluster.ledger, round_number, member))
@@ -129,14 +122,17 @@ def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> Impa
             item.member == member and item.fingerprint in update_fingerprints for item in manifest.inputs
         )
 
-    models, parent = _find_descendants(cluster, head, round_number, has_update), head.state.round.parent
+    models = _find_descendants(cluster, head, round_number, has_update)
+    rollback_round, rollback_warnings = _find_rollback_target(cluster, head, models)
     derived_tasks, unchecked_tasks = _find_derived_tasks(cluster, models.values())
     return ImpactReport(
         round_number,
         member,
         entry.fingerprint.hex(),
         list(models),
-        parent is not None and any(item.fingerprint == parent.fingerprint for item in models.values()),
+        rollback_round is not None,
+        rollback_round,
+        rollback_warnings,
         derived_tasks,
         sorted(unchecked | unchecked_tasks),
     )
@@ -154,8 +150,10 @@ def _list_block_signatures(
             submit_keys = dict.fromkeys(item.submit_key for item in reversed(versions) if item.submit_key)
             key = next((key for key in submit_keys if is_signer(key, signature=signature)), None)
             if key or not any(is_signer(item.admin_key, signature=signature) for item in versions):
-                kind, key_text = get_record_kind(record), key.hex() if key else None
-                yield SignatureReport(ledger_index, kind, round_number, fingerprint.hex(), key_text, task)
+                fingerprint_text, key_text = (item.hex() if item else None for item in (fingerprint, key))
+                yield SignatureReport(
+                    ledger_index, get_record_kind(record), round_number, fingerprint_text, key_text, task
+                )
 
 
 def list_signatures(cluster: LiveCluster, member: str, first_round: int = 0) -> list[SignatureReport]:

@@ -35,7 +35,7 @@ MAX_CONCURRENT_READS = 6
 MAX_CONCURRENT_READ_BYTES = 2**28
 
 
-async def _read_payload(session: Session, key: PayloadKey, retries: bool) -> tuple[PayloadKey, memoryview]:
+async def read_payload(session: Session, key: PayloadKey, retries: bool) -> tuple[PayloadKey, memoryview]:
     """Return the certified bytes without parsing them, as a wrong model need not match the spec."""
     round_number, member = key
     if member != MODEL_MEMBER:
@@ -73,7 +73,7 @@ def _consume_in_worker(
     key: PayloadKey,
 ) -> T:
     client = _get_worker_client(home_directory, task)
-    return consume(*client.run(_read_payload(client.session, key, retries), get_timeout()))
+    return consume(*client.run(read_payload(client.session, key, retries), get_timeout()))
 
 
 class Readers:
@@ -87,7 +87,7 @@ class Readers:
     def __init__(
         self, home: Home, worker_count: int | None = None, task: str = DEFAULT_TASK, *, retries: bool = True
     ) -> None:
-        self._retries = retries
+        self.retries = retries
         self.worker_count, self._home_directory = worker_count, home.directory
         self._stop_receiver, self._stop_sender = Pipe(duplex=False)
         initializer = partial(_initialize_reader, self._stop_receiver)
@@ -124,7 +124,7 @@ class Readers:
             window_size = min(
                 MAX_CONCURRENT_READ_BYTES // cluster.session.definition.update_length, MAX_CONCURRENT_READS
             )
-            reads = (partial(_read_payload, cluster.session, key, self._retries) for key in keys)
+            reads = (partial(read_payload, cluster.session, key, self.retries) for key in keys)
             with closing(cluster.run_ahead(reads, max(window_size, 1))) as payloads:
                 for key, payload in payloads:
                     results[key] = consume(key, payload)
@@ -135,7 +135,7 @@ class Readers:
             self._home_directory,
             cluster.ledger.task,
             cluster.get_timeout,
-            self._retries,
+            self.retries,
             consume,
         )
         try:

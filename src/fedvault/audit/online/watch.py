@@ -9,6 +9,7 @@ from collections.abc import Coroutine, Iterator
 from contextlib import suppress
 from typing import Any, NamedTuple, TypeVar
 
+from fedvault.audit.anchors import list_upgrades
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.online.backlog import Backlog
 from fedvault.audit.online.live import LiveCluster
@@ -33,7 +34,9 @@ from fedvault.formats.audits import (
 from fedvault.formats.encoding import Tag, shorten_text
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import build_round_id
-from fedvault.ledger.audits import get_auditor_keys
+from fedvault.formats.state import State
+from fedvault.ledger.audits import get_auditor_keys, get_rollback_prefix, list_model_disputes
+from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import wait_at_most
 
@@ -55,6 +58,7 @@ def assess_report(report: RoundReport, *, is_latest: bool) -> Finding:
     """Return the finding for a replay that passed. `is_latest` holds if no later round had ended before it.
 
     Holders can return at any time, so an exclusion as unreadable is disputed only right after its round.
+    Later, the auditor cannot tell whether it was true, and so does not confirm it.
     """
     readable = ", ".join(repr(item.member) for item in report.excluded if item.status == "readable")
     remark = readable and f"excluded as unreadable, but the auditor has read the update of {readable}"
@@ -68,7 +72,24 @@ def assess_report(report: RoundReport, *, is_latest: bool) -> Finding:
     for erasure in report.erased:
         if erasure.unverified:
             return Finding("incomplete", f"the update of {erasure.member!r} is erased")
-    return Finding("confirmed", remark)
+    if readable:
+        return Finding("incomplete", remark)
+    return Finding("confirmed", "the stored model is unreadable" * report.is_model_unreadable)
+
+
+def find_restored_dispute(state: State, task: str, audit: results.Audit) -> Finding | None:
+    """Return the repetition of `audit`, a dispute from version 2, if its model is restored without it.
+
+    In that version, a rollback deleted the disputes of the models that it abandoned.
+    """
+    number, rollbacks = audit.round_number, state.list_rollbacks(task)
+    is_restored = find_rollback_index(rollbacks, number) is None and any(
+        item.restored_round < number <= item.ended_round for item in rollbacks
+    )
+    disputes = list_model_disputes(state, build_round_id(task, number))
+    if is_restored and all(item.auditor != audit.auditor for item in disputes):
+        return Finding("disputed", get_rollback_prefix(rollbacks[-1].ledger_index) + audit.detail)
+    return None
 
 
 def _is_superseded(submitted: Record, committed: Record) -> bool:
@@ -119,6 +140,8 @@ class Watcher:
         self._backlogs: dict[str, Backlog] = {}
         self._heads: dict[str, Head] = {}
         self._listed_digest = b""
+        # The auditor's disputes from before the last upgrade, each with its task.
+        self._earlier_disputes: list[tuple[str, results.Audit]] = []
 
     def _get_timeout(self) -> float | None:
         return None if self._deadline == math.inf else max(self._deadline - time.monotonic(), 0.0)
@@ -136,12 +159,13 @@ class Watcher:
             if task not in self._backlogs:
                 rounds = range(self._first_round, task_head.state.round.number)
                 audits = await list_audits(self._ledger, head, task, rounds)
-                own = {
-                    item.round_number: item.result
-                    for item in audits
-                    if item.auditor == self._client.home.name
-                }
-                self._backlogs[task] = Backlog(rounds.start, rounds.stop, own)
+                own = [item for item in audits if item.auditor == self._client.home.name]
+                self._backlogs[task] = Backlog(
+                    rounds.start, rounds.stop, {item.round_number: item.result for item in own}
+                )
+                if upgrades := list_upgrades(self._ledger.genesis, self._ledger.verifier.epoch_proofs):
+                    earlier = (item for item in own if item.ledger_index < upgrades[-1].first_index)
+                    self._earlier_disputes += ((task, item) for item in earlier if item.result == "disputed")
             self._heads[task] = task_head
         self._listed_digest = head.state.config_digest
 
@@ -188,6 +212,12 @@ class Watcher:
         self._backlogs[task].record_attempt(round_number, time.monotonic(), needs_retry=needs_retry)
         return audit
 
+    def _repeat_restored_disputes(self) -> Iterator[tuple[str, results.Audit]]:
+        for task, audit in list(self._earlier_disputes):
+            if finding := find_restored_dispute(self._ledger.head.state, task, audit):
+                self._earlier_disputes.remove((task, audit))
+                yield task, self._run(sign_result(self._client.session, task, audit.round_number, finding))
+
     def iterate_results(self, *, waits: bool) -> Iterator[tuple[str, results.Audit]]:
         """Yield the task and the result of each attempt, with `waits` until the timeout.
 
@@ -196,6 +226,7 @@ class Watcher:
         if self._task:
             self._run(self._ledger.for_task(self._task).open_task())
         self._run(self._update_tasks(self._run(self._ledger.read_barrier())))
+        yield from self._repeat_restored_disputes()
         while not waits and (selection := self._select_round()):
             yield selection[0], self._audit_round(*selection, retries=False)
         # A failed replay is a finding, and every other call retries, so only the timeout raises this.
@@ -206,3 +237,4 @@ class Watcher:
                 else:
                     self._run(self._wait_for_work())
                 self._run(self._update_tasks(self._ledger.head))
+                yield from self._repeat_restored_disputes()

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -86,6 +86,23 @@ def _select_rounds(
     return rounds[0] if first is None else first, rounds[-1] if last is None else last
 
 
+@contextmanager
+def _open_rounds(
+    description: str,
+    round_number: int | None,
+    last_round: int | None,
+    since: float | None,
+    until: float | None,
+    workers: int | None,
+    home: Path,
+    timeout: float,
+) -> "Iterator[tuple[LiveCluster, Readers, int, int]]":
+    """Yield the cluster, its readers, and the first and last round that a command's options select."""
+    _check_selection(round_number, last_round, since, until)
+    with _start_readers(home, workers) as readers, _connect(home, timeout, description) as cluster:
+        yield cluster, readers, *_select_rounds(cluster, round_number, last_round, since, until)
+
+
 def _print_report(report: "Report") -> None:
     import msgspec
 
@@ -115,23 +132,12 @@ def audit() -> None:
 @period_options
 @_workers_option
 @_live_options
-def replay(
-    round_number: int | None,
-    last_round: int | None,
-    since: float | None,
-    until: float | None,
-    workers: int | None,
-    home: Path,
-    timeout: float,
-) -> None:
+def replay(**options: Any) -> None:
     """Recompute a round's model from the running cluster."""
     from fedvault.audit.online.replay import replay_rounds
 
-    _check_selection(round_number, last_round, since, until)
-    with _start_readers(home, workers) as readers, _connect(home, timeout, "Replaying") as cluster:
-        report = replay_rounds(
-            cluster, readers, *_select_rounds(cluster, round_number, last_round, since, until)
-        )
+    with _open_rounds("Replaying", **options) as selection:
+        report = replay_rounds(*selection)
     _print_report(report)
 
 
@@ -187,23 +193,12 @@ def disputes(task: str | None, home: Path, timeout: float) -> None:
 @_output_directory_option
 @_workers_option
 @_live_options
-def export(
-    round_number: int | None,
-    last_round: int | None,
-    since: float | None,
-    until: float | None,
-    output: Path,
-    workers: int | None,
-    home: Path,
-    timeout: float,
-) -> None:
+def export(output: Path, **options: Any) -> None:
     """Write a bundle of rounds. It has the members' updates in plaintext."""
     from fedvault.audit.online.export import export_rounds
     from fedvault.formats.round_ids import split_round_id
 
-    _check_selection(round_number, last_round, since, until)
-    with _start_readers(home, workers) as readers, _connect(home, timeout, "Exporting") as cluster:
-        round_number, last_round = _select_rounds(cluster, round_number, last_round, since, until)
+    with _open_rounds("Exporting", **options) as (cluster, readers, round_number, last_round):
         erasures = export_rounds(cluster, readers, round_number, last_round, output)
     subject = (
         f"round {last_round}" if last_round == round_number else f"rounds {round_number} to {last_round}"
@@ -296,6 +291,20 @@ def export_record(index: int, output: Path, home: Path, timeout: float) -> None:
     _print_record_export(ledger_index, output)
 
 
+@audit.command(
+    "export-epoch", epilog=format_examples("audit export-epoch --output trusted-epoch --home ~/north")
+)
+@_output_file_option
+@client_options(READ_TIMEOUT_SECONDS)
+def export_epoch(output: Path, home: Path, timeout: float) -> None:
+    """Write the current validators' epoch, for `verify --trusted-epoch` and for a new home."""
+    from fedvault.audit.online import export
+
+    with _connect(home, timeout, "Exporting") as cluster:
+        epoch = export.export_epoch(cluster, output)
+    print_result({"epoch": epoch, "output": str(output)}, f"Exported epoch {epoch} to {output}")
+
+
 def _print_record_export(ledger_index: int, output: Path) -> None:
     result = {"ledger_index": ledger_index, "output": str(output)}
     print_result(result, f"Exported record {ledger_index} to {output}")
@@ -306,14 +315,40 @@ def _print_record_export(ledger_index: int, output: Path) -> None:
 @click.option(
     "--genesis", type=INPUT_FILE, required=True, help="A genesis file that did not come with the export."
 )
+@click.option(
+    "--trusted-epoch",
+    type=INPUT_FILE,
+    help="A file from `audit export-epoch`, which the export must include.",
+)
 @_workers_option
 @offline_options
-def verify(export_path: Path, genesis: Path, workers: int | None) -> None:
+def verify(export_path: Path, genesis: Path, trusted_epoch: Path | None, workers: int | None) -> None:
     """Verify a bundle, a ledger or a record file. Needs no network, home or key."""
     from fedvault.audit.verify import verify_export
     from fedvault.home.directory import read_genesis
+    from fedvault.home.trusted_epochs import read_trusted_epoch
 
-    _print_report(verify_export(export_path, read_genesis(genesis), workers))
+    trust_root = read_genesis(genesis)
+    epochs = read_trusted_epoch(trusted_epoch, trust_root.consortium_id) if trusted_epoch else ()
+    _print_report(verify_export(export_path, trust_root, workers, epochs))
+
+
+@audit.command(epilog=format_examples("audit suspects --round 400 --last-round 420 --home ~/auditor"))
+@_first_round_option
+@_last_round_option
+@period_options
+@_workers_option
+@_live_options
+def suspects(**options: Any) -> None:
+    """Look for a poisoned update: rank the inputs by their norm and their agreement with the others."""
+    import msgspec
+
+    from fedvault.audit.online.suspects import find_suspects
+    from fedvault.cli.audit_text import format_suspects
+
+    with _open_rounds("Comparing", **options) as selection:
+        report = find_suspects(*selection)
+    print_result(msgspec.to_builtins(report), format_suspects(report))
 
 
 @audit.command(epilog=format_examples("audit impact --round 7 --member south --home ~/north"))
@@ -321,7 +356,7 @@ def verify(export_path: Path, genesis: Path, workers: int | None) -> None:
 @_member_option
 @_live_options
 def impact(round_number: int, member: str, home: Path, timeout: float) -> None:
-    """List every model that descends from an update."""
+    """List every model that descends from an update, and the model to roll back to."""
     import msgspec
 
     from fedvault.audit.online.queries import compute_impact
@@ -351,12 +386,13 @@ def signatures(member: str, first_round: int, since: float | None, home: Path, t
     with _connect(home, timeout, "Reading blocks") as cluster:
         if since is not None:
             first_since = cluster.run(select_rounds(cluster.ledger, since, None))
-            first_round = max(first_round, min(first_since.start, first_since.stop))
+            last_round = cluster.ledger.head.state.last_opened_round
+            first_round = max(first_round, min(first_since.start, first_since.stop, last_round))
         entries = msgspec.to_builtins(list_signatures(cluster, member, first_round))
     own_home = cluster.session.home
     for entry in entries:
-        # A home logs the updates that it signs, but not its revocations. A restored home lacks some rounds.
-        is_own_update = member == own_home.name and entry["kind"] != "revocation"
+        # A home logs only the updates that it signs. A restored home lacks some rounds.
+        is_own_update = member == own_home.name and entry["kind"] in ("update", "evidence")
         round_id = build_round_id(entry.get("task", DEFAULT_TASK), entry["round"])
         logged = read_reserved_fingerprint(own_home, round_id) if is_own_update else None
         entry["is_from_home"] = None if logged is None else logged == entry["fingerprint"]

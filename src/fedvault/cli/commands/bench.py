@@ -14,7 +14,6 @@ from fedvault.local_cluster.bench.traffic import TRAFFIC_PRESETS
 
 DEFAULT_MEMBER_COUNT = 40
 LOOPBACK_SPREAD_SECONDS, NETWORK_SPREAD_SECONDS = 6.0, 30.0
-NETWORK_SCALE = 4
 
 
 def _reject_nan(context: click.Context, parameter: click.Parameter, value: float | None) -> float | None:
@@ -35,10 +34,10 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
     epilog=format_examples(
         "bench",
         "bench --members 7 --arrivals burst --rounds 5 --json",
-        "bench --network equal --arrivals uneven",
+        "bench --network stock --members 8 --arrivals uneven",
         "bench --network equal --arrivals burst --aggregators members",
         "bench --network equal --trainers 300 --aggregators members",
-        "bench --network uneven --declare-links --seed 2 --mtu 1500 --loss-percent 0.1 --traffic plain",
+        "bench --network tuned+uneven --members 8 --declare-links --seed 2 --loss-percent 0.1",
     )
 )
 @click.option("--members", type=click.IntRange(4, 1000), help=f"Default: {DEFAULT_MEMBER_COUNT}.")
@@ -65,12 +64,15 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
     "--layout", type=INPUT_FILE, help="Tensor names and shapes. Default: 60 MB of LoRA for Llama-2-7B."
 )
 @click.option(
-    "--network", metavar="equal|uneven|FILE", help="Run on a test network with link limits, delay and loss."
+    "--network",
+    metavar="NAME[+NAME]",
+    help="Run on a test network with link limits, delay and loss: stock, tuned, jumbo, equal, uneven or a "
+    "TOML file.",
 )
 @click.option(
     "--scale",
     type=click.IntRange(1, 1000),
-    help=f"Divide the layout's size and the links' rates. Default: 1, or {NETWORK_SCALE} with --network.",
+    help="Divide the layout's size and the links' rates. Default: 1, or the network's scale.",
 )
 @click.option("--mtu", type=int, help="Override the network's largest packet, in bytes.")
 @click.option("--loss-percent", type=float, help="Override the network's packet loss.")
@@ -159,7 +161,7 @@ def bench(
     conditions = Conditions(
         replace(TRAFFIC_PRESETS[traffic], **overrides),
         profile,
-        scale or (NETWORK_SCALE if profile else 1),
+        scale or (profile.scale if profile else 1),
         declare_links,
     )
     if spread_seconds is None:

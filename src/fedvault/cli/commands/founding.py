@@ -17,6 +17,7 @@ from fedvault.cli.options import (
 )
 from fedvault.cli.output import print_result
 from fedvault.cli.passphrases import read_first_passphrase
+from fedvault.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from fedvault.formats.genesis import GenesisFile
@@ -190,10 +191,14 @@ def create_draft(
     from fedvault.founding.settings import read_settings
     from fedvault.home.identity import read_public_file
 
+    settings = read_settings(config)
+    if not any(member.weight for member in settings.members):
+        raise InvalidInputError(
+            "members.weight is missing, expected each trainer's example count. With weight = 1 for all, "
+            "small members count as much as large ones, and a large member's longer epoch is clipped"
+        )
     organizations = [read_public_file(path) for path in public_files]
-    draft = assemble_draft(
-        organizations, read_settings(config), *load_pinned_model(model, layout, base_model)
-    )
+    draft = assemble_draft(organizations, settings, *load_pinned_model(model, layout, base_model))
     _write_genesis(output, GenesisFile(draft, {}))
 
 

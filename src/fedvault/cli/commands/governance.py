@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import click
 
+from fedvault.cli.addresses import address_argument
 from fedvault.cli.client import open_client
 from fedvault.cli.model_options import base_model_option, load_pinned_model, model_options
 from fedvault.cli.options import (
@@ -64,6 +65,8 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         first, *details = describe_change(change)
         yield f"  - {first}"
         yield from (f"      {line}" for line in details)
+    if status.withheld_tasks:
+        yield f"Finished tasks withheld from the auditors that it admits: {', '.join(status.withheld_tasks)}."
     if status.state == "open":
         yield f"Approved by {len(status.approvers)} of {status.threshold}: {', '.join(status.approvers)}"
         for task, trainers in status.approvals.participants.items():
@@ -150,7 +153,7 @@ def governance() -> None:
 @_update_option("--annul-revocation", "annulled", help="Undo a revocation that followed the round's close.")
 @_update_option("--erase", "erased", help="Delete the update's bytes permanently, if the genesis allows it.")
 @click.option("--dismiss-dispute", "dismissed_auditors", metavar="AUDITOR", multiple=True)
-@click.option("--rollback", "rollback_round", type=ROUND_NUMBER, help="Continue from this round's model.")
+@click.option("--rollback", "rollback_round", type=ROUND_NUMBER, help="Return to this round's model.")
 @click.option("--create-task", metavar="NAME", help="Start a task from --model. It replaces --task.")
 @model_options
 @base_model_option
@@ -168,9 +171,23 @@ def governance() -> None:
 @click.option("--resume-task", "resumed_tasks", metavar="NAME", multiple=True)
 @click.option("--finish-task", "finished_tasks", metavar="NAME", multiple=True, help="End it permanently.")
 @click.option(
+    "--approve-auditor",
+    "approved_auditors",
+    metavar="AUDITOR",
+    multiple=True,
+    help="Let it read the --task that finished before it was admitted.",
+)
+@click.option(
+    "--withhold-task",
+    "withheld_tasks",
+    metavar="NAME",
+    multiple=True,
+    help="Admit an auditor without access to this finished task, and without its participants' approval.",
+)
+@click.option(
     "--expire-after", type=click.IntRange(1, 10_000), metavar="PERIODS", help="Default: 14 days' worth."
 )
-@click.option("--accept-risks", is_flag=True, help="Ask the approvers to accept less redundancy or privacy.")
+@click.option("--accept-risks", is_flag=True, help="Ask the approvers to accept what a refusal has named.")
 @round_options(300)
 def propose(
     home: Path,
@@ -182,9 +199,11 @@ def propose(
     **options: Any,
 ) -> None:
     """Propose changes that take effect together. This counts as your approval."""
+    from fedvault.client.task_selection import check_task_named
     from fedvault.governance.drafts import Draft, resolve_changes
     from fedvault.governance.proposals import submit_proposal
-    from fedvault.governance.task_drafts import NewTask
+    from fedvault.governance.task_drafts import NewTask, depends_on_selected_task
+    from fedvault.governance.upgraded_copies import add_upgraded_copies
 
     sources = [options.pop(name) for name in ("model", "layout", "base_model")]
     if create_task is None and any(sources):
@@ -192,7 +211,10 @@ def propose(
     new_task = None if create_task is None else NewTask(create_task, *load_pinned_model(*sources))
 
     async def submit(session: "Session") -> "ProposalStatus":
+        options["revoked"] = await add_upgraded_copies(session, options["revoked"])
         changes = await resolve_changes(session.ledger, Draft(new_task=new_task, **options))
+        if any(map(depends_on_selected_task, changes)):
+            await check_task_named(session)
         return await submit_proposal(
             session, changes, reason, expire_after, accepts_risks=accept_risks, new_task=new_task
         )
@@ -262,7 +284,7 @@ def show_status(home: Path, timeout: float) -> None:
 
 
 @governance.command("add-node", epilog=format_examples("governance add-node store5.north.example:7406"))
-@click.argument("address")
+@address_argument
 @click.option("--index", type=click.IntRange(0, 9999), help="The N of storage-N. Default: the next one.")
 @click.option("--public-key", type=parse_public_key, metavar="HEX", help="From `keys create storage-N`.")
 @client_options()
@@ -285,7 +307,7 @@ def add_node(
     "set-address", epilog=format_examples("governance set-address storage-2 store9.north.example:7404")
 )
 @click.argument("process")
-@click.argument("address")
+@address_argument
 @client_options()
 def change_address(process: str, address: str, home: Path, timeout: float) -> None:
     """Change the address of your validator, storage-N or aggregator[-N]. It needs no approval."""
@@ -298,7 +320,7 @@ def change_address(process: str, address: str, home: Path, timeout: float) -> No
 @governance.command(
     "register-validator", epilog=format_examples("governance register-validator fv.north.example:7400")
 )
-@click.argument("address")
+@address_argument
 @client_options()
 def add_own_validator(address: str, home: Path, timeout: float) -> None:
     """Create the key of your validator, if you joined without one. A proposal then gives you the role."""
@@ -312,7 +334,7 @@ def add_own_validator(address: str, home: Path, timeout: float) -> None:
 @governance.command(
     "register-aggregator", epilog=format_examples("governance register-aggregator gpu.north.example:7401")
 )
-@click.argument("address")
+@address_argument
 @client_options()
 def add_own_aggregator(address: str, home: Path, timeout: float) -> None:
     """Create the keys of your aggregator, if you joined without one. A proposal then appoints it."""

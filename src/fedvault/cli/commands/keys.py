@@ -23,6 +23,8 @@ if TYPE_CHECKING:
     from fedvault.client.session import Session
     from fedvault.governance.own_keys import NewKey
 
+CONFIRMATION_INTERVAL_SECONDS = 60
+
 
 @click.group()
 def keys() -> None:
@@ -122,13 +124,30 @@ def disable_submit(home: Path, timeout: float) -> None:
 @click.option("--watch", is_flag=True, help="Keep running, up to a given --timeout, and act when it is due.")
 @client_options()
 def sync(watch: bool, home: Path, timeout: float) -> None:
-    """Give new readers the group keys that this home has, including those of earlier rounds."""
+    """Give new readers the group keys that this home has, including those of earlier rounds.
+
+    An auditor that can open every round also signs that, so that a proposal can remove another auditor.
+    """
+    import asyncio
+
+    from fedvault.governance.key_history import confirm_own_keys
     from fedvault.remote.key_sharing import KeySharer
     from fedvault.remote.keyring import Keyring
-    from fedvault.runtime.tasks import run_with_timeout, wait_at_most
+    from fedvault.runtime.tasks import gather_all, run_with_timeout, wait_at_most
 
     async def synchronize(session: "Session") -> list[str]:
         actions = list[str]()
+        report = print_progress if watch else actions.append
+
+        async def confirm_keys() -> None:
+            if await confirm_own_keys(session):
+                report("confirmed that this auditor can read every round")
+
+        async def watch_own_keys() -> None:
+            while True:
+                await confirm_keys()
+                await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
+
         key_names = [
             name
             for name in ("decryption", "aggregator-decryption")
@@ -138,15 +157,17 @@ def sync(watch: bool, home: Path, timeout: float) -> None:
             session.ledger,
             Keyring(session.home, *key_names),
             lambda: session.home.load_signing_keys("client"),
-            print_progress if watch else actions.append,
+            report,
         )
         if watch:
             # The timeout is the normal end of a watch, unless that never reached the ledger.
             start_time = time.monotonic()
             await run_with_timeout(session.ledger.read_barrier(), duration)
-            await wait_at_most(sharer.watch_readers(), duration and duration + start_time - time.monotonic())
+            watches = gather_all([sharer.watch_readers(), watch_own_keys()])
+            await wait_at_most(watches, duration and duration + start_time - time.monotonic())
         else:
             await sharer.share_all_keys()
+            await confirm_keys()
         return actions
 
     duration = get_explicit_timeout()

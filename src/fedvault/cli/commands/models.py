@@ -1,6 +1,6 @@
 """`fedvault model`."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -35,14 +35,18 @@ def model() -> None:
     """Read, list, tag and verify global models."""
 
 
+def _format_warnings(warnings: Iterable[object]) -> Iterator[str]:
+    return (f"Warning: {warning}" for warning in warnings)
+
+
 def _format_advice(result: "Model", progress: "RoundProgress") -> Iterator[str]:
     from fedvault.formats.plans import format_plan
 
     first_round, next_round = progress.first_eligible_round, result.next_round
-    for dispute in result.disputes:
-        yield f"It may be wrong: {dispute.describe()}. See: audit disputes"
-    if result.rolled_back_index is not None:
-        yield f"Do not train from it: it was rolled back at ledger index {result.rolled_back_index}"
+    yield from _format_warnings(result.warnings)
+    yield from _format_warnings(outcome for outcome in result.outcomes if outcome.state != "included")
+    if result.ancestry.rolled_back_index is not None:
+        yield "Do not train from it"
     elif result.is_final:
         yield "It is the last model: the task has finished"
     elif next_round < progress.round_number or progress.state == "closed":
@@ -104,7 +108,9 @@ def get_model(
         progress = describe_progress(client.session.ledger.head, client.home.name)
     if at is not None and result.round_number == 0:
         print_progress(BEFORE_FIRST_CLOSE_WARNING)
-    summary = f"Wrote model {result.fingerprint} of round {result.round_number} to {output}"
+    summary = (
+        f"Wrote model {result.fingerprint} of round {result.round_number} of task {result.task} to {output}"
+    )
     print_result(result.to_json(), [summary, *_format_advice(result, progress)])
 
 
@@ -115,9 +121,7 @@ def _format_models(models: "list[ModelSummary]") -> Iterator[str]:
             item.fingerprint[:SHORT_DIGEST_LENGTH],
             None if item.closed_at is None else format_time(item.closed_at),
             ",".join(item.tags) or None,
-            "may be wrong: see `audit disputes`" * item.is_disputed
-            if item.rolled_back_index is None
-            else f"rolled back at ledger index {item.rolled_back_index}",
+            item.describe_status(),
         )
         for item in models
     )
@@ -159,6 +163,7 @@ def tag_model(
     name: str, round_number: int, reason: str, require_audit: bool, home: Path, timeout: float
 ) -> None:
     """Propose a permanent name for a model. Other members confirm it with `governance approve`."""
+    from fedvault.client.task_selection import check_task_named
     from fedvault.formats.blobs import MODEL_MEMBER
     from fedvault.formats.governance import TagModel
     from fedvault.governance.proposals import submit_proposal
@@ -166,6 +171,7 @@ def tag_model(
     from fedvault.remote.blob_lookup import locate_blob
 
     async def submit(session: "Session") -> "ProposalStatus":
+        await check_task_named(session)
         _, entry = await locate_blob(session.ledger, round_number, MODEL_MEMBER)
         change = TagModel(session.ledger.task, name, round_number, entry.fingerprint, require_audit)
         return await submit_proposal(session, [change], reason)
@@ -182,7 +188,15 @@ def verify_model(directory: Path, round_number: int, home: Path, timeout: float)
     """Check that a saved model's weights and config are those that the ledger certified."""
     from fedvault.client.releases import verify_saved_model
 
-    result = run_operation(
+    summary, ancestry = run_operation(
         home, timeout, lambda session: verify_saved_model(session, directory, round_number)
     )
-    print_result(result.to_json(), [f"{directory} has model {result.fingerprint}", *_format_models([result])])
+    warnings = ancestry.list_warnings()
+    print_result(
+        {**summary.to_json(), "warnings": warnings},
+        [
+            f"{directory} has model {summary.fingerprint}",
+            *_format_models([summary]),
+            *_format_warnings(warnings),
+        ],
+    )

@@ -11,6 +11,7 @@ from fedvault.cli.client import open_client
 from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples, round_options
 from fedvault.cli.output import format_bytes, format_records, format_table, print_result, show_progress
 from fedvault.errors import IntegrityError
+from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
     from fedvault.client.storage_status import NodeStatus, StorageStatus
@@ -21,11 +22,14 @@ UNREADABLE_MESSAGE = "blobs are unreadable. Start the unreachable and lost nodes
 def _list_problems(node: "NodeStatus") -> list[str]:
     conditions = {
         str(node.state): node.state != "active",
+        f"declared by the {node.declared_by}": node.declared_by,
+        f"may return at {format_time(node.reinstatable_at or 0)}": node.reinstatable_at,
         "unreachable or recovering": node.state != "lost" and not node.is_reachable,
         f"{node.damaged_count} damaged": node.damaged_count,
         "full": node.is_full,
         str(node.disk_fault): node.disk_fault,
         f"failed the probes of {node.suspected_by} node(s)": node.is_reachable and node.suspected_by,
+        f"failed the parity checks of {len(node.parity_reporters)} member(s)": node.parity_reporters,
     }
     return [text for text, is_true in conditions.items() if is_true]
 
@@ -125,7 +129,7 @@ def locate_shards(round_number: int, member: str, home: Path, timeout: float) ->
 @click.option("--node", "names", metavar="NAME", multiple=True, help="By default, the member's own nodes.")
 @client_options(86_400)
 def scrub_nodes(names: tuple[str, ...], home: Path, timeout: float) -> None:
-    """Verify every shard now, and wait until the damaged ones are repaired."""
+    """Verify every shard now, and wait until the damaged ones are restored or have moved."""
     from msgspec import to_builtins
 
     from fedvault.client import storage_admin
@@ -135,8 +139,7 @@ def scrub_nodes(names: tuple[str, ...], home: Path, timeout: float) -> None:
     if failures := [result for result in results if result.repaired_count < result.damaged_count]:
         counts = ", ".join(f"{item.damaged_count - item.repaired_count} on {item.node}" for item in failures)
         raise IntegrityError(
-            f"damaged shards remain: {counts}. An active node retries their repair, and those of a lost or "
-            "draining node are rebuilt on other nodes; run `fedvault storage status`"
+            f"damaged shards remain: {counts}. Their repair will be retried; run `fedvault storage status`"
         )
     nodes = to_builtins(results)
     keys = ["node", "checked_count", "damaged_count", "repaired_count"]

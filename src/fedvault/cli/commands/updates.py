@@ -21,11 +21,16 @@ TRANSFER_TIMEOUT_SECONDS = 300
 
 @click.command(
     epilog=format_examples(
-        "submit ./adapter --round 7 --home ~/north", "submit ./adapter --parent ./global --home ~/north"
+        "submit ./adapter --parent ./global --home ~/north", "submit ./adapter --round 7 --home ~/north"
     )
 )
 @click.argument("adapter", type=PATH)
-@click.option("--round", "round_number", type=ROUND_NUMBER, help="The round to submit to.")
+@click.option(
+    "--round",
+    "round_number",
+    type=ROUND_NUMBER,
+    help="The round to submit to, until the task's first rollback.",
+)
 @click.option(
     "--parent",
     type=PATH,
@@ -74,7 +79,7 @@ def submit(
     print_result(
         certificate.to_json(),
         f"Saved update {certificate.fingerprint} of {certificate.member} in round {certificate.round_number} "
-        f"at ledger index {certificate.ledger_index}",
+        f"of task {certificate.task} at ledger index {certificate.ledger_index}",
     )
 
 
@@ -92,7 +97,7 @@ def revoke(round_number: int, reason: str, home: Path, timeout: float) -> None:
     print_result(
         revocation.to_json(),
         f"Revoked the update of {revocation.member} in round {round_number} "
-        f"at ledger index {revocation.ledger_index}",
+        f"of task {revocation.task} at ledger index {revocation.ledger_index}",
     )
 
 

@@ -5,9 +5,9 @@ from typing import Any
 from msgspec.structs import astuple
 
 from fedvault.formats import round_records, v1
-from fedvault.formats.repair import NodeStateRecord, Relocation
+from fedvault.formats.repair import NodeLossRecord, Relocation
 from fedvault.formats.state import BlobEntry
-from fedvault.ledger import governance, repair, restarts, rounds
+from fedvault.ledger import governance, node_states, repair, restarts, rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1 import evidence, group_keys
 from fedvault.ledger.v1.upgrade import apply_upgrade
@@ -33,7 +33,7 @@ VERSION_1_RULES: dict[type, Rule] = {
     round_records.EvidenceRecord: evidence.apply_evidence,
     round_records.AttestationEvidenceRecord: evidence.apply_attestation_evidence,
     round_records.RestartRecord: restarts.apply_unlimited_restart,
-    NodeStateRecord: repair.change_node_state,
+    NodeLossRecord: node_states.apply_node_loss,
     v1.Version1RelocationRecord: _apply_relocation,
     v1.GroupKeyRecord: group_keys.apply_group_key,
     v1.ShareRecord: group_keys.apply_shares,

@@ -2,28 +2,19 @@
 
 from msgspec.structs import replace
 
-from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import GROUPS, Config
-from fedvault.formats.records import Record
-from fedvault.formats.round_records import RestartRecord, Revocation
+from fedvault.formats.round_records import Revocation
 from fedvault.formats.state import RollbackEntry, RoundState
 from fedvault.formats.v1 import UpgradeRecord
+from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.former_readers import list_reading_members, record_former_readers
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.retractions import append_revocation
 from fedvault.ledger.tables import Table, Tables, build_key
-from fedvault.ledger.transition import Transition, find_config
-
-
-def check_upgraded(config: Config, record: Record) -> None:
-    """Raise UnavailableError if `record` must not enter a new block before the upgrade.
-
-    A validator without a vote log needs its restart record before it can vote for the upgrade.
-    """
-    if config.version == 1 and not isinstance(record, UpgradeRecord | RestartRecord):
-        raise UnavailableError("the ledger has version 1, and takes records once a quorum has upgraded it")
+from fedvault.ledger.transition import Transition
 
 
 def _find_key_holders(config: Config) -> set[str]:

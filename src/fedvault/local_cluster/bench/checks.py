@@ -58,7 +58,11 @@ def fetch_checked_model(auditor: Client, parent: Model, traffic: Traffic, timeou
 
     thread_count = min(MAX_CHECK_THREADS, count_usable_cores())
     expected = reference.compute_clipped_mean(
-        _split_elements(model_layout, parent.payload), weights, get_update, thread_count
+        _split_elements(model_layout, parent.payload),
+        weights,
+        get_update,
+        thread_count,
+        scales_bounds=model.manifest.rule == "scaled_clipped_mean" and not parent.plan.steps,
     )
     reference.check_model(_split_elements(model_layout, model.payload), expected)
     return model

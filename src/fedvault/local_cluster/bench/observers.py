@@ -1,8 +1,8 @@
-"""What can be seen of a round from outside its processes: the ledger's records and the links' counters."""
+"""What can be seen of a round from outside its processes: the ledger's records and the counters."""
 
 import threading
 import time
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -12,6 +12,9 @@ import numpy as np
 
 from fedvault.client.api import Client
 from fedvault.errors import UnavailableError
+from fedvault.local_cluster import control
+from fedvault.local_cluster.bench.socket_counters import read_socket_bytes, sum_socket_bytes
+from fedvault.local_cluster.directory import ClusterDirectory, Process
 from fedvault.local_cluster.emulation import counters
 from fedvault.local_cluster.emulation.network import Network
 
@@ -64,6 +67,38 @@ class LedgerObserver:
         self.commits += [(now, entry.kind) for entry in entries]
         self.saved_members |= {entry.member for entry in entries if entry.kind == "update"}
         self._next_index += len(entries)
+
+
+class UsageObserver:
+    """The requests that each role's servers receive from now on, and the bytes of each role's connections."""
+
+    def __init__(self, cluster: ClusterDirectory, network: Network | None) -> None:
+        self._cluster, self._network = cluster, network
+        self._initial_requests, self._initial_bytes = self._fetch_request_counts(), self._read_socket_bytes()
+
+    def _fetch_request_counts(self) -> dict[Process, Counter[str]]:
+        servers = self._cluster.select_processes()
+        statuses = zip(servers, control.fetch_statuses(self._cluster, servers), strict=True)
+        return {server: Counter(status.request_counts) for server, status in statuses if status}
+
+    def _read_socket_bytes(self) -> dict[int, tuple[int, int]]:
+        network, byte_counts = self._network, dict(read_socket_bytes())
+        if network:
+            for host in network.addresses:
+                with network.enter_host(host):
+                    byte_counts.update(read_socket_bytes())
+        return byte_counts
+
+    def summarize_use(self, processes: Iterable[tuple[str, int]]) -> dict[str, Any]:
+        """`processes` has roles and pids. The requests omit a server that gave no status in time."""
+        byte_counts = sum_socket_bytes(processes, self._initial_bytes, self._read_socket_bytes())
+        requests: dict[str, Counter[str]] = defaultdict(Counter)
+        for server, counts in self._fetch_request_counts().items():
+            requests[server.role] += counts - self._initial_requests.get(server, counts)
+        return {
+            "role_bytes": byte_counts,
+            "requests": {role: dict(counts.most_common()) for role, counts in requests.items()},
+        }
 
 
 class LinkObserver:

@@ -1,7 +1,6 @@
 """Timing and checking rounds on a running local cluster."""
 
 import math
-import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +19,12 @@ from fedvault.local_cluster.bench import figures, usage
 from fedvault.local_cluster.bench.auditor import SimulatedAuditor
 from fedvault.local_cluster.bench.checks import fetch_checked_model
 from fedvault.local_cluster.bench.member import MemberGroup, MemberLocation, MemberTimes
-from fedvault.local_cluster.bench.observers import LedgerObserver, LinkObserver, poll_in_background
+from fedvault.local_cluster.bench.observers import (
+    LedgerObserver,
+    LinkObserver,
+    UsageObserver,
+    poll_in_background,
+)
 from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
 from fedvault.local_cluster.bench.workers import WorkerGroup
 from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
@@ -155,17 +159,20 @@ class Benchmark:
         spread_seconds: float,
         during_round: Callable[[float], None] | None = None,
         before_round: Callable[[], None] | None = None,
+        counts_usage: bool = False,
     ) -> figures.RoundFigures:
         """Time one round, then check it. `during_round` is called with the time at which the round starts.
 
         `before_round` is called after the disk is synced, which can take seconds under other writes.
+        `counts_usage` adds requests and bytes to the details, for which it waits for every server's status.
         """
         round_number, processes = self.next_round, list(self._list_processes())
         traffic = self.traffic if round_number > 1 else PLAIN_TRAFFIC
         schedules = traffic.draw_schedules(len(self._names), spread_seconds, round_number)
         self._prepare_updates(traffic)
         self.ledger.skip_committed(self._timeout)
-        os.sync()
+        self.cluster.sync_file_system()
+        roles = UsageObserver(self.cluster, self.network) if counts_usage else None
         links = LinkObserver(self.network) if self.network else None
         if before_round:
             before_round()
@@ -184,8 +191,10 @@ class Benchmark:
             times = self.member_times = list(chain(*self._members.receive_results()))
         audit_seconds = list(chain(*self._auditors.call_all("stop_reads"))) if audit_rate else []
         link_use = links.summarize_use(*figures.get_boundaries(times)) if links else {}
+        role_use = roles.summarize_use(processes) if roles else {}
 
         self.model = fetch_checked_model(self._client, self.model, traffic, self._timeout)
         self._check_members()
         details = figures.describe_round(self._names, times, self.model, audit_seconds, self.ledger.commits)
-        return replace(figures.summarize_times(round_number, times, cpu_seconds), details=details | link_use)
+        summary = figures.summarize_times(round_number, times, cpu_seconds)
+        return replace(summary, details=details | link_use | role_use)

@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from fedvault.aggregation.rules import CLIPPING_RULES
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
 from fedvault.founding.settings import ConsortiumSettings
@@ -53,9 +54,9 @@ PLAIN_CONDITIONS = Conditions()
 
 
 def _check_config(config: Config, traffic: Traffic) -> None:
-    if config.rule != "clipped_mean":
+    if config.rule not in CLIPPING_RULES:
         raise InvalidInputError(
-            f"aggregation.rule is {config.rule!r}; the benchmark checks only clipped_mean"
+            f"aggregation.rule is {config.rule!r}; the benchmark checks only {CLIPPING_RULES}"
         )
     if traffic.revocation_count > (limit := len(config.trainers) - config.rounds.min_updates):
         raise InvalidInputError(
@@ -156,7 +157,7 @@ def run_scenario(
         settings, layout, directory, round_count * len(spreads), timeout, conditions, record_round
     ) as benchmark:
         for arrivals, spread_seconds in [*spreads.items()] * round_count:
-            record_round(benchmark.run_round(spread_seconds), arrivals)
+            record_round(benchmark.run_round(spread_seconds, counts_usage=True), arrivals)
         if network := _describe_network(benchmark):
             for entry in rounds:
                 entry["worst_link_ratios"] = find_worst_link_ratios(

@@ -37,7 +37,8 @@ RELAY_QUEUE_PACKETS = 2**14
 
 # All namespaces share the limit of the ARP table. Without ARP, a frame has its sender's own MAC address.
 _VETH_OPTIONS = "address 02:00:00:00:00:01 arp off"
-_TUNSETIFF, _IFF_TUN, _IFF_NO_PI = 0x400454CA, 0x1, 0x1000
+_TUNSETIFF, _IFF_TUN, _IFF_NO_PI, _IFF_VNET_HDR = 0x400454CA, 0x1, 0x1000, 0x4000
+_TUNSETOFFLOAD, _TUN_F_CSUM, _TUN_F_TSO4 = 0x400454D0, 0x1, 0x2
 _IFREQ = struct.Struct("16sH22x")
 _IPV4_SETTINGS = Path("/proc/sys/net/ipv4")
 
@@ -90,7 +91,10 @@ def _create_tun(device: str) -> Iterator[int]:
         try:
             descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
             stack.callback(os.close, descriptor)
-            fcntl.ioctl(descriptor, _TUNSETIFF, _IFREQ.pack(device.encode(), _IFF_TUN | _IFF_NO_PI))
+            fcntl.ioctl(
+                descriptor, _TUNSETIFF, _IFREQ.pack(device.encode(), _IFF_TUN | _IFF_NO_PI | _IFF_VNET_HDR)
+            )
+            fcntl.ioctl(descriptor, _TUNSETOFFLOAD, _TUN_F_CSUM | _TUN_F_TSO4)
         except OSError as error:
             raise InvalidInputError(
                 f"this machine does not permit the use of /dev/net/tun ({error.strerror}), which a test "
@@ -149,9 +153,14 @@ class Network:
             f"link set dev {HOST_DEVICE} {options}",
             f"address add {address}/32 dev {HOST_DEVICE}",
             f"route add default via {ROUTER_ADDRESS} dev {HOST_DEVICE} onlink{route_lock}",
+            f"route replace local {address} dev {HOST_DEVICE} table local{route_lock}",
         ]
         with self.enter_host(host):
             run_commands("ip", host_commands)
+            # A new namespace has the kernel's defaults, but inherits the machine's buffer sizes.
+            if profile.max_receive_buffer_bytes:
+                _write_setting("tcp_rmem", f"4096 131072 {profile.max_receive_buffer_bytes}")
+                _write_setting("tcp_wmem", "4096 16384 4194304")
         self._limit_link(host, self.topology.links[host])
 
     def _limit_link(self, host: str, link: Link) -> None:

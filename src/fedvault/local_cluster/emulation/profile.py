@@ -30,6 +30,7 @@ class Profile(Document, frozen=True):
     """A network for any number of members. The defaults are `equal`; docs/benchmark.md lists the keys."""
 
     link_mbit: _Rate = 1000.0
+    scale: Annotated[int, Meta(ge=1, le=1000)] = 4
     slow_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.0
     slow_mbit: tuple[_Rate, _Rate] = (100.0, 500.0)
     seed: int = 0
@@ -39,18 +40,37 @@ class Profile(Document, frozen=True):
     mtu: Annotated[int, Meta(ge=576, le=65_000)] = 15_000
     queue_ms: _Milliseconds = 50.0
     congestion_control: Annotated[str, Meta(pattern="^[a-z0-9_]{1,15}$")] | None = None
+    max_receive_buffer_bytes: Annotated[int, Meta(ge=2**17, le=2**30)] | None = None
     links: dict[str, LinkOverride] = msgspec.field(default_factory=dict)
 
 
-_BUILT_IN_PROFILES: dict[str, dict[str, Any]] = {"equal": {}, "uneven": {"slow_fraction": 0.5}}
+# A connection's window does not scale, so a scaled link hides what limits a stock host.
+_STOCK = {"scale": 1, "mtu": 1500, "congestion_control": "cubic", "max_receive_buffer_bytes": 6 * 2**20}
+_BUILT_IN_PROFILES: dict[str, dict[str, Any]] = {
+    "stock": _STOCK,
+    "tuned": _STOCK | {"congestion_control": "bbr"},
+    "jumbo": {"scale": 1, "mtu": 60_000, "congestion_control": "bbr"},
+    "equal": {},
+    "uneven": {"slow_fraction": 0.5},
+}
+
+
+def _read_table(name: str) -> dict[str, Any]:
+    if name in _BUILT_IN_PROFILES:
+        return _BUILT_IN_PROFILES[name]
+    return tomllib.loads(Path(name).read_text("utf-8-sig"))
 
 
 def load_profile(name: str, **overrides: object) -> Profile:
-    """Return a built-in profile or that of the TOML file `name`, with the `overrides` that are not None."""
+    """Return the profile `name`, with the `overrides` that are not None.
+
+    `name` is a built-in profile or a TOML file, or several joined by "+", of which the later take precedence.
+    """
     try:
-        if (table := _BUILT_IN_PROFILES.get(name)) is None:
-            table = tomllib.loads(Path(name).read_text("utf-8-sig"))
-        table = table | {key: value for key, value in overrides.items() if value is not None}
+        table: dict[str, Any] = {}
+        for part in [name] if Path(name).is_file() else name.split("+"):
+            table |= _read_table(part)
+        table |= {key: value for key, value in overrides.items() if value is not None}
         return msgspec.convert(table, Profile)
     except OSError as error:
         raise InvalidInputError(

@@ -1,16 +1,22 @@
-"""Reporting aggregators that are down or idle, so that the validators extend their committees."""
+"""Reporting aggregators that are down and rounds that are overdue, so that the committees grow."""
 
 import asyncio
 import logging
-from collections import deque
-from collections.abc import Mapping
+import time
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
+from typing import TypeAlias
 
-from fedvault.coordination.probes import select_idle_aggregator, select_probed_aggregator
+from msgspec.structs import astuple
+
+from fedvault.coordination.overdue import OverdueTimer
+from fedvault.coordination.probes import compute_probe_delay, select_probed_aggregator
 from fedvault.errors import FedvaultError
 from fedvault.formats.encoding import Tag
-from fedvault.formats.requests import AbsenceVote, ReportAbsence
-from fedvault.formats.round_records import AbsenceRecord
+from fedvault.formats.records import Record
+from fedvault.formats.requests import AbsenceVote, ReportAbsence, ReportOverdue
+from fedvault.formats.round_ids import RoundId
+from fedvault.formats.round_records import AbsenceRecord, OverdueRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.formats.thresholds import compute_quorum
@@ -18,29 +24,32 @@ from fedvault.remote.aggregator_probes import PROBE_TIMEOUT_SECONDS, is_aggregat
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import open_task_group
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.round_runner import RoundRunner
 
 CHECK_INTERVAL_SECONDS = 1.0
 # A peer that is down just after this process has started is probably starting too. Other peers report it.
 START_DELAY_SECONDS = 30.0
-# In a healthy round, a peer's report can follow the own one by some seconds.
-IDLE_CHECK_COUNT = 10
 REPORT_TIMEOUT_SECONDS = 5 * PROBE_TIMEOUT_SECONDS
+
+# A function that returns once the task has a newer head.
+WaitForChange: TypeAlias = Callable[[], Awaitable[None]]
 
 logger = logging.getLogger(__name__)
 
 
-async def _collect_votes(context: AggregatorContext, head: Head, name: str) -> ValidatorSignatures | None:
+async def _collect_votes(
+    context: AggregatorContext, head: Head, report: ReportAbsence | ReportOverdue
+) -> ValidatorSignatures | None:
     keys, validators, votes = head.config.validator_keys, context.ledger.validators, dict[int, bytes]()
-    value, refusal_count = (head.state.epoch, head.state.round.round_id, name), 0
-    async with aclosing(validators.ask_all(ReportAbsence(*value[1:]), AbsenceVote | None)) as replies:
+    tag = Tag.ABSENCE if isinstance(report, ReportAbsence) else Tag.OVERDUE
+    value, refusal_count = (head.state.epoch, *astuple(report)), 0
+    async with aclosing(validators.ask_all(report, AbsenceVote | None)) as replies:
         async for vote in replies:
             if (
                 vote
                 and vote.validator_index < len(keys)
                 and is_signature_valid(
                     keys[vote.validator_index],
-                    Tag.ABSENCE,
+                    tag,
                     context.home.genesis.consortium_id,
                     value,
                     vote.signature,
@@ -54,12 +63,22 @@ async def _collect_votes(context: AggregatorContext, head: Head, name: str) -> V
     return None
 
 
-async def _report_absence(context: AggregatorContext, head: Head, name: str) -> None:
+async def _submit_report(
+    context: AggregatorContext, head: Head, report: ReportAbsence | ReportOverdue
+) -> None:
+    """Commit the record of `report` if a quorum of validators confirms it."""
+    record: Record
     with suppress(FedvaultError, TimeoutError):
         async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
-            if votes := await _collect_votes(context, head, name):
-                logger.warning("the aggregator of %s is absent in round %s", name, head.state.round.round_id)
-                await context.ledger.submit_record(AbsenceRecord(head.state.round.round_id, name, votes))
+            if (votes := await _collect_votes(context, head, report)) is None:
+                return
+            if isinstance(report, ReportAbsence):
+                logger.warning("the aggregator of %s is absent in round %s", report.member, report.round_id)
+                record = AbsenceRecord(report.round_id, report.member, votes)
+            else:
+                logger.warning("round %s is overdue, and its committees gain standbys", report.round_id)
+                record = OverdueRecord(report.round_id, report.count, votes)
+            await context.ledger.submit_record(record)
 
 
 async def _check_neighbors(context: AggregatorContext, head: Head) -> None:
@@ -68,22 +87,36 @@ async def _check_neighbors(context: AggregatorContext, head: Head) -> None:
         while name := select_probed_aggregator(head, context.home.name, results):
             results[name] = await is_aggregator_ready(context.pool, head.config.active_aggregators[name])
             if not results[name]:
-                reports.create_task(_report_absence(context, head, name))
+                reports.create_task(
+                    _submit_report(context, head, ReportAbsence(head.state.round.round_id, name))
+                )
 
 
-async def report_absences(context: AggregatorContext, runners: Mapping[int, RoundRunner]) -> None:
+async def _wait_for_closed_round(context: AggregatorContext, wait_for_change: WaitForChange) -> RoundId:
+    while (round_state := context.ledger.head.state.round).phase != "closed":
+        await wait_for_change()
+    return round_state.round_id
+
+
+async def report_absences(context: AggregatorContext, wait_for_change: WaitForChange) -> None:
     """Run until cancelled. Only a round that stays closed causes probes and reports."""
     await asyncio.sleep(START_DELAY_SECONDS)
-    closed_round, idle_names = None, deque[str | None](maxlen=IDLE_CHECK_COUNT)
     while True:
-        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        head, idle_name = context.ledger.head, None
-        round_state = head.state.round
-        if closed_round == round_state.number:
+        round_id, close_time = await _wait_for_closed_round(context, wait_for_change), time.monotonic()
+        while True:
+            await asyncio.sleep(compute_probe_delay(time.monotonic() - close_time))
+            if (head := context.ledger.head).state.round.round_id != round_id or head.state.is_finished:
+                break
             await _check_neighbors(context, head)
-            if runner := runners.get(round_state.number):
-                idle_name = select_idle_aggregator(runner.coordinator.view, runner.coordinator.board)
-        idle_names.append(idle_name)
-        if idle_name and idle_names.count(idle_name) == IDLE_CHECK_COUNT:
-            await _report_absence(context, head, idle_name)
-        closed_round = round_state.number if round_state.phase == "closed" else None
+
+
+async def report_overdue_rounds(context: AggregatorContext, wait_for_change: WaitForChange) -> None:
+    """Run until cancelled."""
+    timer = OverdueTimer(context.home.genesis)
+    while True:
+        await _wait_for_closed_round(context, wait_for_change)
+        head, now = context.ledger.head, time.monotonic()
+        timer.observe_state(head.state, now)
+        if report := timer.find_due_report(head.state, head.config, now):
+            await _submit_report(context, head, report)
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedvault.aggregation.partitions import Machine
-from fedvault.formats.config import Endpoint
 from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey
@@ -31,16 +30,11 @@ class AggregatorContext:
     workers: Sequence[Worker]
     machine: Machine
     data_directory: Path
-    slice_memory_bytes: int
     initial_models: InitialModels
 
     @property
     def definition(self) -> Definition:
         return self.home.genesis.get_definition(self.ledger.head.config)
-
-    def get_peers(self) -> list[Endpoint]:
-        aggregators = self.ledger.head.config.active_aggregators
-        return [aggregator.endpoint for name, aggregator in aggregators.items() if name != self.home.name]
 
     def sign(self, tag: Tag, value: object) -> bytes:
         return self.key.sign(tag, self.home.genesis.consortium_id, value)

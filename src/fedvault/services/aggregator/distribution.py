@@ -15,13 +15,15 @@ from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.read_limits import ReadLimiter
+from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.shards.geometry import Geometry
+from fedvault.transfers.model_routes import MAX_RELAYS_PER_MEMBER
 
 T = TypeVar("T")
 
 WAIT_SECONDS = 15.0
 # The unsent replies with a model's shard to one storage node. A further read waits.
-MAX_REPLIES_PER_HOLDER = 2
+MAX_REPLIES_PER_HOLDER = 4
 # A lying aggregator could otherwise have every node pull every shard over the others' links.
 MODELS_PER_PERMIT_PERIOD = 3
 PERMIT_PERIOD_SECONDS = 10.0
@@ -89,15 +91,22 @@ class ModelServer:
             round_number, get_chunks, lambda runner: runner.may_compute(slices.start)
         )
 
-    async def read_table(self, peer: Identity, request: GetModelTable) -> ModelTable:
+    async def read_table(self, peer: Identity, request: GetModelTable) -> ModelTable | None:
         self._authorize_reader(peer, request.round_number)
         table = await self._wait_for_result(
             request.round_number, lambda runner: runner.coordinator.model_table, bool
         )
         # Governance may have suspended the reader, or taken its role, during the wait.
         self._authorize_reader(peer, request.round_number)
+        if request.is_probe:
+            return None
         # The unit is one reply, because the table of a round without a model has no bytes.
-        self._limiter.admit_read(peer.organization, ("table", request.round_number), 1, 1)
+        is_relay = peer.role == "storage"
+        subject, reader_count = (
+            ("table", is_relay, request.round_number),
+            MAX_RELAYS_PER_MEMBER if is_relay else 1,
+        )
+        self._limiter.admit_read(peer.organization, subject, reader_count, 1)
         return table
 
     async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
@@ -110,42 +119,49 @@ class ModelServer:
         self._limiter.admit_read(peer.organization, request.round_number, size * geometry.stripe_count, size)
         return Reply(None, chunks[:size])
 
-    def _charge_permit(self, peer_key: bytes, request: ReadModelShard, shard_count: int) -> None:
+    def _charge_permit(self, signer: str, peer_key: bytes, request: ReadModelShard, shard_count: int) -> None:
         """A holder keeps its permits of earlier rounds, so they must not count against a later round."""
         if (period := time.monotonic() // PERMIT_PERIOD_SECONDS) != self._period:
             self._period = period
             self._permits.clear()
-        signer, read = request.permit.member, (request.shard_index, peer_key)
+        read = request.shard_index, peer_key
         used, limit = self._permits[signer, request.round_number], MODELS_PER_PERMIT_PERIOD * shard_count
         if read not in used and len(used) >= limit:
             raise RefusedError(f"{signer} has already permitted {limit} reads of a shard")
         used.add(read)
 
+    def _authorize_holder(self, peer_key: bytes, request: ReadModelShard) -> None:
+        if permit := request.permit:
+            value = request.round_id, request.shard_index, peer_key
+            if self._context.is_signed_by(permit.member, Tag.SHARD_PERMIT, value, permit.signature):
+                return
+        elif runner := self._runners.get(request.round_number):
+            view = runner.coordinator.view
+            node_ids = view.model_holders.default_node_ids[request.shard_index :][:1]
+            if any(view.config.nodes[node_id].endpoint.public_key == peer_key for node_id in node_ids):
+                return
+        raise RefusedError(f"no aggregator has permitted this node to read shard {request.shard_index}")
+
     async def read_shard(self, peer_key: bytes, request: ReadModelShard) -> Reply:
-        permit, value = request.permit, (request.round_id, request.shard_index, peer_key)
-        if not self._context.is_signed_by(permit.member, Tag.SHARD_PERMIT, value, permit.signature):
-            raise RefusedError(f"no aggregator has permitted this node to read shard {request.shard_index}")
-        slices = range(request.first_slice, request.end_slice)
+        self._authorize_holder(peer_key, request)
+        slices, signer = (
+            range(request.first_slice, request.end_slice),
+            request.permit.member if request.permit else None,
+        )
         geometry = (await self._wait_for_chunks(request.round_number, slices))[0]
         if request.shard_index >= geometry.shard_count:
             raise InvalidInputError(f"shard_index={request.shard_index} is not below {geometry.shard_count}")
-        self._charge_permit(peer_key, request, geometry.shard_count)
+        if signer is not None:
+            self._charge_permit(signer, peer_key, request, geometry.shard_count)
         # Each permit has its own limit, so a lying aggregator cannot use up that of a correct holder.
-        subject = permit.member, request.round_number, request.shard_index
+        subject = signer, request.round_number, request.shard_index
         self._limiter.admit_read(
             peer_key.hex(), subject, geometry.shard_bytes, len(slices) * geometry.chunk_bytes
         )
         # The reply is a copy, so a reader that does not take it must not get any number of them. A request
         # that waits for a slot references no chunk, because it can outlast any number of rounds.
-        slots = self._reply_slots[peer_key]
-        await slots.acquire()
-        try:
+        async with acquire_reply_slot(self._reply_slots[peer_key]) as release:
             _, stripes = await self._wait_for_chunks(request.round_number, slices)
-        except BaseException:
-            slots.release()
-            raise
         return Reply(
-            None,
-            b"".join(geometry.get_chunk(chunks, request.shard_index) for chunks in stripes),
-            slots.release,
+            None, b"".join(geometry.get_chunk(chunks, request.shard_index) for chunks in stripes), release
         )

@@ -27,6 +27,7 @@ from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.task_history import fetch_creation_digest
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.files import create_directory, write_file
 from fedvault.runtime.tasks import start_tasks, wait_uninterrupted
@@ -78,6 +79,8 @@ class InitialModels:
         self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         # The sender of each buffer from `allocate_part`, by the buffer's id.
         self._senders: dict[int, str] = {}
+        # By task: the digest of the proposal that created it.
+        self._creation_digests: dict[str, bytes] = {}
         # By task: the running read of its files.
         self._file_reads: dict[str, asyncio.Future[bytes | None]] = {}
         # By task: the verified model, for the other aggregators.
@@ -162,9 +165,14 @@ class InitialModels:
         finally:
             self.release_part(body)
 
-    def _read_files(self, definition: Definition) -> bytes | None:
-        """Any member may have stored other bytes under the fingerprint."""
-        for directory in self._directory.glob(f"*/{definition.model_fingerprint.hex()}-*"):
+    def _read_files(self, definition: Definition, proposal_digest: bytes) -> bytes | None:
+        """Any member may have stored other bytes under the fingerprint.
+
+        The fingerprint is public, so an upload for another proposal must not reach this task's readers.
+        """
+        for directory in self._directory.glob(
+            f"*/{definition.model_fingerprint.hex()}-{proposal_digest.hex()}"
+        ):
             payload = bytearray()
             with suppress(OSError, ValueError):
                 for index in range(
@@ -182,9 +190,14 @@ class InitialModels:
         """Concurrent calls share one read, so a peer's requests cannot queue ahead of round 0."""
         name, definition = config.task.name, self._home.genesis.get_definition(config)
         if name not in self._payloads:
+            if name not in self._creation_digests:
+                first_round = self._ledger.head.for_task(name).state.round
+                self._creation_digests[name] = await fetch_creation_digest(self._ledger, first_round)
             if name not in self._file_reads:
                 loop = asyncio.get_running_loop()
-                self._file_reads[name] = loop.run_in_executor(None, self._read_files, definition)
+                self._file_reads[name] = loop.run_in_executor(
+                    None, self._read_files, definition, self._creation_digests[name]
+                )
                 self._file_reads[name].add_done_callback(lambda _: self._file_reads.pop(name))
             if payload := await asyncio.shield(self._file_reads[name]):
                 self._payloads[name] = payload

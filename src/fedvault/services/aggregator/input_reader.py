@@ -1,85 +1,139 @@
 """The reads of a round's updates."""
 
-from collections.abc import Sequence
+import asyncio
+import time
+from collections.abc import Hashable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 
 from fedvault.aggregation.measurements import combine_measurements
 from fedvault.coordination.jobs import ReadInput
+from fedvault.coordination.view import RoundView
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.statements import Statement
-from fedvault.remote.shard_reader import BlobSource, ShardReader, get_endpoints
-from fedvault.runtime.tasks import gather_all
+from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.runtime.tasks import cancel_tasks
+from fedvault.services.aggregator.blob_reads import BlobRead, find_peers, update_holders
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.forwarding import ForwardingReader
-from fedvault.services.aggregator.workers import WorkerObject
-from fedvault.services.aggregator.workspace import Workspace
+from fedvault.services.aggregator.round_workers import RoundWorkers
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
-from fedvault.shards.hashes import VerifiedShard, select_stripe, verify_table
+from fedvault.shards.hashes import VerifiedTable, verify_table
+
+
+@dataclass(eq=False, slots=True)
+class _Batch:
+    """The jobs of one update that share requests, as the priority of each partition's slices."""
+
+    priorities: dict[range, int] = field(default_factory=dict)
+    task: "asyncio.Task[dict[int, InputMeasurement]] | None" = None
+    read: BlobRead | None = None
+
+    def update_read(self) -> None:
+        if self.read and self.priorities:
+            self.read.update_state(min(self.priorities.values()))
+
+
+@dataclass(slots=True)
+class _Update:
+    """`batches` has the latest attempt for each partition's slices, from the holders and from the peers."""
+
+    source: BlobSource
+    cipher: BlobCipher | None = None
+    batches: dict[tuple[range, bool], _Batch] = field(default_factory=dict)
 
 
 class InputReader:
     """An aggregator's reader of updates.
 
-    Runs the ReadInput jobs of one round. The reads of one update share its holders, table and cipher.
+    Runs the ReadInput jobs of one round. The reads of one update share its holders, table and cipher. First
+    attempts with one priority that start in the same iteration of the event loop also share their requests.
     """
 
-    def __init__(self, context: AggregatorContext, workspace: WorkerObject[Workspace]) -> None:
-        self._context, self._workspace = context, workspace
-        self._sources: dict[Statement, BlobSource] = {}
-        self._ciphers: dict[Statement, BlobCipher] = {}
-        self._readers: dict[ReadInput, ShardReader] = {}
+    def __init__(self, context: AggregatorContext, workers: RoundWorkers) -> None:
+        self._context, self._workers = context, workers
+        self._updates: dict[Statement, _Update] = {}
+        self._starting_batches: dict[Hashable, _Batch] = {}
+
+    def close(self) -> None:
+        self._updates.clear()
 
     def set_holders(self, statement: Statement, holders: Sequence[int | None], *, is_uploading: bool) -> None:
-        source = self._sources.setdefault(statement, BlobSource(statement.blob, ()))
-        source.holders = get_endpoints(self._context.ledger.head.config, holders)
-        source.is_uploading = is_uploading
+        update = self._updates.setdefault(statement, _Update(BlobSource(statement.blob, ())))
+        update.source.holders = get_endpoints(self._context.ledger.head.config, holders)
+        update.source.is_uploading = is_uploading
+        for batch in update.batches.values():
+            batch.update_read()
         self._context.downloads.request_poll()
 
     def offer_table(self, statement: Statement, table: bytes) -> None:
-        if table and (source := self._sources[statement]).table is None:
+        if table and (source := self._updates[statement].source).table is None:
             with suppress(ShardHashError):
                 source.table = verify_table(self._context.home.genesis.consortium_id, statement.blob, table)
 
+    def _find_batch(self, job: ReadInput) -> _Batch | None:
+        return self._updates[job.statement].batches.get((job.slices, job.uses_peers))
+
     def set_priority(self, job: ReadInput) -> None:
-        if reader := self._readers.get(job):
-            reader.priority = job.priority
+        if (batch := self._find_batch(job)) and batch.priorities.get(
+            job.slices, job.priority
+        ) != job.priority:
+            batch.priorities[job.slices] = job.priority
+            batch.update_read()
 
-    async def _open_update(self, statement: Statement, reader: ShardReader) -> BlobCipher:
-        """Return the update's cipher, once its slice hashes are known to match its fingerprint."""
-        context = self._context
-        if statement not in self._ciphers:
+    def find_table(self, statement: Statement) -> VerifiedTable | None:
+        return update.source.table if (update := self._updates.get(statement)) else None
+
+    def get_wait_seconds(self, job: ReadInput) -> float:
+        """Return the time since the latest request of the job's latest attempt."""
+        batch = self._find_batch(job)
+        return time.monotonic() - batch.read.request_time if batch and batch.read else 0.0
+
+    async def _read_batch(
+        self, batch: _Batch, job: ReadInput, view: RoundView
+    ) -> dict[int, InputMeasurement]:
+        """`job` is the batch's first. A retry uses the update's current holders."""
+        context, statement, update = self._context, job.statement, self._updates[job.statement]
+        if job.is_retry and not job.uses_peers:
+            await update_holders(context, update.source)
+        if update.cipher is None:
             (content_key,) = await context.keyring.wait_for_content_keys(context.ledger, statement)
-            table = await reader.read_table(self._sources[statement])
-        if statement not in self._ciphers:
-            cipher = BlobCipher(table.consortium_id, statement.blob.header, content_key)
-            cipher.verify_fingerprint(table.hashes, statement.fingerprint)
-            self._ciphers[statement] = cipher
-        return self._ciphers[statement]
-
-    async def measure_input(self, job: ReadInput) -> InputMeasurement:
-        """Raise FedvaultError if the store fails, or RefusedError without the group key."""
-        context, statement, measurements = self._context, job.statement, list[InputMeasurement]()
-        if statement.blob.header.size != context.definition.update_shape:
-            return InputMeasurement("spec_mismatch")
-
+            update.cipher = BlobCipher(context.home.genesis.consortium_id, statement.blob.header, content_key)
+        peers = find_peers(view, job.slices) if job.uses_peers else None
+        batch.read = BlobRead(context, self._workers, update.source, peers)
+        batch.update_read()
+        indexes = sorted(index for slices in batch.priorities for index in slices)
         key = statement.member, statement.fingerprint
+        return await batch.read.read_slices(indexes, update.cipher, statement.fingerprint, key)
 
-        async def add_slice(index: int, shards: list[VerifiedShard]) -> None:
-            chunks = [select_stripe(shard, index) for shard in shards]
-            measurements.append(
-                await self._workspace.call_method(Workspace.add_update, index, key, cipher, chunks)
-            )
+    def _join_batch(self, job: ReadInput, view: RoundView) -> _Batch:
+        """A retry is alone, so that one partition's missing stripes fail no other partition twice."""
+        key = job if job.is_retry or job.uses_peers else (job.statement, job.priority)
+        batch = self._starting_batches.get(key)
+        if batch is None or batch.task is None:
+            batch = self._starting_batches[key] = _Batch()
+            asyncio.get_running_loop().call_soon(self._starting_batches.pop, key, None)
+            batch.task = asyncio.create_task(self._read_batch(batch, job, view))
+            # Its jobs may all be cancelled before they get its error.
+            batch.task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        batch.priorities[job.slices] = job.priority
+        self._updates[job.statement].batches[job.slices, job.uses_peers] = batch
+        return batch
 
-        async def add_window(shards: list[VerifiedShard]) -> None:
-            await gather_all(add_slice(index, shards) for index in shards[0].stripes)
-
-        source = self._sources[statement]
-        reader = self._readers[job] = await ForwardingReader.open(context, source, job.is_retry)
-        reader.priority = job.priority
+    async def measure_input(self, job: ReadInput, view: RoundView) -> InputMeasurement:
+        """Raise FedvaultError if the sources fail, or RefusedError without the group key."""
+        if job.statement.blob.header.size != self._context.definition.update_shape:
+            return InputMeasurement("spec_mismatch")
+        batch = self._join_batch(job, view)
+        assert batch.task
         try:
-            cipher = await self._open_update(statement, reader)
-            await reader.read_windows(source, job.slices, add_window)
+            await asyncio.wait([batch.task])
+            measurements = batch.task.result()
         except InvalidBlobError:
             return InputMeasurement("corrupt_payload")
-        return combine_measurements(measurements)
+        finally:
+            del batch.priorities[job.slices]
+            if not batch.priorities:
+                tasks, batch.task = [] if batch.task.done() else [batch.task], None
+                await cancel_tasks(tasks)
+        return combine_measurements(measurements[index] for index in job.slices)

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from fedvault.errors import FedvaultError
+from fedvault.ledger.config_rules import has_committee
 from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import gather_all
@@ -48,7 +49,7 @@ async def maintain_group_keys(
     sharer = KeySharer(context.ledger, context.keyring, lambda: [context.key])
 
     async def is_rotation_due(head: Head) -> bool:
-        return head.config.awaits_keys
+        return head.config.awaits_keys and has_committee(head.config)
 
     repeat = partial(_repeat_when_due, context, wait_for_change)
     await gather_all(

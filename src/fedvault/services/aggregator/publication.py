@@ -1,38 +1,113 @@
 """Getting an attested model stored and certified."""
 
-from fedvault.formats.blobs import Receipt, list_holders
-from fedvault.formats.config import StorageNode, StorageParameters
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from fedvault.coordination.coordinator import Coordinator
+from fedvault.errors import UnavailableError
+from fedvault.formats.blobs import Blob, Receipt, list_holders
+from fedvault.formats.config import StorageNode
 from fedvault.formats.encoding import Tag
-from fedvault.formats.model_requests import ModelTable, PullModelShard
+from fedvault.formats.model_requests import ExpectModel, ModelTable, PullModelShard
 from fedvault.formats.round_records import ModelRecord
-from fedvault.formats.statements import MemberSignature, PublishedManifest
+from fedvault.formats.statements import MemberSignature
+from fedvault.ledger.authorization import check_aggregator_signatures
+from fedvault.ledger.model_holders import CANDIDATES_PER_SHARD, rank_model_nodes
 from fedvault.remote.certification import certify_blob
+from fedvault.remote.holder_probes import watch_holders
 from fedvault.remote.shard_writer import Upload
-from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.remote.transfers import Transfers, compute_transfer_timeout
+from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.shards.geometry import Geometry
+from fedvault.transfers.model_routes import ModelRoutes
+from fedvault.transfers.scheduler import UPLOAD
+
+APPROVAL_TIMEOUT_SECONDS = 5.0
 
 
-async def certify_model(context: AggregatorContext, storage: StorageParameters, table: ModelTable) -> None:
-    """The whole first committee does this at once. It asks the same holders, which pull only once."""
-    attested, name = table.attested, context.home.name
-    if (model := attested.manifest.model) is None:
-        await context.ledger.submit_record(ModelRecord(attested, ()))
-        return
-    header = model.blob.header
-    timeout = compute_transfer_timeout(Geometry(header).shard_bytes)
+@dataclass(frozen=True, slots=True)
+class ModelPublisher:
+    """The driver of a round's CertifyModel job. `progress` is notified after each poll of `coordinator`."""
 
-    async def request_pull(node: StorageNode, shard_index: int) -> Receipt:
-        permit = context.sign(Tag.SHARD_PERMIT, (header.round_id, shard_index, node.endpoint.public_key))
-        request = PullModelShard(table, shard_index, MemberSignature(name, permit))
-        return await context.pool.call(node.endpoint, request, Receipt, timeout=timeout)
+    context: AggregatorContext
+    coordinator: Coordinator
+    progress: ConditionWaiters
+    request_poll: Callable[[], None]
 
-    def create_record(receipts: tuple[Receipt, ...]) -> ModelRecord:
-        publisher = MemberSignature(
-            name, context.sign(Tag.MODEL_HOLDERS, (model.blob, list_holders(receipts)))
+    async def prepare_nodes(self) -> None:
+        """From the close on, alert the model's relays and holders, and probe the candidate holders."""
+        await self.progress.wait_until(lambda: self.coordinator.view.is_closed, None)
+        view, nodes = self.coordinator.view, self.coordinator.view.config.nodes
+        # One of any `threshold` machines is correct.
+        if view.machine in view.first_committee[: view.threshold]:
+            holders = (nodes[node_id].endpoint for node_id in view.model_holders.default_node_ids)
+            relays = ModelRoutes(view.genesis, view.config, view.state.absent_aggregators).relays
+            for endpoint in dict.fromkeys((*holders, *relays)):
+                self.context.pool.notify(endpoint, ExpectModel(view.round.round_id))
+        if view.machine in view.first_committee:
+            ranking = rank_model_nodes(view.config, view.genesis.consortium_id, view.round.round_id)
+            candidates = ranking[: CANDIDATES_PER_SHARD * view.model_header.code.shard_count]
+            await watch_holders(self.context.uploads, (nodes[node_id].endpoint for node_id in candidates))
+
+    def _create_upload(self, table: ModelTable, blob: Blob, transfers: Transfers) -> Upload:
+        context, storage = self.context, self.coordinator.view.round_config.storage
+        genesis, timeout = context.home.genesis, compute_transfer_timeout(Geometry(blob.header).shard_bytes)
+
+        async def request_pull(node: StorageNode, shard_index: int) -> Receipt:
+            permit = context.sign(
+                Tag.SHARD_PERMIT, (blob.header.round_id, shard_index, node.endpoint.public_key)
+            )
+            request = PullModelShard(table, shard_index, MemberSignature(context.home.name, permit))
+            return await context.pool.call(node.endpoint, request, Receipt, timeout=timeout)
+
+        async def check_attestations() -> None:
+            """Every node refuses the table once an attester has replaced its key. A retry has a new one."""
+            config, attested = context.ledger.head.config, table.attested
+            check_aggregator_signatures(
+                genesis, config, Tag.ATTESTATION, attested.manifest, attested.attestations
+            )
+
+        return Upload(
+            genesis.consortium_id,
+            blob,
+            storage,
+            transfers,
+            request_pull,
+            uses_own_link=False,
+            check_refusal=check_attestations,
         )
-        return ModelRecord(PublishedManifest(attested.manifest, attested.attestations, publisher), receipts)
 
-    consortium_id = context.home.genesis.consortium_id
-    upload = Upload(consortium_id, model.blob, storage, context.uploads, request_pull, uses_own_link=False)
-    await certify_blob(context.ledger, upload, create_record)
+    def _approve_holders(self, holders: Sequence[int]) -> None:
+        self.coordinator.approve_holders(holders)
+        self.request_poll()
+
+    async def _store_model(self, table: ModelTable, upload: Upload) -> bool:
+        """Return whether the ledger accepts the holders. The planned ones are approved during their pulls."""
+        config = self.context.ledger.head.config
+        self._approve_holders(upload.plan_holders(config))
+        holders = list_holders(await upload.complete(config))
+        self._approve_holders(holders)
+        return await self.progress.wait_until(
+            lambda: self.coordinator.publish_manifest(table.attested, holders) is not None,
+            APPROVAL_TIMEOUT_SECONDS,
+        )
+
+    def _create_record(self, table: ModelTable, receipts: tuple[Receipt, ...]) -> ModelRecord:
+        if published := self.coordinator.publish_manifest(table.attested, list_holders(receipts)):
+            return ModelRecord(published, receipts)
+        raise UnavailableError("too few aggregators have approved the substitutes among the model's holders")
+
+    async def certify_model(self, table: ModelTable) -> None:
+        """The whole first committee does this at once. It asks the same holders, which pull only once."""
+        context = self.context
+        if (model := table.attested.manifest.model) is None:
+            await context.ledger.submit_record(ModelRecord(table.attested, ()))
+            return
+        upload = self._create_upload(table, model.blob, context.uploads)
+        if not await self._store_model(table, upload):
+            # Without this machine's record of slow and failed nodes, the default holders come first again.
+            upload = self._create_upload(table, model.blob, Transfers(context.pool, UPLOAD))
+            await self._store_model(table, upload)
+        await certify_blob(context.ledger, upload, partial(self._create_record, table))

@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Mapping
-from functools import partial
 
 from fedvault.aggregation.outcome import get_multiplier
 from fedvault.aggregation.partitions import Machine
@@ -13,39 +13,27 @@ from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.aggregator_requests import RoundReport
-from fedvault.formats.blobs import MODEL_MEMBER, Blob
+from fedvault.formats.blobs import Blob
 from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import DecisionRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.ledger.authorization import check_statement
 from fedvault.remote.ledger_client import Head
-from fedvault.remote.shard_writer import CANDIDATES_PER_SHARD, rank_upload_nodes
+from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, open_task_group, wait_at_most
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.holder_probes import HolderProbes
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.parents import ParentLoader
-from fedvault.services.aggregator.publication import certify_model
-from fedvault.services.aggregator.slice_store import SliceStore
-from fedvault.services.aggregator.workers import WorkerObject
+from fedvault.services.aggregator.publication import ModelPublisher
+from fedvault.services.aggregator.round_workers import RoundWorkers
 from fedvault.services.aggregator.workspace import Formula, ModelSlice, UpdateKey, Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
-from fedvault.shards.hashes import compute_shard_root
+from fedvault.shards.hashes import VerifiedTable, compute_shard_root
 
-POLL_SECONDS = 0.1
-UNDELAYED_POLL_CPU_SECONDS, POLL_DELAY_FACTOR = 0.002, 16
 RETRY_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
-
-
-def compute_poll_delay(cpu_seconds: float) -> float:
-    """Return the minimum delay after a poll that took `cpu_seconds`, so that the next one batches events.
-
-    Both a poll's CPU time and the number of events grow with the number of inputs (journal/210).
-    """
-    return min(POLL_DELAY_FACTOR * max(cpu_seconds - UNDELAYED_POLL_CPU_SECONDS, 0.0), POLL_SECONDS)
 
 
 class RoundRunner:
@@ -64,21 +52,16 @@ class RoundRunner:
         genesis, parent = context.home.genesis, head.state.round.parent
         self._context, self._progress = context, progress
         self.coordinator = Coordinator(genesis, context.key, context.machine, head)
-        create_store = partial(
-            SliceStore, context.data_directory, context.slice_memory_bytes // len(context.workers)
-        )
-        self._workspace = WorkerObject(
-            context.workers, partial(Workspace, self.coordinator.view.definition.spec, create_store)
-        )
+        self.workspace = RoundWorkers(context.workers, self.coordinator.view)
         self._parent = ParentLoader(
-            context, parent.round_number if parent else None, known_slices, self._workspace
+            context, parent.round_number if parent else None, known_slices, self.workspace
         )
-        self._inputs = InputReader(context, self._workspace)
-        self._holder_probes = HolderProbes(context.pool)
+        self._inputs = InputReader(context, self.workspace)
         # The computed slices, by decision digest and partition.
         self._results: dict[tuple[bytes, range], list[ModelSlice]] = {}
         self._tasks: dict[jobs.Job, asyncio.Task[None]] = {}
         self._is_changed = asyncio.Event()
+        self._publisher = ModelPublisher(context, self.coordinator, progress, self._is_changed.set)
         self._logged_errors: set[str] = set()
 
     def set_head(self, head: Head) -> None:
@@ -86,7 +69,7 @@ class RoundRunner:
         self._is_changed.set()
 
     def add_report(self, organization: str, report: RoundReport) -> None:
-        self.coordinator.board.add_report(Machine(organization, report.machine_index), report)
+        self.coordinator.add_report(Machine(organization, report.machine_index), report)
         self._is_changed.set()
 
     def add_announcement(self, announcement: AnnounceUpdate) -> None:
@@ -97,6 +80,13 @@ class RoundRunner:
             self._inputs.offer_table(statement, announcement.table)
             self._is_changed.set()
 
+    def find_table(self, blob: Blob) -> VerifiedTable | None:
+        """Return the hash table of the parent or of a certified update, if this machine has read it."""
+        inputs, member = self.coordinator.inputs, blob.header.member
+        if inputs.is_certified(member) and (statement := inputs.get_statement(member)).blob == blob:
+            return self._inputs.find_table(statement)
+        return self._parent.find_table(blob)
+
     def list_published_slices(self) -> dict[int, ModelSlice]:
         """Return, by index, the slices that this machine has of the decided model."""
         link = self.coordinator.view.state.decision
@@ -106,6 +96,10 @@ class RoundRunner:
             if link and digest == link.digest and self.coordinator.get_published_rows(slices)
             for index, result in zip(slices, results, strict=True)
         }
+
+    def release_slices(self) -> None:
+        """The traceback of a cancelled call can keep this object until the cycle collector runs."""
+        self._results.clear()
 
     def may_compute(self, slice_index: int) -> bool:
         """Return whether a request for the slice should wait, because the round may yet produce it."""
@@ -126,15 +120,17 @@ class RoundRunner:
 
     async def _read_input(self, job: jobs.ReadInput) -> None:
         # Only a failure to read the update itself may count towards its exclusion.
-        await self._parent.load_slices(job.slices)
+        await self._parent.load_slices(job.slices, self.coordinator.view)
         try:
-            measurement = await self._inputs.measure_input(job)
+            measurement = await self._inputs.measure_input(job, self.coordinator.view)
         except (IntegrityError, UnavailableError) as error:
             if not job.is_retry:
                 logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
-            self.coordinator.inputs.add_read_failure(job, time.monotonic())
+            self.coordinator.inputs.add_read_failure(
+                job, time.monotonic(), self._inputs.get_wait_seconds(job)
+            )
         else:
-            self.coordinator.inputs.add_measurement(job, measurement, time.monotonic())
+            self.coordinator.inputs.add_measurement(job, measurement)
 
     def _get_multipliers(self, statements: tuple[Statement, ...]) -> dict[UpdateKey, float]:
         config = self.coordinator.view.round_config
@@ -149,10 +145,10 @@ class RoundRunner:
         return Formula(clipped, compute_divisor(unclipped.values()), job.decision.rule == "trimmed_mean")
 
     async def _compute_partition(self, job: jobs.ComputePartition) -> None:
-        await self._parent.load_slices(job.slices)
+        await self._parent.load_slices(job.slices, self.coordinator.view)
         cipher, formula = await self._wait_for_model_cipher(), self._create_formula(job)
         results = await gather_all(
-            self._workspace.call_method(Workspace.compute_slice, index, cipher, formula)
+            self.workspace.call_method(Workspace.compute_slice, index, cipher, formula)
             for index in job.slices
         )
         # Each revocation in a complete round outdates a candidate.
@@ -171,10 +167,9 @@ class RoundRunner:
                 coordinator.inputs.add_certified(statement)
             case jobs.ReadInput():
                 await self._read_input(job)
-            case jobs.SumInputs(slices, statements):
-                multipliers = self._get_multipliers(statements)
-                for index in slices:
-                    await self._workspace.call_method(Workspace.set_sum, index, multipliers)
+            case jobs.SumInputs(slices, _, added, removed):
+                changes = self._get_multipliers(added) | dict.fromkeys(self._get_multipliers(removed), 0.0)
+                await self.workspace.update_sum(slices, changes)
                 coordinator.add_sum(job)
             case jobs.FetchDecision(ledger_index):
                 record = (await ledger.get_record(ledger_index)).record
@@ -190,9 +185,7 @@ class RoundRunner:
             case jobs.CertifyModel(table):
                 for item in table.attested.manifest.excluded:
                     self._log_once(f"the model excludes {item.member}: {item.reason}")
-                for endpoint in self._holder_probes.list_silent_nodes():
-                    self._context.uploads.record_failure(endpoint)
-                await certify_model(self._context, view.round_config.storage, table)
+                await self._publisher.certify_model(table)
                 await asyncio.sleep(RETRY_SECONDS)
             case jobs.SubmitRecord():
                 await ledger.submit_record(job.record)
@@ -208,7 +201,8 @@ class RoundRunner:
             await asyncio.sleep(RETRY_SECONDS)
         self._is_changed.set()
 
-    def _poll_coordinator(self, group: asyncio.TaskGroup) -> None:
+    def _poll_coordinator(self, group: asyncio.TaskGroup) -> float:
+        """Return the time of the next poll."""
         effects, previous = self.coordinator.poll(time.monotonic()), self._tasks
         for machine, report in effects.reports:
             self._context.pool.notify(machine.get_endpoint(self.coordinator.view.config), report)
@@ -220,28 +214,22 @@ class RoundRunner:
                 self._inputs.set_priority(job)
         for task in previous.values():
             task.cancel()
-
-    async def _probe_model_holders(self) -> None:
-        await self._progress.wait_until(lambda: self.coordinator.view.is_closed, None)
-        view = self.coordinator.view
-        if view.machine in view.first_committee:
-            config, count = view.config, CANDIDATES_PER_SHARD * view.model_header.code.shard_count
-            ranking = rank_upload_nodes(config, view.genesis.consortium_id, view.round.round_id, MODEL_MEMBER)
-            await self._holder_probes.probe_nodes(config.nodes[item].endpoint for item in ranking[:count])
+        return effects.deadline
 
     async def run(self) -> None:
         """Work until cancelled."""
         try:
             async with open_task_group() as group:
-                group.create_task(self._probe_model_holders())
+                group.create_task(self._publisher.prepare_nodes())
                 while True:
                     self._is_changed.clear()
-                    start_time = time.thread_time()
-                    self._poll_coordinator(group)
-                    delay = compute_poll_delay(time.thread_time() - start_time)
+                    seconds = self._poll_coordinator(group) - time.monotonic() + TIMER_RESOLUTION_SECONDS
                     self._progress.notify()
-                    if delay:
-                        await asyncio.sleep(delay)
-                    await wait_at_most(self._is_changed.wait(), POLL_SECONDS)
+                    await wait_at_most(self._is_changed.wait(), seconds if seconds < math.inf else None)
         finally:
-            self._workspace.close()
+            self.workspace.close()
+            self._parent.close()
+            self._inputs.close()
+            # Both reference cancelled tasks, whose tracebacks reference this frame: a cycle with the model.
+            self._tasks = {}
+            del group

@@ -9,8 +9,13 @@ from functools import partial
 
 from fedvault.aggregation.partitions import Machine
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
-from fedvault.formats.aggregator_requests import AggregatorRequest, ConfirmGroupKey, ForwardShard, RoundReport
-from fedvault.formats.config import Endpoint, Identity
+from fedvault.formats.aggregator_requests import (
+    AggregatorRequest,
+    ConfirmGroupKey,
+    ReadRetainedStripe,
+    RoundReport,
+)
+from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import (
     GetModelTable,
     ReadInitialModel,
@@ -23,18 +28,18 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.remote.transfers import UPLOAD_SLACK_SECONDS, Transfers
-from fedvault.runtime.buffers import retain_freed_memory
+from fedvault.remote.transfers import Transfers
+from fedvault.runtime.buffers import release_freed_memory, retain_freed_memory
 from fedvault.runtime.tasks import open_task_group
 from fedvault.services.access_log import AccessLog
-from fedvault.services.aggregator.absences import report_absences
+from fedvault.services.aggregator.absences import report_absences, report_overdue_rounds
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.forwarding import ShardForwarder
 from fedvault.services.aggregator.initial_models import InitialModels
 from fedvault.services.aggregator.key_maintenance import maintain_group_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
-from fedvault.services.aggregator.slice_store import compute_slice_memory_limit
+from fedvault.services.aggregator.slice_store import MemoryBudget, compute_slice_memory_limit
 from fedvault.services.aggregator.task_service import TaskService
+from fedvault.services.aggregator.worker_reads import WorkerState
 from fedvault.services.aggregator.workers import Worker, compute_worker_count, start_workers, watch_workers
 from fedvault.services.lifecycle import (
     ServerIdentity,
@@ -43,6 +48,8 @@ from fedvault.services.lifecycle import (
     run_server,
     run_with_restarts,
 )
+from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.scheduler import UPLOAD
 
 RETRY_SECONDS = 1.0
 # Members may still be reading the last model of a task that has finished.
@@ -67,7 +74,6 @@ class AggregatorService:
     def __init__(self, context: AggregatorContext, on_head: Callable[[], None] = lambda: None) -> None:
         self._context, self._on_head = context, on_head
         self._services: dict[str, TaskService] = {}
-        self._forwarder = ShardForwarder(context)
         self._is_ready = False
 
     def find_identity(self, peer_key: bytes) -> Identity | None:
@@ -86,8 +92,9 @@ class AggregatorService:
     def handle_call(self, call: Call) -> object:
         head, request = self._context.ledger.head, call.request
         if isinstance(request, GetStatus):
+            is_hung = any(worker.is_hung for worker in self._context.workers)
             return Status(
-                "ready" if self._is_ready else "recovering",
+                "ready" if self._is_ready and not is_hung else "recovering",
                 head.header.height,
                 head.state.round.number,
                 time.time(),
@@ -98,7 +105,7 @@ class AggregatorService:
         match request:
             case AnnounceUpdate(statement):
                 return self._handle_round_request(identity, call, statement.task)
-            case GetModelTable() | ReadModelSlice() | ReadModelShard() | RoundReport():
+            case GetModelTable() | ReadModelSlice() | ReadModelShard() | ReadRetainedStripe() | RoundReport():
                 return self._handle_round_request(identity, call, request.task)
             case _ if identity.role != "aggregator":
                 raise RefusedError(f"{identity.name} is not an aggregator")
@@ -106,8 +113,6 @@ class AggregatorService:
                 return self._context.initial_models.read_part(identity, request)
             case ConfirmGroupKey():
                 return confirm_group_key(self._context, identity.organization, request)
-            case ForwardShard():
-                return self._forwarder.forward(identity.organization, request)
         return None
 
     async def _run_task(self, name: str) -> None:
@@ -115,13 +120,15 @@ class AggregatorService:
         async with open_task_group() as tasks:
             background = [
                 tasks.create_task(maintain_group_keys(service.context, service.wait_for_change)),
-                tasks.create_task(report_absences(service.context, service.runners)),
+                tasks.create_task(report_absences(service.context, service.wait_for_change)),
+                tasks.create_task(report_overdue_rounds(service.context, service.wait_for_change)),
             ]
             await service.run()
             for task in background:
                 task.cancel()
         await asyncio.sleep(FINISHED_TASK_SECONDS)
-        del self._services[name]
+        self._services.pop(name).drop_rounds(kept_count=0)
+        release_freed_memory()
 
     async def run(self) -> None:
         context = self._context
@@ -146,14 +153,9 @@ class AggregatorService:
 async def _serve(
     options: ServiceOptions, pool: ConnectionPool, ledger: LedgerClient, workers: list[Worker]
 ) -> None:
-    def get_endpoint() -> Endpoint | None:
-        member = ledger.head.config.members_by_name.get(options.home.name)
-        endpoints = member.aggregator.endpoints if member and member.aggregator else ()
-        return endpoints[options.machine_index] if options.machine_index < len(endpoints) else None
-
-    identity = ServerIdentity(options, get_endpoint)
+    identity = ServerIdentity(options, lambda: options.find_endpoint(ledger.head.config))
     home, key = options.home, identity.key
-    downloads = Transfers(pool)
+    downloads = Transfers(pool, traffic_class=TrafficClass.ROUND)
     context = AggregatorContext(
         home,
         key,
@@ -161,11 +163,10 @@ async def _serve(
         ledger,
         Keyring(home, "aggregator-decryption"),
         downloads,
-        Transfers(pool, UPLOAD_SLACK_SECONDS, reverse=downloads),
+        Transfers(pool, UPLOAD, health=downloads.health),
         workers,
         Machine(home.name, options.machine_index),
         options.data_directory,
-        compute_slice_memory_limit(options.process_count),
         InitialModels(home, options.data_directory / "initial-models", ledger, pool),
     )
     aggregator = AggregatorService(context, identity.notify_commit)
@@ -188,18 +189,17 @@ async def _serve(
 
 
 async def run_aggregator(options: ServiceOptions) -> None:
-    home = options.home
     retain_freed_memory()
-    with (
-        start_workers(compute_worker_count(options.process_count)) as workers,
-        claim_directory(options, adopt=options.write_marker),
-    ):
-        pool = ConnectionPool(home.load_signing_key(options.key_name), load_keys=options.load_keys)
-        ledger = LedgerClient(home.genesis, pool, home.name, options.data_directory / "head")
-        try:
-            if options.listen_address is None:
-                # The address in the genesis or the cache may now belong to another machine.
-                await _wait_for_head(ledger, None)
-            await run_with_restarts(partial(_serve, options, pool, ledger, workers))
-        finally:
-            await pool.close()
+    with claim_directory(options, adopt=options.write_marker):
+        key = options.home.load_signing_key(options.key_name)
+        create_pool = partial(ConnectionPool, key, load_keys=options.load_keys)
+        worker_count = compute_worker_count(options.process_count)
+        budget = MemoryBudget(compute_slice_memory_limit(options.process_count), worker_count)
+        create_state = partial(WorkerState, create_pool, options.data_directory, budget)
+        with start_workers(worker_count, create_state) as workers:
+            pool = create_pool()
+            ledger = options.create_ledger_client(pool)
+            try:
+                await run_with_restarts(partial(_serve, options, pool, ledger, workers))
+            finally:
+                await pool.close()

@@ -1,17 +1,19 @@
 """The plaintext slices that an aggregator keeps until their round ends."""
 
+import mmap
 import os
 import tempfile
+from collections import OrderedDict
 from collections.abc import Hashable
 from pathlib import Path
-from typing import IO, ClassVar
+from typing import IO
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from fedvault.runtime.host_resources import read_memory_limit
 from fedvault.shards.cipher import NONCE_BYTES
 
-MAX_MEMORY_BYTES = 2500 * 10**6
+MAX_MEMORY_BYTES = 16 * 10**9
 MAX_MEMORY_FRACTION = 0.25
 
 
@@ -20,18 +22,32 @@ def compute_slice_memory_limit(process_count: int) -> int:
     return min(MAX_MEMORY_BYTES, int(MAX_MEMORY_FRACTION * read_memory_limit() / process_count))
 
 
-class SliceStore:
-    """A map to slices. Beyond its memory limit they go, encrypted, to an unnamed file.
+class MemoryBudget:
+    """The bytes of slices that all workers of an aggregator keep in memory, for the rounds of all tasks.
 
-    The limit is for all stores of a process together, and so for the rounds of all tasks.
+    Create it before the fork. Each worker writes only the counter at its `worker_index`, so there is no lock,
+    and the workers can exceed `max_bytes` by one slice each.
     """
 
-    used_bytes: ClassVar[int] = 0
+    def __init__(self, max_bytes: int, worker_count: int = 1) -> None:
+        self._max_bytes, self.worker_index = max_bytes, 0
+        self._counters = memoryview(mmap.mmap(-1, 8 * worker_count)).cast("q")
 
-    def __init__(self, directory: Path, max_memory_bytes: int) -> None:
-        self._directory, self._max_memory_bytes = directory, max_memory_bytes
+    def has_room(self, byte_count: int) -> bool:
+        return sum(self._counters) + byte_count <= self._max_bytes
+
+    def add_usage(self, byte_count: int) -> None:
+        self._counters[self.worker_index] += byte_count
+
+
+class SliceStore:
+    """A map to slices. Beyond `budget` they go, encrypted, to an unnamed file: first the idle ones."""
+
+    def __init__(self, directory: Path, budget: MemoryBudget) -> None:
+        self._directory, self._budget = directory, budget
         # A range is the slice's offsets in the file.
         self._slices: dict[Hashable, memoryview | range] = {}
+        self._idle: OrderedDict[Hashable, memoryview] = OrderedDict()
         self._cipher, self._file_bytes = AESGCM(AESGCM.generate_key(256)), 0
         self._file: IO[bytes] | None = None
 
@@ -45,14 +61,7 @@ class SliceStore:
         self._file_bytes += written
         return range(start, self._file_bytes)
 
-    def put(self, key: Hashable, data: memoryview) -> None:
-        """Keep `data`, unless `key` already has a slice. Raise OSError if the disk fails."""
-        if key in self._slices:
-            return
-        if SliceStore.used_bytes + len(data) <= self._max_memory_bytes:
-            SliceStore.used_bytes += len(data)
-            self._slices[key] = data
-            return
+    def _spill_slice(self, key: Hashable, data: memoryview) -> None:
         nonce = os.urandom(NONCE_BYTES)
         try:
             self._slices[key] = self._append_to_file(nonce + self._cipher.encrypt(nonce, data, None))
@@ -62,6 +71,24 @@ class SliceStore:
                 f"failed: {error.strerror}"
             ) from error
 
+    def put(self, key: Hashable, data: memoryview) -> None:
+        """Keep `data`, unless `key` already has a slice. Raise OSError if the disk fails."""
+        if key in self._slices:
+            return
+        while self._idle and not self._budget.has_room(len(data)):
+            self._spill_slice(*next(iter(self._idle.items())))
+            self._budget.add_usage(-len(self._idle.popitem(last=False)[1]))
+        if self._budget.has_room(len(data)):
+            self._budget.add_usage(len(data))
+            self._slices[key] = data
+        else:
+            self._spill_slice(key, data)
+
+    def mark_idle(self, key: Hashable) -> None:
+        """Note that the slice will probably not be read again."""
+        if isinstance(entry := self._slices[key], memoryview):
+            self._idle[key] = entry
+
     def get(self, key: Hashable) -> memoryview:
         if isinstance(entry := self._slices[key], memoryview):
             return entry
@@ -70,9 +97,10 @@ class SliceStore:
         return memoryview(self._cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None))
 
     def close(self) -> None:
-        SliceStore.used_bytes -= sum(
-            len(item) for item in self._slices.values() if isinstance(item, memoryview)
+        self._budget.add_usage(
+            -sum(len(item) for item in self._slices.values() if isinstance(item, memoryview))
         )
         self._slices.clear()
+        self._idle.clear()
         if self._file:
             self._file.close()

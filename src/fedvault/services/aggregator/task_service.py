@@ -5,8 +5,9 @@ import logging
 from contextlib import suppress
 from typing import TypeAlias
 
+from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.aggregator_requests import RoundReport
+from fedvault.formats.aggregator_requests import ReadRetainedStripe, RoundReport
 from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
 from fedvault.formats.records import get_record_subject
@@ -15,11 +16,14 @@ from fedvault.ledger.heads import Head
 from fedvault.runtime.tasks import ConditionWaiters, open_task_group
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.distribution import ModelServer
+from fedvault.services.aggregator.retained_stripes import StripeServer
 from fedvault.services.aggregator.round_runner import RoundRunner
 
 RETRY_SECONDS = 1.0
 
-RoundRequest: TypeAlias = AnnounceUpdate | GetModelTable | ReadModelSlice | ReadModelShard | RoundReport
+RoundRequest: TypeAlias = (
+    AnnounceUpdate | GetModelTable | ReadModelSlice | ReadModelShard | ReadRetainedStripe | RoundReport
+)
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +40,7 @@ class TaskService:
         self.runners: dict[int, RoundRunner] = {}
         self._progress = ConditionWaiters()
         self._models = ModelServer(context, self.runners, self._progress)
+        self._stripes = StripeServer(context.ledger, self.runners)
 
     def handle_request(self, peer: Identity, peer_key: bytes, request: RoundRequest) -> object:
         match request:
@@ -50,6 +55,8 @@ class TaskService:
                     runner.add_announcement(request)
             case _ if peer.role != "aggregator":
                 raise RefusedError(f"{peer.name} is not an aggregator")
+            case ReadRetainedStripe():
+                return self._stripes.read_stripe(peer.organization, request)
             case RoundReport() if request.round_number in self.runners:
                 self.runners[request.round_number].add_report(peer.organization, request)
         return None
@@ -65,6 +72,10 @@ class TaskService:
                 return
             await asyncio.sleep(RETRY_SECONDS)
 
+    def drop_rounds(self, kept_count: int) -> None:
+        for number in sorted(self.runners, reverse=True)[kept_count:]:
+            self.runners.pop(number).release_slices()
+
     async def run_round(self) -> RoundRunner | None:
         """Work on the current round, and return its runner when it has ended. None ends the task."""
         ledger = self.context.ledger
@@ -73,8 +84,7 @@ class TaskService:
         if head.state.is_finished:
             return None
         round_number = head.state.round.number
-        for number in sorted(self.runners)[:-1]:
-            del self.runners[number]
+        self.drop_rounds(kept_count=1)
         known_slices = next((runner.list_published_slices() for runner in self.runners.values()), {})
         runner = self.runners[round_number] = RoundRunner(self.context, head, known_slices, self._progress)
         async with open_task_group() as tasks:
@@ -87,11 +97,11 @@ class TaskService:
         logger.info("round %s has ended", ledger.get_round_id(round_number))
         return runner
 
-    async def _submit_evidence(self, runner: RoundRunner) -> None:
+    async def _submit_evidence(self, coordinator: Coordinator) -> None:
         """Submit the evidence of an ended round now, and once more for the reports that were under way."""
         submitted = set()
         for _ in range(2):
-            for record in list(runner.coordinator.iterate_evidence()):
+            for record in list(coordinator.iterate_evidence()):
                 if (subject := get_record_subject(record)) not in submitted:
                     logger.warning("%s attested a wrong outcome of round %s", subject[1], subject[0])
                     with suppress(FedvaultError):
@@ -103,4 +113,4 @@ class TaskService:
         """Return once the task has finished."""
         async with open_task_group() as tasks:
             while runner := await self.run_round():
-                tasks.create_task(self._submit_evidence(runner))
+                tasks.create_task(self._submit_evidence(runner.coordinator))

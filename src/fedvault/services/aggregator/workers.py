@@ -1,143 +1,152 @@
-"""The processes that do an aggregator's arithmetic. Threads would contend for the interpreter lock."""
+"""The processes that read and add an aggregator's updates. Threads would contend for the interpreter lock."""
 
 import asyncio
-import mmap
+import logging
 import os
 import pickle
 import signal
 import socket
-import traceback
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from itertools import count
-from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, TypeVar
+from pathlib import Path
+from typing import Any
 
 from fedvault.errors import UnavailableError
 from fedvault.runtime.host_resources import count_usable_cores
+from fedvault.runtime.tasks import gather_all
+from fedvault.services.aggregator.worker_calls import (
+    encode_cancellation,
+    encode_message,
+    receive_messages,
+    serve_calls,
+)
 
-T = TypeVar("T")
-R = TypeVar("R")
-P = ParamSpec("P")
+# A round uses only as many workers as its slices are worth (journal/610).
+MAX_WORKER_COUNT = 8
+# A worker's event loop answers within milliseconds. While it has stalled for HUNG_SECONDS, the aggregator is
+# not ready. After EXIT_SECONDS it exits, so that its supervisor restarts it.
+HUNG_SECONDS, EXIT_SECONDS = 45.0, 300.0
+WATCH_INTERVAL_SECONDS = 1.0
+# The socket's buffer, which the kernel may cap, holds a computed slice.
+SEND_BUFFER_BYTES = 2**22
 
-# More workers would not read faster, because the event loop's receiving is then the limit (journal/220).
-MAX_WORKER_COUNT = 4
-# The calls that one worker has at a time, so that it has work while the event loop is busy.
-SLOT_COUNT = 8
-# A slot exceeds the largest stripe, which is a slice of 2 MiB in 33 shards. Only pages that are written use
-# memory.
-SLOT_BYTES = 2**27
-
-# In a worker: its instance of each WorkerObject.
-_instances: dict[int, Any] = {}
-_object_ids = count()
-
-
-def _create_view(data: bytes | bytearray) -> memoryview:
-    return memoryview(data)
+logger = logging.getLogger(__name__)
 
 
-def _write_slot(slot: mmap.mmap, value: object) -> None:
-    slot.seek(0)
-    pickler = pickle.Pickler(slot, pickle.HIGHEST_PROTOCOL)
-    pickler.dispatch_table = {memoryview: lambda view: (_create_view, (pickle.PickleBuffer(view),))}
-    pickler.dump(value)
+def read_process_activity(pid: int) -> tuple[bool, float]:
+    """Return whether the process is runnable, and the CPU seconds that it has used."""
+    # The fields after the command's name start with the state, and have utime and stime at 11 and 12.
+    fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    return fields[0] == b"R", (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def _serve_calls(stream: socket.socket, slots: Sequence[mmap.mmap]) -> NoReturn:
-    """A worker's main function. It ends when the parent closes `stream` or dies."""
-    try:
-        # A worker that is woken must not preempt the event loop.
-        with suppress(OSError):
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-        signal.set_wakeup_fd(-1)
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(signal_number, signal.SIG_IGN)
-        os.closerange(3, stream.fileno())
-        os.closerange(stream.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-        while message := stream.recv(1):
-            slot = slots[message[0]]
-            try:
-                function, arguments = pickle.loads(slot)
-                _write_slot(slot, (function(*arguments), None))
-            except Exception as error:
-                error.add_note(traceback.format_exc())
-                _write_slot(slot, (None, error))
-            stream.sendall(message)
-    finally:
-        os._exit(0)
-
-
-@contextmanager
-def _capture_error(future: "asyncio.Future[Any]") -> Iterator[None]:
-    """Set an exception of the block on `future`. The event loop only logs that of a callback."""
-    try:
-        yield
-    except Exception as error:
-        future.set_exception(error)
+def _answer_ping(state: object) -> None:
+    pass
 
 
 class Worker:
-    """A forked process that runs calls in the order of their submission.
+    """A forked process with an event loop, which starts calls in the order of their submission.
 
-    A call and its result are pickled into a slot of shared memory, and the socket carries the slot's index.
+    The process calls `create_state` once, and passes the result to each function as its first argument.
     """
 
-    def __init__(self) -> None:
-        self._slots = [mmap.mmap(-1, SLOT_BYTES) for _ in range(SLOT_COUNT)]
-        self._stream, child_stream = socket.socketpair()
-        with child_stream:
+    def __init__(self, create_state: Callable[[], object]) -> None:
+        (self._calls, calls), (self._replies, replies) = socket.socketpair(), socket.socketpair()
+        with calls, replies:
+            for stream in (self._calls, replies):
+                stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
             if (pid := os.fork()) == 0:
-                _serve_calls(child_stream, self._slots)
+                serve_calls(calls, replies, create_state)
         self.pid, self._loop = pid, asyncio.get_running_loop()
         self.has_exited = asyncio.Event()
-        self._queued: deque[tuple[asyncio.Future[Any], object]] = deque()
-        self._running: dict[int, asyncio.Future[Any]] = {}
-        self._loop.add_reader(self._stream, self._receive_results)
+        self.stalled_seconds = self._cpu_seconds = 0.0
+        self._call_ids, self._unsent, self._is_write_due = count(), bytearray(), False
+        self._queued: OrderedDict[int, object] = OrderedDict()
+        self._futures: dict[int, asyncio.Future[Any]] = {}
+        self._ping: asyncio.Future[None] | None = None
+        self._calls.setblocking(False)
+        receive_messages(self._replies, self._handle_reply, self.has_exited.set)
 
-    def submit_call(self, function: Callable[..., R], *arguments: object) -> "asyncio.Future[R]":
-        """Cancelling the result prevents the call only while it waits for a slot."""
-        future: asyncio.Future[R] = self._loop.create_future()
-        # The calls of one iteration of the event loop wake the worker once.
-        if not self._queued:
-            self._loop.call_soon(self._start_calls)
-        self._queued.append((future, (function, arguments)))
+    def submit_call(self, function: Callable[..., object], *arguments: object) -> "asyncio.Future[Any]":
+        """Cancelling the result drops a call that is not sent yet, and cancels a coroutine."""
+        call_id, future = next(self._call_ids), self._loop.create_future()
+        self._queued[call_id], self._futures[call_id] = (function, arguments), future
+        future.add_done_callback(partial(self._end_call, call_id))
+        self._request_write()
         return future
 
-    def _start_calls(self) -> None:
-        indexes = bytearray()
-        while self._queued and len(self._running) < SLOT_COUNT:
-            future, call = self._queued.popleft()
-            if not future.cancelled():
-                index = next(index for index in range(SLOT_COUNT) if index not in self._running)
-                with _capture_error(future):
-                    _write_slot(self._slots[index], call)
-                    self._running[index] = future
-                    indexes.append(index)
-        if indexes:
-            with suppress(OSError):
-                self._stream.sendall(indexes)
+    def _end_call(self, call_id: int, future: "asyncio.Future[Any]") -> None:
+        del self._futures[call_id]
+        if self._queued.pop(call_id, None) is None and future.cancelled():
+            self._unsent += encode_cancellation(call_id)
+            self._request_write()
 
-    def _receive_results(self) -> None:
-        indexes = b""
-        with suppress(ConnectionError):
-            indexes = self._stream.recv(SLOT_COUNT)
-        if not indexes:
-            self._loop.remove_reader(self._stream)
-            self.has_exited.set()
-        for index in indexes:
-            if not (future := self._running.pop(index)).cancelled():
-                with _capture_error(future):
-                    result, error = pickle.loads(self._slots[index])
-                    if error:
-                        future.set_exception(error)
-                    else:
-                        future.set_result(result)
-        self._start_calls()
+    def _request_write(self) -> None:
+        """The calls of one iteration of the event loop wake the worker once."""
+        if not self._is_write_due:
+            self._is_write_due = True
+            self._loop.call_soon(self._write_calls)
+
+    def _write_calls(self) -> None:
+        if self._calls.fileno() < 0:
+            return
+        while self._queued and len(self._unsent) < SEND_BUFFER_BYTES:
+            call_id, call = self._queued.popitem(last=False)
+            if not (future := self._futures[call_id]).done():
+                try:
+                    self._unsent += encode_message(call_id, call)
+                except Exception as error:
+                    future.set_exception(error)
+        try:
+            with suppress(BlockingIOError):
+                del self._unsent[: self._calls.send(self._unsent)]
+        except OSError:
+            # The worker has exited, which ends the aggregator.
+            self._unsent.clear()
+        self._is_write_due = bool(self._unsent or self._queued)
+        if self._is_write_due:
+            self._loop.add_writer(self._calls, self._write_calls)
+        else:
+            self._loop.remove_writer(self._calls)
+
+    def _handle_reply(self, call_id: int, message: memoryview) -> None:
+        self.stalled_seconds = 0.0
+        if (future := self._futures.get(call_id)) is None or future.done():
+            return
+        try:
+            result, error = pickle.loads(message)
+        except Exception as loading_error:
+            result, error = None, loading_error.with_traceback(None)
+        if error:
+            future.set_exception(error)
+        else:
+            future.set_result(result)
+
+    @property
+    def is_hung(self) -> bool:
+        return self.stalled_seconds >= HUNG_SECONDS
+
+    def measure_stall(self, interval_seconds: float) -> None:
+        """Count the time without a reply that the worker has computed or been blocked, but no wait for a CPU.
+
+        A read may wait long for its holders, so a worker with calls in progress is also pinged.
+        """
+        previous_cpu_seconds = self._cpu_seconds
+        is_runnable, self._cpu_seconds = read_process_activity(self.pid)
+        if self._ping and not self._ping.done():
+            used_seconds = self._cpu_seconds - previous_cpu_seconds
+            self.stalled_seconds += used_seconds if used_seconds or is_runnable else interval_seconds
+        elif self._futures:
+            self._ping = self.submit_call(_answer_ping)
 
     def close(self) -> None:
-        self._loop.remove_reader(self._stream)
-        self._stream.close()
+        self._loop.remove_reader(self._replies)
+        self._loop.remove_writer(self._calls)
+        self._replies.close()
+        self._calls.close()
         os.kill(self.pid, signal.SIGKILL)
         os.waitpid(self.pid, 0)
 
@@ -148,47 +157,30 @@ def compute_worker_count(process_count: int) -> int:
 
 
 @contextmanager
-def start_workers(worker_count: int) -> Iterator[list[Worker]]:
-    """Call before the process has other threads."""
+def start_workers(worker_count: int, create_state: Callable[[int], object]) -> Iterator[list[Worker]]:
+    """Call before the process has other threads. `create_state` gets the worker's index."""
     with ExitStack() as stack:
-        yield [stack.enter_context(closing(Worker())) for _ in range(worker_count)]
+        yield [
+            stack.enter_context(closing(Worker(partial(create_state, index))))
+            for index in range(worker_count)
+        ]
 
 
-async def watch_workers(workers: Sequence[Worker]) -> None:
-    """Raise UnavailableError once a worker has exited, because its slices are lost."""
-    while not any(worker.has_exited.is_set() for worker in workers):
-        await asyncio.sleep(1)
+async def _watch_worker(worker: Worker) -> None:
+    was_hung = False
+    while not worker.has_exited.is_set():
+        # A process without free descriptors cannot measure, and must not end for that.
+        with suppress(OSError):
+            worker.measure_stall(WATCH_INTERVAL_SECONDS)
+        if worker.stalled_seconds >= EXIT_SECONDS:
+            raise UnavailableError(f"a worker process of the aggregator has hung for {EXIT_SECONDS:g} s")
+        if worker.is_hung and not was_hung:
+            logger.warning("the worker process with pid=%s has hung for %g s", worker.pid, HUNG_SECONDS)
+        was_hung = worker.is_hung
+        await asyncio.sleep(WATCH_INTERVAL_SECONDS)
     raise UnavailableError("a worker process of the aggregator has exited; the host may be out of memory")
 
 
-def _create_instance(object_id: int, create: Callable[[], object]) -> None:
-    _instances[object_id] = create()
-
-
-def _call_instance(object_id: int, method: Callable[..., R], *arguments: object) -> R:
-    return method(_instances[object_id], *arguments)
-
-
-def _close_instance(object_id: int) -> None:
-    _instances.pop(object_id).close()
-
-
-class WorkerObject(Generic[T]):
-    """An instance from `create` in each of `workers`. Each slice belongs to one of them."""
-
-    def __init__(self, workers: Sequence[Worker], create: Callable[[], T]) -> None:
-        self._workers, self._id = workers, next(_object_ids)
-        for worker in workers:
-            worker.submit_call(_create_instance, self._id, create)
-
-    async def call_method(
-        self, method: Callable[Concatenate[T, int, P], R], slice_index: int, *arguments: P.args, **_: P.kwargs
-    ) -> R:
-        """Return `method(instance, slice_index, *arguments)` from the worker that has the slice."""
-        worker = self._workers[slice_index % len(self._workers)]
-        return await worker.submit_call(_call_instance, self._id, method, slice_index, *arguments)
-
-    def close(self) -> None:
-        """Call each instance's `close`, and delete it."""
-        for worker in self._workers:
-            worker.submit_call(_close_instance, self._id)
+async def watch_workers(workers: Sequence[Worker]) -> None:
+    """Raise UnavailableError once a worker has exited or stays hung, because its slices are lost."""
+    await gather_all(map(_watch_worker, workers))

@@ -34,7 +34,7 @@ def _find_due_repair(
             return None
         holder = config.nodes[entry.holders[report.shard_index]]
         claim = (blob, report.shard_index, repairer_id)
-        if holder.state != "active" or not is_signature_valid(
+        if not (holder.state == "active" or holder.is_temporarily_lost) or not is_signature_valid(
             holder.endpoint.public_key, Tag.DAMAGE, node.consortium_id, claim, report.signature
         ):
             return None

@@ -6,8 +6,7 @@ version 3.24.
 """
 
 import sqlite3
-from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -18,9 +17,11 @@ from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.round_ids import RoundId, TaskRound, format_round_id, parse_round_id
 from fedvault.formats.state import BlobEntry
+from fedvault.services.storage.database_file import DatabaseFile
 from fedvault.services.storage.shard_files import ShardKey, compute_file_size
 
 FORMAT_VERSION = 1
+MEMORY_PATH = ":memory:"
 NEVER = 1e300
 PAGE_SIZE = 256
 
@@ -106,11 +107,6 @@ def get_position(header: BlobHeader) -> Position:
     return header.round_id, header.member
 
 
-def discard_database(path: Path) -> None:
-    for suffix in ("-wal", "-shm", ""):
-        Path(f"{path}{suffix}").unlink(missing_ok=True)
-
-
 def _decode_round(column: int | str) -> RoundId:
     try:
         return parse_round_id(str(column))
@@ -129,70 +125,51 @@ def _decode_entry(data: bytes) -> BlobEntry:
         raise sqlite3.DatabaseError(f"a row is corrupt: {error}") from error
 
 
-class AssignmentDatabase:
-    """A storage node's database of its ledger position and its shards.
-
-    Methods raise sqlite3.OperationalError on a full disk, and a plain DatabaseError for corruption.
-    """
+class AssignmentDatabase(DatabaseFile):
+    """A storage node's database of its ledger position and its shards."""
 
     def __init__(self, path: Path | str) -> None:
-        self._connection = sqlite3.connect(path, isolation_level=None)
-        self._execute = self._connection.execute
-        try:
-            self._connection.executescript(
-                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
-            )
-            (version,) = self._execute("PRAGMA user_version").fetchone()
-            if version == 0:
-                self._connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
-                raise InvalidInputError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
-        except BaseException:
-            self.close()
-            raise
-
-    def check_writes(self) -> None:
-        self._execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-
-    def close(self) -> None:
-        self._connection.close()
-
-    @contextmanager
-    def open_transaction(self) -> Iterator[None]:
-        self._execute("BEGIN")
-        with self._connection:
-            yield
+        super().__init__(None if path == MEMORY_PATH else Path(path), _SCHEMA, FORMAT_VERSION)
 
     def get_property(self, name: str) -> bytes | None:
-        row = self._execute("SELECT value FROM properties WHERE name = ?", (name,)).fetchone()
+        row = self.execute("SELECT value FROM properties WHERE name = ?", (name,)).fetchone()
         return row[0] if row else None
 
     def list_properties(self, prefix: str) -> list[bytes]:
         return [
             value
-            for (value,) in self._execute("SELECT value FROM properties WHERE name GLOB ?", (f"{prefix}*",))
+            for (value,) in self.execute("SELECT value FROM properties WHERE name GLOB ?", (f"{prefix}*",))
         ]
 
     def put_property(self, name: str, value: object) -> None:
-        self._execute("INSERT OR REPLACE INTO properties VALUES (?, ?)", (name, encode(value)))
+        self.execute("INSERT OR REPLACE INTO properties VALUES (?, ?)", (name, encode(value)))
 
     def get_totals(self) -> Totals:
-        return Totals(*self._execute("SELECT * FROM totals").fetchone())
+        return Totals(*self.execute("SELECT * FROM totals").fetchone())
 
     def _select_assignments(self, clause: str, *parameters: Any) -> list[Assignment]:
         query = f"SELECT entry, shard_index, is_damaged, redundancy, retry_at FROM assigned WHERE {clause}"
         return [
             Assignment(_decode_entry(entry), shard_index, bool(is_damaged), redundancy, retry_at)
-            for entry, shard_index, is_damaged, redundancy, retry_at in self._execute(query, parameters)
+            for entry, shard_index, is_damaged, redundancy, retry_at in self.execute(query, parameters)
         ]
 
     def find_assignment(self, position: Position) -> Assignment | None:
         return next(iter(self._select_assignments("round = ? AND member = ?", *position)), None)
 
+    def find_damaged(self, position: Position) -> Assignment | None:
+        assignment = self.find_assignment(position)
+        return assignment if assignment and assignment.is_damaged else None
+
     def list_assignments(self, after: Position, limit: int = PAGE_SIZE) -> list[Assignment]:
         return self._select_assignments(
             "(round, member) > (?, ?) ORDER BY round, member LIMIT ?", *after, limit
         )
+
+    def list_damaged_assignments(self, after: Position) -> list[Assignment]:
+        # The first term selects the partial index, and the second lets SQLite seek in it.
+        clause = "is_damaged AND is_damaged = 1 AND (round, member) > (?, ?) ORDER BY round, member LIMIT ?"
+        return self._select_assignments(clause, *after, PAGE_SIZE)
 
     def list_round_range(self, first_round: RoundId, end_round: RoundId) -> list[Assignment]:
         return self._select_assignments("round >= ? AND round < ?", first_round, end_round)
@@ -207,7 +184,7 @@ class AssignmentDatabase:
         )
 
     def _select_positions(self, query: str, limit: int) -> list[Position]:
-        return [(_decode_round(column), member) for column, member in self._execute(query, (limit,))]
+        return [(_decode_round(column), member) for column, member in self.execute(query, (limit,))]
 
     def list_damaged(self, limit: int) -> list[Position]:
         query = "SELECT round, member FROM assigned INDEXED BY damaged WHERE is_damaged LIMIT ?"
@@ -215,14 +192,18 @@ class AssignmentDatabase:
 
     def count_damaged(self) -> int:
         query = "SELECT count(*) FROM assigned INDEXED BY damaged WHERE is_damaged"
-        return int(self._execute(query).fetchone()[0])
+        return int(self.execute(query).fetchone()[0])
+
+    def sum_damaged_bytes(self) -> int:
+        query = "SELECT total(size) FROM assigned INDEXED BY damaged WHERE is_damaged"
+        return int(self.execute(query).fetchone()[0])
 
     def list_invalid(self, limit: int) -> list[Position]:
         query = f"SELECT round, member FROM assigned WHERE retry_at = {NEVER} LIMIT ?"
         return self._select_positions(query, limit)
 
     def put_assignment(self, assignment: Assignment) -> None:
-        self._execute(
+        self.execute(
             "INSERT INTO assigned VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8) ON CONFLICT (round, member)"
             " DO UPDATE SET entry = ?3, shard_index = ?4, is_damaged = ?6, redundancy = ?7, retry_at = ?8",
             (
@@ -237,13 +218,13 @@ class AssignmentDatabase:
         )
 
     def delete_assignment(self, position: Position) -> None:
-        self._execute("DELETE FROM assigned WHERE round = ? AND member = ?", position)
+        self.execute("DELETE FROM assigned WHERE round = ? AND member = ?", position)
 
     def _select_unassigned(self, clause: str, *parameters: Any) -> list[UnassignedShard]:
         query = f"SELECT {_KEY_COLUMNS}, entry FROM unassigned WHERE {clause}"
         return [
             UnassignedShard(_decode_key(key), entry and _decode_entry(entry))
-            for *key, entry in self._execute(query, parameters)
+            for *key, entry in self.execute(query, parameters)
         ]
 
     def find_unassigned(self, round_id: RoundId, shard_root: bytes, index: int) -> UnassignedShard | None:
@@ -260,20 +241,20 @@ class AssignmentDatabase:
     def list_sender_shards(self, sender: str, first_round: RoundId) -> list[tuple[ShardKey, int]]:
         """Return the key and size of each file that counts against the limit of `sender`."""
         query = f"SELECT {_KEY_COLUMNS}, size FROM unassigned WHERE sender = ? AND round >= ?"
-        return [(_decode_key(key), size) for *key, size in self._execute(query, (sender, first_round))]
+        return [(_decode_key(key), size) for *key, size in self.execute(query, (sender, first_round))]
 
     def count_sender_shards(self, key: ShardKey) -> int:
         """Return the number of files from the sender of the file `key`, or 0 if it has no sender."""
         query = f"SELECT count(*) FROM unassigned WHERE sender = (SELECT sender FROM unassigned WHERE {_KEY})"
-        return int(self._execute(query, key).fetchone()[0])
+        return int(self.execute(query, key).fetchone()[0])
 
     def add_unassigned(self, key: ShardKey, size: int, sender: str | None, check_at: float) -> None:
         query = "INSERT INTO unassigned VALUES (?, ?, ?, ?, ?, ?, NULL, ?) ON CONFLICT DO NOTHING"
-        self._execute(query, (*key, size, sender, check_at))
+        self.execute(query, (*key, size, sender, check_at))
 
     def put_unassigned_entry(self, entry: BlobEntry) -> None:
         """Record the blob's new entry with its files. After a move, that also makes them due for a check."""
-        self._execute(
+        self.execute(
             "UPDATE unassigned SET entry = ?, check_at = CASE WHEN ? THEN 0 ELSE check_at END"
             " WHERE round = ? AND root = ?",
             (encode(entry), any(entry.generations), entry.blob.header.round_id, entry.blob.shard_root),
@@ -282,10 +263,10 @@ class AssignmentDatabase:
     def expedite_unassigned(self, blob: Blob) -> None:
         """Make the blob's files due for a check."""
         query = "UPDATE unassigned SET check_at = 0 WHERE round = ? AND root = ?"
-        self._execute(query, (blob.header.round_id, blob.shard_root))
+        self.execute(query, (blob.header.round_id, blob.shard_root))
 
     def postpone_unassigned(self, key: ShardKey, check_at: float) -> None:
-        self._execute(f"UPDATE unassigned SET check_at = ? WHERE {_KEY}", (check_at, *key))
+        self.execute(f"UPDATE unassigned SET check_at = ? WHERE {_KEY}", (check_at, *key))
 
     def delete_unassigned(self, key: ShardKey) -> None:
-        self._execute(f"DELETE FROM unassigned WHERE {_KEY}", key)
+        self.execute(f"DELETE FROM unassigned WHERE {_KEY}", key)

@@ -16,8 +16,8 @@ from fedvault.remote.node_probes import (
     probe_node,
     send_challenge,
 )
-from fedvault.remote.parity_checks import find_unproven_holders
-from fedvault.services.storage.assignments import FIRST_POSITION, get_position
+from fedvault.remote.parity_checks import run_parity_check
+from fedvault.services.storage.assignments import FIRST_POSITION, Position, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
 from fedvault.shards.errors import describe_blob
@@ -57,6 +57,7 @@ class Challenger:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
         self.suspects: dict[int, BlobEntry | None] = {}
+        self._unproven_shards: dict[int, Position] = {}
 
     def _select_shared_blob(self, node_id: int) -> BlobEntry | None:
         """Return an unpredictable blob of an ended round that both nodes hold."""
@@ -116,31 +117,44 @@ class Challenger:
         if candidates:
             node_id = secrets.choice(candidates)
             probes[node_id] = self._select_shared_blob(node_id)
-        # The probes have their own pool, because kept connections between all pairs of nodes would cost
-        # memory for nothing.
-        pool = ConnectionPool(node.key)
-        try:
+        async with node.open_temporary_pool() as pool:
             await asyncio.gather(*(self._probe(pool, node_id, entry) for node_id, entry in probes.items()))
-        finally:
-            await pool.close()
+
+    async def _check_blob_parity(self, entry: BlobEntry) -> None:
+        node, header = self._node, entry.blob.header
+        config, position = node.replica.config, get_position(header)
+        async with node.open_temporary_pool() as pool:
+            results = await run_parity_check(pool, config, entry)
+        for node_id, is_proven in results.items():
+            if is_proven:
+                if self._unproven_shards.get(node_id) == position:
+                    del self._unproven_shards[node_id]
+            elif config.nodes[node_id].state != "lost":
+                if node_id not in self._unproven_shards:
+                    name = config.nodes[node_id].name
+                    logger.warning("%s failed a parity check of %s", name, describe_blob(header))
+                self._unproven_shards[node_id] = position
+                if header.is_model:
+                    await self._report_node(node_id, entry)
+
+    def find_unproven_shards(self) -> dict[int, BlobEntry]:
+        """Map each node that has failed a parity check to that blob, until it passes or the shard moves."""
+        entries = {}
+        for node_id, position in list(self._unproven_shards.items()):
+            assignment = self._node.database.find_assignment(position)
+            if assignment and node_id in assignment.entry.holders:
+                entries[node_id] = assignment.entry
+            else:
+                del self._unproven_shards[node_id]
+        return entries
 
     async def check_parity(self) -> None:
-        """Pause, then report the holders of one random blob that cannot prove their chunks.
+        """Pause, then check the parity of one random blob, and of one that a holder has failed.
 
-        They do not become suspects: the blob's sender or another holder may be the cause.
+        Other holders can cause a failure. Validators can tell only for a model, of which they demand a chunk.
         """
-        node = self._node
         await self._wait_intervals(PROBE_INTERVALS_PER_PARITY_CHECK)
-        if (entry := self._select_shared_blob(node.node_id)) is None:
-            return
-        config, pool = node.replica.config, ConnectionPool(node.key)
-        try:
-            node_ids = await find_unproven_holders(pool, config, entry)
-        finally:
-            await pool.close()
-        for holder in (config.nodes[node_id] for node_id in node_ids):
-            if holder.state != "lost":
-                logger.warning(
-                    "%s failed a parity check of %s", holder.name, describe_blob(entry.blob.header)
-                )
-                await self._report_node(holder.node_id, entry)
+        if unproven := list(self.find_unproven_shards().values()):
+            await self._check_blob_parity(secrets.choice(unproven))
+        if entry := self._select_shared_blob(self._node.node_id):
+            await self._check_blob_parity(entry)

@@ -10,9 +10,11 @@ is never deleted.
 import asyncio
 import logging
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from enum import Enum, auto
 
+from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import BlobEntry
@@ -69,7 +71,7 @@ class Collector:
     def __init__(self, node: NodeContext) -> None:
         self._node, self._database = node, node.database
         self._logged_holders: set[int] = set()
-        self._purged_erasure_count = 0
+        self._purged_erasure_count, self._purge_retry_time = 0, 0.0
 
     async def _is_redundant(self, key: ShardKey, entry: BlobEntry) -> bool:
         """Return whether the certified shard in the file `key` is safe without that file.
@@ -102,7 +104,10 @@ class Collector:
         )
         self._logged_holders.add(holder)
         node.counters["unproven_copies"] += 1
-        # The delay grows with the queue, which bounds the rate of repeated challenges.
+        self._postpone_shard(key)
+
+    def _postpone_shard(self, key: ShardKey) -> None:
+        """The delay grows with the queue, which bounds the rate of repeated challenges."""
         queue_factor = max(1, self._database.get_totals().unassigned_count / MAX_RETAINED_SHARDS_PER_SENDER)
         self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS * queue_factor)
 
@@ -120,8 +125,6 @@ class Collector:
         node = self._node
         if key.shard_root not in node.replica.erased_roots:
             return False
-        # A file that cannot be read or deleted must not stay first in the queue.
-        self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS)
         try:
             return (await asyncio.to_thread(node.files.read_metadata, key))[1] in node.replica.erased_blobs
         except DamagedShardError:
@@ -136,11 +139,14 @@ class Collector:
     async def _purge_erased_copies(self) -> None:
         """It runs between two passes, so that no move to the trash is in progress."""
         node = self._node
-        if (erasure_count := len(node.replica.erased_blobs)) > self._purged_erasure_count:
+        erasure_count = len(node.replica.erased_blobs)
+        if erasure_count > self._purged_erasure_count and time.monotonic() >= self._purge_retry_time:
+            # After a failure, the next passes skip this step.
+            self._purge_retry_time = time.monotonic() + RETRY_SECONDS
+            node.cache.repeated_reads.trim(0)
             await asyncio.to_thread(node.files.erase_trash, frozenset(node.replica.erased_roots))
             await node.quota.purge_trash(TRASH_SECONDS)
-            node.cache.repeated_reads.trim(0)
-            self._purged_erasure_count = erasure_count
+            self._purged_erasure_count, self._purge_retry_time = erasure_count, 0.0
 
     async def _apply_verdict(self, key: ShardKey, entry: BlobEntry | None, verdict: Verdict) -> None:
         if verdict is Verdict.KEEP:
@@ -164,8 +170,6 @@ class Collector:
         return entry, decide_collection(key, node.node_id, entry, head.config, current_round)
 
     async def _check_with_ledger(self, ledger: LedgerClient, key: ShardKey) -> None:
-        # A file that cannot be read or moved must not stay first in the queue.
-        self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS)
         entry, verdict = await self._fetch_verdict(ledger, key)
         if verdict is Verdict.ABOVE_NEXT_GENERATION and self._database.count_sender_shards(key):
             # The sender has a receipt, which later moves or reinstatements can make valid. Its limit applies.
@@ -175,6 +179,15 @@ class Collector:
             await self._node.follower.wait_for_height(head.header.height, None)
             entry, verdict = await self._fetch_verdict(ledger, key)
         await self._apply_verdict(key, entry, verdict)
+
+    @contextmanager
+    def _postpone_on_failure(self, key: ShardKey) -> Iterator[None]:
+        """A file that cannot be read, checked or deleted must not stay first in the queue."""
+        try:
+            yield
+        except (FedvaultError, OSError) as error:
+            logger.warning("cannot collect %s yet: %s", key.file_name, error)
+            self._postpone_shard(key)
 
     async def collect_garbage(self) -> None:
         """Check the unassigned files that are due, or pause if there are none."""
@@ -188,23 +201,22 @@ class Collector:
         unknown = []
         for key, entry in shards:
             await node.pacer.wait_for_budget("maintenance", 0)
-            if node.files.get_size(key) is None:
-                if key not in node.incoming:
-                    self._database.delete_unassigned(key)
-                continue
-            if await self._is_erased(key):
-                await self._erase_shard(key)
-                continue
             verdict = decide_collection(key, node.node_id, entry, config, round_numbers[key.task])
-            if verdict is Verdict.DELETE_IF_COPIED:
-                await self._apply_verdict(key, entry, verdict)
-            else:
-                unknown.append(key)
+            with self._postpone_on_failure(key):
+                if node.files.get_size(key) is None:
+                    if key not in node.incoming:
+                        self._database.delete_unassigned(key)
+                elif await self._is_erased(key):
+                    await self._erase_shard(key)
+                elif verdict is Verdict.DELETE_IF_COPIED:
+                    await self._apply_verdict(key, entry, verdict)
+                else:
+                    unknown.append(key)
         if unknown:
             await node.pacer.wait_for_budget("maintenance", 2**20)
-            async with node.connect_to_all_validators() as ledger:
-                for key in unknown:
-                    await self._check_with_ledger(ledger, key)
+        for key in unknown:
+            with self._postpone_on_failure(key):
+                await self._check_with_ledger(node.ledger, key)
         if not shards:
             await asyncio.sleep(COLLECTION_INTERVAL_SECONDS)
 

@@ -4,27 +4,37 @@ once while a request waits for newer state.
 
 import asyncio
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from fedvault.formats.blocks import Block
 from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.round_ids import RoundId, split_round_id
+from fedvault.formats.round_records import UpdateRecord
 from fedvault.ledger.proofs import VerifiedBatch
 from fedvault.remote.ledger_client import HEDGE_SECONDS, LedgerClient
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
 
 LAZY_INTERVAL_SECONDS = 1.0
+# After updates, more updates usually follow. A request announces the round's close.
+UPDATE_INTERVAL_SECONDS = 3.0
 # A second of relocations at the ledger's full rate takes 0.1 s to apply, which a round's reader would await.
 BULK_RELOCATION_COUNT = 128
 BULK_INTERVAL_SECONDS = 0.1
-# An idle poll asks two validators and then starts again, so the node keeps two connections, not one to each.
+# An idle poll asks the first validator and the next other one in turn, and then starts again.
 LAZY_HEDGE_SECONDS = 20.0
 LAZY_POLL_SECONDS = 28.0
 
 
-def _count_relocations(blocks: Sequence[Block]) -> int:
-    records = (record for block in blocks for record in block.records)
-    return sum(len(record.relocations) for record in records if isinstance(record, RelocationRecord))
+def _select_pause_seconds(blocks: Sequence[Block]) -> float:
+    records = [record for block in blocks for record in block.records]
+    if (
+        sum(len(item.relocations) for item in records if isinstance(item, RelocationRecord))
+        >= BULK_RELOCATION_COUNT
+    ):
+        return BULK_INTERVAL_SECONDS
+    has_only_updates = all(isinstance(item, UpdateRecord) for item in records)
+    return UPDATE_INTERVAL_SECONDS if records and has_only_updates else LAZY_INTERVAL_SECONDS
 
 
 class LedgerFollower:
@@ -55,19 +65,23 @@ class LedgerFollower:
         await asyncio.sleep(HEDGE_SECONDS)
 
     async def _fetch_batch(self) -> VerifiedBatch | None:
-        """Return None if the poll should start again: it is idle, or a waiter needs other validators."""
-        height = self._replica.header.height + 1
-        is_urgent = self._has_waiters.is_set()
-        fetch = self._ledger.fetch_batch(height, None, HEDGE_SECONDS if is_urgent else LAZY_HEDGE_SECONDS)
-        async with start_tasks(fetch) as (task,), start_tasks(self._wait_for_overdue_waiter()) as (demand,):
-            if is_urgent:
-                while not task.done() and self._has_waiters.is_set():
-                    await asyncio.wait([task], timeout=HEDGE_SECONDS)
-            else:
+        """Return None if the poll should start again. It has then asked a second validator."""
+        fetch = partial(self._ledger.fetch_batch, self._replica.header.height + 1, None)
+        if not self._has_waiters.is_set():
+            async with (
+                start_tasks(fetch(LAZY_HEDGE_SECONDS)) as (task,),
+                start_tasks(self._wait_for_overdue_waiter()) as (demand,),
+            ):
                 await asyncio.wait(
                     [task, demand], timeout=LAZY_POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
-            return task.result() if task.done() else None
+                if task.done() or not demand.done():
+                    return task.result() if task.done() else None
+        async with start_tasks(fetch(HEDGE_SECONDS)) as (task,):
+            while True:
+                await asyncio.wait([task], timeout=2 * HEDGE_SECONDS)
+                if task.done() or not self._has_waiters.is_set():
+                    return task.result() if task.done() else None
 
     async def follow_ledger(self) -> None:
         """Apply the next batch, if one arrives, and then pause unless more is needed."""
@@ -81,7 +95,4 @@ class LedgerFollower:
             return
         if self._replica.state.config_digest != self._ledger.head.state.config_digest:
             await self._ledger.wait_for_head(self._replica.header.height)
-        is_bulk = _count_relocations(batch.blocks) >= BULK_RELOCATION_COUNT
-        await wait_at_most(
-            self._has_waiters.wait(), BULK_INTERVAL_SECONDS if is_bulk else LAZY_INTERVAL_SECONDS
-        )
+        await wait_at_most(self._has_waiters.wait(), _select_pause_seconds(batch.blocks))

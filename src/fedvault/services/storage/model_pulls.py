@@ -4,19 +4,18 @@ import asyncio
 from dataclasses import dataclass, field
 from functools import partial
 
-from fedvault.aggregation.partitions import Partition, plan_partitions
 from fedvault.errors import FedvaultError
-from fedvault.formats.blobs import Receipt, ReceiptClaim
-from fedvault.formats.config import Config, Identity
+from fedvault.formats.blobs import BlobHeader, Receipt, ReceiptClaim
+from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import PullModelShard, ReadModelShard
 from fedvault.formats.statements import MemberSignature
-from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.remote.new_models import EarlyRead, check_early_read, fetch_chunks, read_early, start_fetch
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.uploads import Uploads, get_claim
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_shard
-from fedvault.transfers.model_routes import list_committee_sources
+from fedvault.transfers.model_routes import ModelRoutes
 from fedvault.transfers.scheduler import Job, Source
 
 
@@ -29,41 +28,68 @@ class _Pull:
 
 
 class ModelPulls:
-    """The handler of PullModelShard. The requests of several aggregators for one shard share one pull."""
+    """The handler of PullModelShard. The requests of several aggregators for one shard share one pull.
+
+    A default holder reads its shard from the decision on, and the first request only has to verify it.
+    """
 
     def __init__(self, node: NodeContext, uploads: Uploads) -> None:
         self._node, self._uploads = node, uploads
         self._pulls: dict[ReceiptClaim, _Pull] = {}
+        # By the model's header, the shard index and the partition's slices.
+        self._early_reads: dict[tuple[BlobHeader, int, range], asyncio.Future[EarlyRead | None]] = {}
+
+    def start_early_reads(self, header: BlobHeader, routes: ModelRoutes, shard_index: int) -> None:
+        node, chunk_bytes = self._node, Geometry(header).chunk_bytes
+
+        async def read_partition(slices: range, machines: list[Source]) -> EarlyRead:
+            request = ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, None)
+            return await read_early(
+                node.downloads, Job(1, len(slices) * chunk_bytes, lambda _: machines), request
+            )
+
+        for slices, machines in routes.list_holder_sources(shard_index).items():
+            read = start_fetch(node.start_task, read_partition(slices, machines))
+            self._early_reads[header, shard_index, slices] = read
+
+    def discard_early_reads(self) -> None:
+        """Drop those of ended rounds, whose models have other holders."""
+        self._early_reads = {
+            key: read
+            for key, read in self._early_reads.items()
+            if self._node.replica.get_round_number(key[0].task) == key[0].round_number
+        }
 
     async def _read_partition(
         self,
         pull: _Pull,
-        config: Config,
         table: VerifiedTable,
         shard_index: int,
         shard: memoryview,
-        rotation: int,
-        partition: Partition,
+        slices: range,
+        machines: list[Source],
     ) -> None:
-        node, header, slices = self._node, table.blob.header, partition.slices
+        downloads, header = self._node.downloads, table.blob.header
         chunk_bytes = Geometry(header).chunk_bytes
         output = shard[slices.start * chunk_bytes : slices.stop * chunk_bytes]
-        machines = list_committee_sources(config, partition, rotation)
 
         def list_sources(job: Job) -> list[Source]:
             # Another permit helps only after a refusal, and not against a machine that stalls.
             idle = [item for item in machines if all(item.peer != other.peer for other in job.running)]
             return [source._replace(route=signer) for signer in pull.permits for source in idle]
 
-        async def read(source: Source) -> memoryview:
-            permit, data = pull.permits[str(source.route)], memoryview(bytearray(len(output)))
-            request = ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, permit)
-            await node.pool.call(
-                source.peer, request, None, into=data, timeout=compute_transfer_timeout(len(data))
-            )
+        def create_request(source: Source) -> ReadModelShard:
+            permit = pull.permits[str(source.route)]
+            return ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, permit)
+
+        def verify(data: memoryview) -> memoryview:
             return verify_shard(table, shard_index, slices, data).data
 
-        output[:] = await node.downloads.fetch_one(Job(1, len(output), list_sources), read)
+        pending = self._early_reads.pop((header, shard_index, slices), None)
+        early = await asyncio.shield(pending) if pending else None
+        output[:] = (early and check_early_read(downloads, early, verify)) or await fetch_chunks(
+            downloads, Job(1, len(output), list_sources), create_request, verify
+        )
 
     async def _pull_shard(
         self, pull: _Pull, table: VerifiedTable, shard_index: int, shard: memoryview
@@ -71,10 +97,11 @@ class ModelPulls:
         node = self._node
         try:
             head = node.replica.for_task(table.blob.header.task)
-            config = head.config
-            read = partial(self._read_partition, pull, config, table, shard_index, shard)
-            partitions = plan_partitions(node.genesis, config, head.state.absent_aggregators)
-            await gather_all(read(*item) for item in enumerate(partitions, shard_index))
+            routes = ModelRoutes(
+                node.genesis, head.config, head.state.absent_aggregators, head.state.overdue_count
+            )
+            read = partial(self._read_partition, pull, table, shard_index, shard)
+            await gather_all(read(*item) for item in routes.list_holder_sources(shard_index).items())
         except BaseException:
             self._uploads.end_upload(shard)
             raise

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
@@ -14,6 +16,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import BlobQuery
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
+from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.transfers import Transfers
@@ -26,8 +29,16 @@ from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import DiskQuota
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.services.storage.shard_files import DamagedShardError, ShardFiles, ShardImage, ShardKey
+from fedvault.services.storage.shard_files import (
+    DamagedShardError,
+    ShardFiles,
+    ShardImage,
+    ShardKey,
+    UnusableShardError,
+)
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable
+from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.peer_health import PeerHealth
 
 T = TypeVar("T")
 
@@ -52,25 +63,33 @@ class NodeContext:
         files: ShardFiles,
         start_task: Callable[[Coroutine[Any, Any, Any]], object],
         load_keys: Callable[[], Sequence[SigningKey]] = tuple,
+        bootstrap_path: Path | None = None,
     ) -> None:
         self.organization, self.key, self.replica, self.files = organization, key, replica, files
-        self.start_task, self._load_keys = start_task, load_keys
+        self.start_task = start_task
         self.genesis, self.database = replica.genesis, replica.database
         self.consortium_id = self.genesis.consortium_id
         self.pool = ConnectionPool(key, load_keys=load_keys)
-        # Repair reads wait for disks, so they would fill the round's window and distort its estimates.
-        self.downloads, self.repair_downloads = Transfers(self.pool), Transfers(self.pool)
-        self.ledger = self._create_ledger_client(self.pool)
+        self.health = PeerHealth()
+        self.downloads = Transfers(self.pool, health=self.health, traffic_class=TrafficClass.ROUND)
+        # Repair reads wait for disks, so they would distort the typical duration of the round's reads.
+        self.repair_downloads = Transfers(
+            self.pool, health=self.health, traffic_class=TrafficClass.BACKGROUND
+        )
+        cache_path = files.directory.with_name("head")
+        self.ledger = LedgerClient(self.genesis, self.pool, organization, cache_path, bootstrap_path)
         self.follower = LedgerFollower(self.ledger, replica)
         self.cache = ShardCache()
         self.pacer = Pacer(replica, organization)
         self.quota = DiskQuota(replica, files)
         # In the pool of `files`, the buffers of reads would evict those of the next round.
         self.window_buffers = BufferPool(MAX_IDLE_WINDOW_BYTES)
-        self.repair_needed = asyncio.Event()
+        self.repair_needed, self.is_inventory_complete = asyncio.Event(), asyncio.Event()
         # Shards that are being received or written, which the collector must not touch.
         self.incoming: Counter[ShardKey] = Counter()
         self.counters: Counter[str] = Counter()
+        # A lower bound of the validators' Unix time minus the event loop's time.
+        self._min_clock_offset = -math.inf
 
     @property
     def node_id(self) -> int:
@@ -79,7 +98,21 @@ class NodeContext:
 
     @property
     def can_repair_in_place(self) -> bool:
-        return self.replica.config.nodes[self.node_id].state == "active"
+        """A lost node leaves its shards to the moves, until only those shards delay its reinstatement."""
+        return self.replica.config.nodes[self.node_id].state == "active" or self.is_reinstatement_due
+
+    @property
+    def is_reinstatement_due(self) -> bool:
+        config = self.replica.config
+        due_time = compute_reinstatement_time(config, config.nodes[self.node_id])
+        return due_time is not None and self.estimate_ledger_time() >= due_time
+
+    def estimate_ledger_time(self) -> float:
+        """Return the Unix time. The date of this node's last state change corrects a clock that is behind."""
+        now = asyncio.get_running_loop().time()
+        if history := self.replica.config.nodes[self.node_id].loss_history:
+            self._min_clock_offset = max(self._min_clock_offset, history.changed_ms / 1000 - now)
+        return max(time.time(), now + self._min_clock_offset)
 
     def has_enough_sources(self, entry: BlobEntry) -> bool:
         """Return False if too many holders are known to be down to rebuild a shard, or to copy one."""
@@ -87,16 +120,12 @@ class NodeContext:
         states = [holder.state for holder in holders if not self.pool.is_down(holder.endpoint)]
         return len(states) >= entry.blob.header.code.data_shards or "draining" in states
 
-    def _create_ledger_client(self, pool: ConnectionPool) -> LedgerClient:
-        cache_path: Path = self.files.directory.with_name("head")
-        return LedgerClient(self.genesis, pool, self.organization, cache_path)
-
     @asynccontextmanager
-    async def connect_to_all_validators(self) -> AsyncIterator[LedgerClient]:
-        """Yield a client for a rare quorum read. Kept connections from every node would burden validators."""
-        pool = ConnectionPool(self.key, load_keys=self._load_keys)
+    async def open_temporary_pool(self) -> AsyncIterator[ConnectionPool]:
+        """Yield a pool for challenges. Kept connections between all pairs of nodes would waste memory."""
+        pool = ConnectionPool(self.key)
         try:
-            yield self._create_ledger_client(pool)
+            yield pool
         finally:
             await pool.close()
 
@@ -145,7 +174,7 @@ class NodeContext:
     async def _read_file(self, blob: Blob, key: ShardKey, read: Callable[[], T]) -> T:
         try:
             return await asyncio.to_thread(read)
-        except DamagedShardError as error:
+        except UnusableShardError as error:
             self.mark_damaged(get_position(blob.header), key, str(error))
             raise
 

@@ -1,55 +1,65 @@
-"""Delays background work for as long as a round's bytes need the links."""
+"""Limits the rate of a node's background work while a round needs the links (journal/651).
+
+The transfer scheduler's classes order only what the local link receives. This limit also protects the peers'
+uplinks, disks and CPUs, and a link whose connections are still in slow start.
+"""
 
 import asyncio
 import math
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from collections.abc import Callable
+from typing import Literal, TypeAlias
 
-from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most
+from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.transfers.pacing import (
-    IDLE_UPLINK_FACTOR,
-    PacingPolicy,
-    WorkClass,
-    compute_contention_seconds,
-    compute_node_rate,
-)
 
-T = TypeVar("T")
+# `audit` is any read by a member or an auditor that the round does not need. `restoration` is the rebuild of
+# a shard that stays with its holder.
+WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance"]
 
-POLL_SECONDS = 0.1
+# The part of the node's rate that each class gets during round traffic. A larger one would lengthen a
+# transfer that fills the link by more than 15%.
+SHARES: dict[WorkClass, float] = {"repair": 0.1, "restoration": 0.1, "audit": 0.1, "maintenance": 0.02}
+# A class may use this much of its unused share at once. For audits it is a shard, so one read never waits.
+BURST_SECONDS: dict[WorkClass, float] = dict.fromkeys(SHARES, 0.0) | {"audit": 2.0}
+MIN_COST_BYTES = 10_000
+# A handshake costs as much CPU time as a transfer of this size.
+HANDSHAKE_COST_BYTES = 2**20
+# A round's transfer contends for this multiple of its time on an idle link, which covers its encoding, its
+# parity shards and the other transfers that share the link.
+CONTENTION_FACTOR = 4.0
+BYTE_RATE_PER_MBIT = 10**6 / 8
+# The event loop rounds a shorter wait to none, and a new block can end the traffic during a longer one.
+MIN_WAIT_SECONDS, MAX_WAIT_SECONDS = 0.001, 0.1
 
 
 class Pacer:
-    """One queue for each class of the background work of a node of `organization`."""
+    """One token bucket for each class of the background work of a node of `organization`."""
 
     def __init__(
         self, replica: LedgerReplica, organization: str, read_clock: Callable[[], float] = time.monotonic
     ) -> None:
         self._replica, self._organization, self._read_clock = replica, organization, read_clock
-        self._policy, self._traffic_waiters = PacingPolicy(), ConditionWaiters()
         self._queues: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
-        # When rounds are expected to release this member's uplink, and all links.
-        self._uplink_end_time = self._traffic_end_time = -math.inf
-        # By task: its last state, and when its aggregators are expected to have read a closed round's inputs.
+        # The time up to which each class has used its share.
+        self._used_times = dict.fromkeys(SHARES, -math.inf)
+        self._traffic_end_time = -math.inf
+        # By task: its last state, and when the traffic that follows that state is expected to end.
         self._observed = {
             state.task: (state.selected_task, -math.inf) for state in replica.state.list_tasks()
         }
 
     def _compute_end_time(self, byte_count: int) -> float:
-        """A transfer also needs the link of a peer, which can be slower than the own one."""
+        """A transfer also needs the link of a peer, which can be slower than the local one."""
         rates = self._replica.config.link_rates
         link_mbit = min(rates[self._organization], statistics.median_low(rates.values()))
-        return self._read_clock() + compute_contention_seconds(byte_count, link_mbit)
+        return self._read_clock() + CONTENTION_FACTOR * byte_count / (link_mbit * BYTE_RATE_PER_MBIT)
 
-    def record_round_traffic(self, blob_bytes: int, uplink_bytes: int = 0) -> None:
-        """Call when an update or a model is in transfer, of which this member sends `uplink_bytes`."""
+    def record_round_traffic(self, blob_bytes: int) -> None:
+        """Call when an update or a model of `blob_bytes` is in transfer."""
         self._traffic_end_time = max(self._traffic_end_time, self._compute_end_time(blob_bytes))
-        self._uplink_end_time = max(self._uplink_end_time, self._compute_end_time(uplink_bytes))
-        self._traffic_waiters.notify()
 
     def observe_ledger(self) -> None:
         """Call after each batch of blocks. A round uses links also if none of its bytes reach this node."""
@@ -59,51 +69,47 @@ class Pacer:
             previous_state, end_time = previous.get(task, (None, -math.inf))
             if state != previous_state:
                 length = self._replica.genesis.get_definition(head.config).update_length
-                # Each member relays a model's bytes after the decision, which can closely follow the close.
-                relayed_bytes = length if state.round.phase == "closed" else 0
-                self.record_round_traffic(length, relayed_bytes)
-                end_time = self._compute_end_time(len(state.round.updates) * relayed_bytes)
+                blob_count = len(state.round.updates) if state.round.phase == "closed" else 0
+                end_time = self._compute_end_time(max(1, blob_count) * length)
             self._observed[task] = state, end_time
 
-    def _get_end_time(self) -> float:
-        return max([self._traffic_end_time, *(end_time for _, end_time in self._observed.values())])
+    def compute_traffic_seconds(self) -> float:
+        """Return how much longer the round traffic is expected to last, or 0."""
+        end_time = max([self._traffic_end_time, *(end_time for _, end_time in self._observed.values())])
+        return max(0.0, end_time - self._read_clock())
 
-    def is_pacing(self, work_class: WorkClass) -> bool:
+    def _compute_paced_seconds(self, work_class: WorkClass, byte_count: int, link_mbit: int) -> float:
+        nodes = self._replica.config.members_by_name[self._organization].storage_nodes
+        node_rate = link_mbit * BYTE_RATE_PER_MBIT / max(1, sum(node.state != "lost" for node in nodes))
+        return max(byte_count, MIN_COST_BYTES) / (SHARES[work_class] * node_rate)
+
+    def compute_peer_timeout(self, work_class: WorkClass, byte_count: int) -> float:
+        """Return twice the time that a peer on the median link needs for the work during round traffic."""
+        link_mbit = statistics.median_low(self._replica.config.link_rates.values())
+        return 2 * self._compute_paced_seconds(work_class, byte_count, link_mbit)
+
+    def take_budget(self, work_class: WorkClass, byte_count: int) -> float:
+        """Return 0 if work on `byte_count` bytes may start now, or else the seconds until the next call."""
+        if not (traffic_seconds := self.compute_traffic_seconds()):
+            return 0.0
         now = self._read_clock()
-        return now < self._get_end_time() and not self._policy.is_exempt(work_class, now)
-
-    async def run_until_pacing(self, work_class: WorkClass, work: Coroutine[Any, Any, T]) -> T | None:
-        """Return the result of `work`, or cancel it and return None once round traffic starts the pacing."""
-        pacing = self._traffic_waiters.wait_until(lambda: self.is_pacing(work_class), None)
-        async with start_tasks(work) as (task,), start_tasks(pacing) as (wait,):
-            await asyncio.wait([task, wait], return_when=asyncio.FIRST_COMPLETED)
-            return task.result() if task.done() else None
-
-    def _get_node_rate(self) -> float:
-        config, name = self._replica.config, self._organization
-        node_count = sum(node.state != "lost" for node in config.members_by_name[name].storage_nodes)
-        return compute_node_rate(config.link_rates[name], max(1, node_count))
+        used_time = max(self._used_times[work_class], now - BURST_SECONDS[work_class])
+        if used_time > now:
+            return max(MIN_WAIT_SECONDS, min(used_time - now, traffic_seconds, MAX_WAIT_SECONDS))
+        link_mbit = self._replica.config.link_rates[self._organization]
+        self._used_times[work_class] = used_time + self._compute_paced_seconds(
+            work_class, byte_count, link_mbit
+        )
+        return 0.0
 
     async def _wait_in_queue(self, work_class: WorkClass, byte_count: int) -> None:
         async with self._queues[work_class]:
-            if not self.is_pacing(work_class):
-                return
-            start_time = self._read_clock()
-            factor = (
-                IDLE_UPLINK_FACTOR if work_class == "audit" and start_time >= self._uplink_end_time else 1
-            )
-            delay = self._policy.reserve_share(
-                work_class, byte_count, factor * self._get_node_rate(), start_time
-            )
-            try:
-                while (remaining := min(start_time + delay, self._get_end_time()) - self._read_clock()) > 0:
-                    await asyncio.sleep(min(remaining, POLL_SECONDS))
-            finally:
-                self._policy.record_wait(work_class, start_time, self._read_clock())
+            while seconds := self.take_budget(work_class, byte_count):
+                await asyncio.sleep(seconds)
 
     async def wait_for_budget(
         self, work_class: WorkClass, byte_count: int, max_seconds: float | None = None
     ) -> None:
         """Return when work on `byte_count` bytes may start, or after `max_seconds`."""
-        if self.is_pacing(work_class):
+        if self.compute_traffic_seconds():
             await wait_at_most(self._wait_in_queue(work_class, byte_count), max_seconds)

@@ -48,12 +48,15 @@ class DiskQuota:
         shape = PayloadShape(0, length // 4, 4)
         return compute_file_size(BlobHeader(0, MODEL_MEMBER, shape, self._replica.config.storage.code))
 
+    def _get_disk_free_bytes(self) -> int:
+        disk = os.statvfs(self._files.directory.parent)
+        return disk.f_bavail * disk.f_frsize if disk.f_blocks else UNKNOWN_FREE_BYTES
+
     def get_usage(self) -> tuple[int, int]:
         """Return the used and the free bytes."""
-        totals, disk = self._replica.database.get_totals(), os.statvfs(self._files.directory.parent)
+        totals = self._replica.database.get_totals()
         used_bytes = totals.assigned_bytes + totals.unassigned_bytes + self.trash_bytes
-        free_bytes = disk.f_bavail * disk.f_frsize if disk.f_blocks else UNKNOWN_FREE_BYTES
-        free_bytes -= DATABASE_RESERVE_BYTES
+        free_bytes = self._get_disk_free_bytes() - DATABASE_RESERVE_BYTES
         if (capacity := self._replica.config.storage.node_capacity_bytes) is not None:
             free_bytes = min(free_bytes, capacity - used_bytes)
         return used_bytes, max(free_bytes, 0)
@@ -80,6 +83,13 @@ class DiskQuota:
 
     async def purge_trash(self, min_age_seconds: float) -> None:
         self.trash_bytes = await asyncio.to_thread(self._files.purge_trash, min_age_seconds)
+
+    async def check_disk_space(self, size: int) -> None:
+        """Raise UnavailableError unless `size` bytes are free. A full disk loses its trash first."""
+        if self._get_disk_free_bytes() < size + DATABASE_RESERVE_BYTES:
+            await self.purge_trash(0)
+        if (free_bytes := self._get_disk_free_bytes()) < size:
+            raise UnavailableError(f"its disk has {free_bytes} bytes free, and its database needs {size}")
 
     async def check_capacity(self, size: int, purpose: Purpose) -> None:
         """Raise UnavailableError unless `size` more bytes fit, with the trash emptied if need be."""

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections import defaultdict
+from dataclasses import replace
 
-from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
 from fedvault.formats.requests import ReadShard
@@ -18,9 +19,11 @@ from fedvault.network.server import Reply
 from fedvault.network.turns import run_outside_turns
 from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.read_limits import ReadLimiter
-from fedvault.services.storage.access import authorize_read
+from fedvault.services.reply_slots import acquire_reply_slot
+from fedvault.services.storage.access import STATE_WAIT_SECONDS, authorize_read
 from fedvault.services.storage.assignments import get_position
-from fedvault.services.storage.cache import MAX_CACHE_BYTES, is_in_use
+from fedvault.services.storage.cache import is_in_use
+from fedvault.services.storage.freshness import ReplicaFreshness
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
 from fedvault.shards.errors import describe_blob
@@ -63,6 +66,31 @@ class Reads:
             lambda: asyncio.Semaphore(MAX_PACED_READS_PER_ORGANIZATION)
         )
         self._model_lock, self._limiter = asyncio.Lock(), ReadLimiter()
+        self.freshness = ReplicaFreshness(node.ledger, node.follower, node.start_task)
+
+    async def _authorize(self, peer: Identity, blob: Blob, report: DamageReport | None) -> None:
+        """Raise FedvaultError unless `peer` may read `blob`.
+
+        An update of a round that the replica has not seen end may be newer than the end of the reader's term.
+        """
+        node, header = self._node, blob.header
+
+        def is_certified() -> bool:
+            assignment = node.database.find_assignment(get_position(header))
+            return assignment is not None and assignment.entry.blob == blob
+
+        if not (
+            header.is_model
+            or peer.role == "storage"
+            or peer.organization == header.member
+            or header.round_number < node.replica.get_round_number(header.task)
+            or await self.freshness.wait_until_recent()
+            # A replica with the update's certificate also has every change that preceded the update.
+            or await node.follower.wait_until(is_certified, STATE_WAIT_SECONDS)
+        ):
+            message = f"no quorum confirms that {peer.name} may read {describe_blob(header)}"
+            raise UnavailableError(message, "no_quorum")
+        await authorize_read(node, peer, blob, report)
 
     def _find_shard(self, blob: Blob, shard_index: int) -> ShardKey | None:
         """Return the key of the shard if the node may serve it."""
@@ -115,25 +143,20 @@ class Reads:
         # that is not assigned, only the verification ties the reader's header to the shard root.
         assignment = self._node.database.find_assignment(get_position(blob.header))
         is_assigned = assignment is not None and (assignment.entry.blob, assignment.key) == (blob, key)
-        slots = self._disk_slots[peer.organization, peer.role]
-        await slots.acquire()
-        try:
+        async with acquire_reply_slot(self._disk_slots[peer.organization, peer.role]) as release:
             if peer.role == "storage" and is_assigned and not include_table:
-                return Reply(b"", await self._node.read_unverified_shard(blob, key, stripes), slots.release)
+                return Reply(b"", await self._node.read_unverified_shard(blob, key, stripes), release)
             # A repairer's second read must find the damage that its first one met, so it uses no cache.
             read = self._node.read_shard if peer.role == "storage" else self._read_through_cache
             shard = await read(blob, key, stripes)
-        except BaseException:
-            slots.release()
-            raise
-        return Reply(shard.table.hashes if include_table else b"", shard.data, slots.release)
+        return Reply(shard.table.hashes if include_table else b"", shard.data, release)
 
     async def read_shard(
         self, peer: Identity, request: ReadShard, report: DamageReport | None = None
     ) -> Reply:
         node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)
         stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
-        await authorize_read(node, peer, blob, report)
+        await self._authorize(peer, blob, report)
         start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
         arrival = node.cache.arriving.get((blob, request.shard_index)) if peer.role == "aggregator" else None
         if arrival and (image := await asyncio.shield(arrival)):
@@ -141,16 +164,14 @@ class Reads:
             return Reply(image.table.hashes if request.include_table else b"", image.data[start:end])
         key = await self._get_shard_key(blob, request.shard_index)
         is_needed = peer.role == "aggregator" or (blob.header.is_model and peer.role != "storage")
-        # A lying aggregator could otherwise use up a correct one's limit.
-        subject = key, request.is_forwarded
         is_round_traffic = (
             is_needed
             and is_in_use(blob, node.replica.state)
-            and self._limiter.is_within_limit(peer.organization, subject, geometry.shard_bytes)
+            and self._limiter.is_within_limit(peer.organization, key, geometry.shard_bytes)
         )
         if stripes and is_round_traffic:
-            self._limiter.record_read(peer.organization, subject, end - start)
-            node.pacer.record_round_traffic(blob.header.length, end - start)
+            self._limiter.record_read(peer.organization, key, end - start)
+            node.pacer.record_round_traffic(blob.header.length)
         elif not stripes and self._limiter.is_within_limit(peer.organization, "tables", UNPACED_TABLE_BYTES):
             self._limiter.record_read(peer.organization, "tables", geometry.table_bytes)
         elif peer.role != "storage":
@@ -161,25 +182,30 @@ class Reads:
                 )
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
-        is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES
+        is_cacheable = blob.header.is_model and geometry.shard_bytes <= node.cache.max_bytes
         if shard is None and is_round_traffic and is_cacheable:
             shard = await run_outside_turns(self._load_model_shard(blob, key))
         if shard is None:
             return await self._read_from_disk(peer, blob, key, stripes, request.include_table)
         return Reply(shard.table.hashes if request.include_table else b"", shard.data[start:end])
 
-    async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> ChallengeAnswer:
+    async def answer_challenge(self, peer: Identity, request: ChallengeShard) -> Reply:
         node, blob = self._node, request.blob
         _authorize_challenge(peer)
+        if request.includes_chunk:
+            if peer.role != "validator" or not blob.header.is_model:
+                raise RefusedError(f"{peer.name} may not demand a chunk of {describe_blob(blob.header)}")
+            await authorize_read(node, replace(peer, role="member"), blob, None)
         stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
         key = await self._get_shard_key(blob, request.shard_index)
         assignment = node.database.find_assignment(get_position(blob.header))
         if assignment and assignment.key == key and assignment.is_damaged:
             raise DamagedShardError(f"{key.file_name} is damaged")
-        async with self._disk_slots[peer.organization, peer.role]:
+        async with acquire_reply_slot(self._disk_slots[peer.organization, peer.role]) as release:
             shard = await node.read_shard(blob, key, stripes)
         digest = compute_challenge_digest(request.nonce, node.node_id, shard.data)
-        return ChallengeAnswer(shard.table.hashes, digest)
+        chunk = shard.data[: Geometry(blob.header).chunk_bytes] if request.includes_chunk else b""
+        return Reply(ChallengeAnswer(shard.table.hashes, digest), chunk, release)
 
     async def answer_parity_challenge(self, peer: Identity, request: ChallengeParity) -> ParityTerms:
         node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)

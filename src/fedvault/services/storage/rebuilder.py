@@ -1,8 +1,8 @@
 """Obtains a blob's missing shards, checked against its shard root. It needs no key."""
 
 import asyncio
+import itertools
 import time
-from collections import defaultdict
 from collections.abc import Callable, Collection
 from contextlib import suppress
 
@@ -19,28 +19,41 @@ from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.buffers import HUGE_PAGE_BYTES
 from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.penalties import FAILED_REPAIR_SECONDS, MemberPenalties
+from fedvault.services.storage.pacer import HANDSHAKE_COST_BYTES
 from fedvault.services.storage.shard_files import BLOCK_BYTES, ShardImage
 from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_table
-from fedvault.transfers.pacing import WorkClass
+from fedvault.transfers.peer_health import FAILED_REPAIR_SECONDS, FAILURE_COST
 from fedvault.transfers.scheduler import Source
 
 # The size of one read from one source. With its alignment to blocks, a read fits one huge page there.
 MAX_READ_BYTES = HUGE_PAGE_BYTES - 2 * BLOCK_BYTES
-# A window arrives at the link's full rate, so a larger one would delay the round's messages.
-PACED_WINDOW_STRIPES = 3
 
 
 class _SourceReader(ShardReader):
     """The reads of one repair. `report` authorizes them if no shard has to move."""
 
-    def __init__(self, node: NodeContext, report: DamageReport | None) -> None:
+    def __init__(self, node: NodeContext, entry: BlobEntry, report: DamageReport | None) -> None:
         super().__init__(node.repair_downloads, node.consortium_id)
         self._node, self._report = node, report
+        states = (node.replica.config.nodes[node_id].state for node_id in entry.holders)
+        self._lost_indexes = {index for index, state in enumerate(states) if state == "lost"}
         # A holder verifies its own shard, and so finds its damage, only for a read that includes the table.
         self.is_source_wrong = False
+
+    def list_sources(self, blob_source: BlobSource) -> list[Source]:
+        """A node that was declared lost may have returned with its data, so it is the last resort."""
+        return [
+            source._replace(cost=FAILURE_COST) if source.part in self._lost_indexes else source
+            for source in super().list_sources(blob_source)
+        ]
+
+    def admit_read(self, source: Source, size: int) -> float:
+        is_local = source.peer.public_key == self._node.key.public_key
+        is_connected = is_local or self._node.pool.get_round_trip(source.peer) > 0
+        byte_count = size if is_connected else size + HANDSHAKE_COST_BYTES
+        return self._node.pacer.take_budget("restoration" if self._report else "repair", byte_count)
 
     def allocate_buffer(self, size: int) -> memoryview:
         return self._node.window_buffers.allocate(size) if size else super().allocate_buffer(size)
@@ -66,9 +79,8 @@ class Rebuilder:
 
     def __init__(self, node: NodeContext, read_clock: Callable[[], float] = time.monotonic) -> None:
         self._node, self._read_clock = node, read_clock
-        self._failing_members = MemberPenalties(read_clock)
-        # At the paced rate, concurrent blobs would all finish as late as the last one.
-        self._pacing_locks: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # The oldest blob goes first. At the paced rate, all would otherwise finish as late as the last one.
+        self._priorities = itertools.count()
 
     def _list_source_members(self, entry: BlobEntry) -> dict[int, str]:
         """Return the owner of each shard whose holder is neither lost nor known to be down."""
@@ -81,7 +93,7 @@ class Rebuilder:
 
     def needs_failing_member(self, entry: BlobEntry) -> bool:
         """Return whether the blob has too few sources without the members that have recently failed."""
-        if not (failing := self._failing_members.get_end_times()):
+        if not (failing := self._node.health.get_penalties("failed_read", self._read_clock())):
             return False
         source_count = sum(member not in failing for member in self._list_source_members(entry).values())
         return source_count < entry.blob.header.code.data_shards
@@ -99,59 +111,34 @@ class Rebuilder:
         return image
 
     def _create_source(self, assignment: Assignment) -> BlobSource:
-        holders: list[Endpoint | None] = []
-        for index, node_id in enumerate(assignment.entry.holders):
-            holder = self._node.replica.config.nodes[node_id]
-            if holder.state == "lost":
-                # A node that was declared lost may have returned with its data, so it is the last resort.
-                self._node.repair_downloads.record_failure(holder.endpoint)
-            holders.append(
-                None if assignment.is_damaged and index == assignment.shard_index else holder.endpoint
-            )
+        nodes = self._node.replica.config.nodes
+        holders: list[Endpoint | None] = [nodes[node_id].endpoint for node_id in assignment.entry.holders]
+        if assignment.is_damaged:
+            holders[assignment.shard_index] = None
         return BlobSource(assignment.entry.blob, holders, first_shard=assignment.shard_index)
 
     async def _rebuild_shards(
-        self, source: BlobSource, indexes: Collection[int], report: DamageReport | None
+        self, entry: BlobEntry, source: BlobSource, indexes: Collection[int], report: DamageReport | None
     ) -> dict[int, ShardImage]:
         node, geometry = self._node, Geometry(source.blob.header)
-        reader = _SourceReader(node, report)
-        work_class: WorkClass = "restoration" if report else "repair"
-
-        def get_outputs(stripes: range) -> dict[int, memoryview]:
+        reader = _SourceReader(node, entry, report)
+        reader.priority = next(self._priorities)
+        table = await reader.read_table(source)
+        images = {index: node.files.create_image(table, index) for index in indexes}
+        for stripes in geometry.split_stripes(geometry.stripes, MAX_READ_BYTES * geometry.data_shards):
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
-            return {index: image.data[start:end] for index, image in images.items()}
-
-        async def rebuild_window(remaining: range, *, is_paced: bool) -> range:
-            """Rebuild the first window of `remaining`, and return the stripes that are still missing."""
-            stripes = remaining[: PACED_WINDOW_STRIPES if is_paced else max(map(len, windows))]
+            outputs = {index: image.data[start:end] for index, image in images.items()}
+            # Rebuilt chunks are compared with the table, so sources are hashed only to find the one at fault.
             if not reader.is_source_wrong:
-                # A round cancels only the read, because a cancelled thread would keep writing to `images`.
-                read = reader.read_unverified_stripes(source, stripes)
-                sources = await (read if is_paced else node.pacer.run_until_pacing(work_class, read))
-                if sources is None:
-                    return remaining
                 reader.is_source_wrong = not await asyncio.to_thread(
-                    try_rebuild_stripes, table, stripes, sources, get_outputs(stripes)
+                    try_rebuild_stripes,
+                    table,
+                    stripes,
+                    await reader.read_unverified_stripes(source, stripes),
+                    outputs,
                 )
             if reader.is_source_wrong:
-                await asyncio.to_thread(
-                    rebuild_stripes, await reader.read_stripes(source, stripes), get_outputs(stripes)
-                )
-            return remaining[len(stripes) :]
-
-        # Every rebuilt chunk is compared with the table, so sources are hashed only to find the one at fault.
-        table, remaining = await reader.read_table(source), geometry.stripes
-        images = {index: node.files.create_image(table, index) for index in indexes}
-        windows = geometry.split_stripes(remaining, MAX_READ_BYTES * geometry.data_shards)
-        while remaining:
-            if not node.pacer.is_pacing(work_class):
-                remaining = await rebuild_window(remaining, is_paced=False)
-                continue
-            async with self._pacing_locks[work_class]:
-                while remaining and node.pacer.is_pacing(work_class):
-                    byte_count = len(remaining[:PACED_WINDOW_STRIPES]) * geometry.plaintext_stripe_bytes
-                    await node.pacer.wait_for_budget(work_class, byte_count)
-                    remaining = await rebuild_window(remaining, is_paced=True)
+                await asyncio.to_thread(rebuild_stripes, await reader.read_stripes(source, stripes), outputs)
         return images
 
     async def obtain_shards(
@@ -161,25 +148,25 @@ class Rebuilder:
 
         Raise InvalidBlobError if the blob's encoding contradicts its root, or another FedvaultError.
         """
-        entry, nodes = assignment.entry, self._node.replica.config.nodes
+        entry, nodes, health = assignment.entry, self._node.replica.config.nodes, self._node.health
         holders = {index: nodes[entry.holders[index]] for index in indexes}
         if all(holder.state == "draining" for holder in holders.values()) and not any(
-            self._node.repair_downloads.is_suspect(holder.endpoint) for holder in holders.values()
+            health.is_suspect(holder.endpoint, self._read_clock()) for holder in holders.values()
         ):
             images = {}
             for index, holder in holders.items():
                 with suppress(FedvaultError):
                     images[index] = await self._download_shard(entry.blob, index, holder.endpoint)
                 if index not in images:
-                    self._node.repair_downloads.record_failure(holder.endpoint)
+                    health.record_failure(holder.endpoint, self._read_clock())
             if len(images) == len(indexes):
                 return images
         source, start_time = self._create_source(assignment), self._read_clock()
         try:
-            return await self._rebuild_shards(source, indexes, report)
+            return await self._rebuild_shards(entry, source, indexes, report)
         except FedvaultError:
-            wasted_seconds = FAILED_REPAIR_SECONDS + self._read_clock() - start_time
+            now = self._read_clock()
             for index, member in self._list_source_members(entry).items():
                 if index in source.failed_shards:
-                    self._failing_members.add_penalty(member, wasted_seconds)
+                    health.add_penalty("failed_read", member, FAILED_REPAIR_SECONDS + now - start_time, now)
             raise

@@ -1,78 +1,88 @@
 """Relaying this node's share of the newest model from the aggregators to the members, who verify it."""
 
 import asyncio
-from collections.abc import Awaitable
-from functools import partial
-from typing import TypeVar
+from functools import cached_property, partial
 
-from fedvault.errors import FedvaultError, RefusedError, UnavailableError
-from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
+from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import ReadModelSlice
-from fedvault.ledger.placement import select_nodes
+from fedvault.formats.statements import StoredModel
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import Head
-from fedvault.remote.new_models import fetch_model_table, fetch_slice
-from fedvault.remote.shard_writer import rank_upload_nodes
+from fedvault.remote.new_models import (
+    check_early_read,
+    fetch_chunks,
+    fetch_model_table,
+    read_early,
+    start_fetch,
+)
 from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
 from fedvault.services.storage.node import NodeContext
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_shard
+from fedvault.shards.hashes import VerifiedTable, verify_shard
 from fedvault.transfers.model_routes import ModelRoutes
+from fedvault.transfers.scheduler import Job
 
-T = TypeVar("T")
+
+def is_round_decided(node: NodeContext, task: str, round_number: int) -> bool:
+    head = node.replica.find_task(task)
+    return node.replica.get_round_number(task) > round_number or bool(
+        head and head.state.is_decided(round_number)
+    )
 
 
 class _RelayedModel:
     """The model of the decided round of `head`. Each slice is fetched once, so no reader can add traffic."""
 
-    def __init__(self, node: NodeContext, head: Head, routes: ModelRoutes) -> None:
-        self._node, self._routes = node, routes
-        code, endpoint = head.round_config.storage.code, head.config.nodes[node.node_id].endpoint
-        self.header = BlobHeader(
-            head.state.round.round_id,
-            MODEL_MEMBER,
-            node.genesis.get_definition(head.config).model_shape,
-            code,
-        )
-        self._limiter = ReadLimiter()
-        self._rotation = routes.relays.index(endpoint)
-        self._fallback_slices = routes.list_relayed_slices(endpoint, as_fallback=True)
-        self._table = self._start_fetch(fetch_model_table(node.downloads, node.genesis, head))
-        self._slices = {index: self._fetch_slice(index) for index in routes.list_relayed_slices(endpoint)}
+    def __init__(self, node: NodeContext, head: Head, header: BlobHeader, routes: ModelRoutes) -> None:
+        self._node, self._head, self.header, self._routes = node, head, header, routes
+        self._geometry, self._limiter = Geometry(header), ReadLimiter()
+        self._endpoint = head.config.nodes[node.node_id].endpoint
+        self._fallback_slices = routes.list_relayed_slices(self._endpoint, as_fallback=True)
+        self._slices = {
+            index: self._start_fetch(index) for index in routes.list_relayed_slices(self._endpoint)
+        }
 
-    def _start_fetch(self, fetch: Awaitable[T]) -> "asyncio.Future[T | None]":
-        """Return the future result, which is None after a failure."""
-        result: asyncio.Future[T | None] = asyncio.get_running_loop().create_future()
+    @cached_property
+    def _table(self) -> "asyncio.Future[tuple[StoredModel, VerifiedTable] | None]":
+        """A relay that only waits as a fallback does not need it."""
+        node = self._node
+        return start_fetch(node.start_task, fetch_model_table(node.downloads, node.genesis, self._head))
 
-        async def run_fetch() -> None:
-            try:
-                result.set_result(await fetch)
-            except FedvaultError:
-                result.set_result(None)
-
-        self._node.start_task(run_fetch())
-        return result
-
-    async def _verify_slice(self, index: int, data: memoryview) -> memoryview:
-        if (attested := await asyncio.shield(self._table)) is None:
-            raise RefusedError("no aggregator has sent the model's hash table", "not_found")
-        for shard_index, chunk in enumerate(Geometry(self.header).split_chunks(data)):
-            verify_shard(attested[1], shard_index, range(index, index + 1), chunk)
+    def _verify_slice(self, table: VerifiedTable, index: int, data: memoryview) -> memoryview:
+        for shard_index, chunk in enumerate(self._geometry.split_chunks(data)):
+            verify_shard(table, shard_index, range(index, index + 1), chunk)
         self._node.counters["relay_received_bytes"] += len(data)
         return data
 
-    def _fetch_slice(self, index: int) -> "asyncio.Future[memoryview | None]":
-        sources = self._routes.list_aggregators(index, self._rotation)
-        verify = partial(self._verify_slice, index)
-        return self._start_fetch(fetch_slice(self._node.downloads, self.header, index, sources, verify))
+    async def _fetch_slice(self, index: int) -> memoryview:
+        downloads, request, pending_table = (
+            self._node.downloads,
+            ReadModelSlice(self.header.round_id, index),
+            self._table,
+        )
+        sources = self._routes.list_relay_sources(index, self._endpoint)
+        create_job = partial(
+            Job, 1, self._geometry.data_shards * self._geometry.chunk_bytes, lambda _: sources
+        )
+        early = await read_early(downloads, create_job(), request)
+        if (attested := await asyncio.shield(pending_table)) is None:
+            raise RefusedError("no aggregator has sent the model's hash table", "not_found")
+        verify = partial(self._verify_slice, attested[1], index)
+        return check_early_read(downloads, early, verify) or await fetch_chunks(
+            downloads, create_job(), lambda _: request, verify
+        )
+
+    def _start_fetch(self, index: int) -> "asyncio.Future[memoryview | None]":
+        return start_fetch(self._node.start_task, self._fetch_slice(index))
 
     async def read_slice(self, organization: str, index: int) -> memoryview:
         if index not in self._slices:
             if index not in self._fallback_slices:
                 raise RefusedError(f"the node does not relay slice_index={index}", "not_found")
-            self._slices[index] = self._fetch_slice(index)
+            self._slices[index] = self._start_fetch(index)
         if (data := await asyncio.shield(self._slices[index])) is None:
             raise UnavailableError(f"the relay cannot read slice_index={index} from its aggregators")
         self._limiter.admit_read(organization, self.header, len(data) * len(self._slices), len(data))
@@ -80,62 +90,27 @@ class _RelayedModel:
 
 
 class Relay:
-    """The handler of ReadModelSlice, and the preparations of a node that relays or holds a model."""
+    """The handler of ReadModelSlice."""
 
     def __init__(self, node: NodeContext) -> None:
         self._node = node
-        # By task: its newest model, if this node relays it, and the last step that the node has taken.
+        # By task: its newest model, if this node relays it.
         self._models: dict[str, _RelayedModel] = {}
-        self._steps: dict[str, tuple[int, bool]] = {}
 
-    def _is_decided(self, task: str, round_number: int) -> bool:
-        replica = self._node.replica
-        head = replica.find_task(task)
-        return replica.get_round_number(task) > round_number or bool(
-            head and head.state.is_decided(round_number)
-        )
-
-    async def _prepare_round(self, head: Head) -> None:
-        """Connect to the aggregators, and follow the ledger without delay until the round is decided."""
-        node, aggregators = self._node, head.config.active_aggregators.values()
-        node.start_task(
-            node.pool.connect_all(item for aggregator in aggregators for item in aggregator.endpoints)
-        )
-        await node.follower.wait_until(
-            partial(self._is_decided, head.state.task, head.state.round.number), None
-        )
-
-    def observe_ledger(self) -> None:
-        """Call after each batch of blocks, once the node is ready."""
-        for head in self._node.replica.list_tasks():
-            self._observe_task(head)
-
-    def _observe_task(self, head: Head) -> None:
-        node, state, config, storage = self._node, head.state, head.config, head.round_config.storage
-        may_close = len(state.round.updates) >= head.round_config.rounds.min_updates
-        step = state.round.number, state.decision is not None
-        if self._steps.get(state.task) == step or not (may_close or state.decision):
-            return
-        self._steps[state.task] = step
-        routes = ModelRoutes(node.genesis, config, state.absent_aggregators)
-        is_relay = config.nodes[node.node_id].endpoint in routes.relays
-        if state.decision:
-            # A finished task's last model stays until now, for the members that were still reading it.
-            kept_tasks = set(config.task_names) - {state.task}
-            self._models = {task: model for task, model in self._models.items() if task in kept_tasks}
-            if is_relay:
-                self._models[state.task] = _RelayedModel(node, head, routes)
-            return
-        ranking = rank_upload_nodes(config, node.consortium_id, state.round.round_id, MODEL_MEMBER)
-        if is_relay or node.node_id in select_nodes(config, storage, (), ranking, storage.code.shard_count):
-            node.start_task(self._prepare_round(head))
+    def start_model(self, head: Head, header: BlobHeader, routes: ModelRoutes) -> None:
+        """Replace the task's model by that of the decided round of `head`."""
+        # A finished task's last model stays until now, for the members that were still reading it.
+        kept_tasks = set(head.config.task_names) - {header.task}
+        self._models = {task: model for task, model in self._models.items() if task in kept_tasks}
+        if head.config.nodes[self._node.node_id].endpoint in routes.relays:
+            self._models[header.task] = _RelayedModel(self._node, head, header, routes)
 
     async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
         node, task = self._node, request.task
         if peer.role not in ("member", "auditor"):
             raise RefusedError(f"{peer.name} may not read from a relay")
         await node.follower.wait_until(
-            partial(self._is_decided, task, request.round_number), STATE_WAIT_SECONDS
+            partial(is_round_decided, node, task, request.round_number), STATE_WAIT_SECONDS
         )
         head, model = node.replica.find_any_task(task), self._models.get(task)
         if head and peer.role == "member":
@@ -143,6 +118,6 @@ class Relay:
         if model is None or model.header.round_id != request.round_id:
             raise RefusedError(f"the node does not relay the model of round {request.round_id}", "not_found")
         data = await model.read_slice(peer.organization, request.slice_index)
-        node.pacer.record_round_traffic(model.header.length, len(data))
+        node.pacer.record_round_traffic(model.header.length)
         node.counters["relay_sent_bytes"] += len(data)
         return Reply(None, data)

@@ -14,13 +14,14 @@ from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import repair
 from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.placement import rank_nodes, sort_by_owner_failures
+from fedvault.ledger.placement import count_by_owner, rank_nodes
+from fedvault.ledger.repairers import list_former_readers
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.penalties import FAILED_REPAIR_SECONDS, MemberPenalties
 from fedvault.services.storage.shard_files import ShardImage
+from fedvault.transfers.peer_health import FAILED_REPAIR_SECONDS
 
 # Repair waits while this many relocations await their commit.
 MAX_PENDING_RELOCATIONS = 256
@@ -43,8 +44,6 @@ class Relocator:
 
     def __init__(self, node: NodeContext, read_clock: Callable[[], float] = time.monotonic) -> None:
         self._node, self._read_clock = node, read_clock
-        # The members whose uploads were slow, and those that left a shard without a new holder.
-        self._slow_members, self._failing_members = MemberPenalties(read_clock), MemberPenalties(read_clock)
         # By blob with a shard that no node has taken: each node's failed uploads, over all attempts.
         self._failure_counts: dict[Position, Counter[int]] = {}
         self.pending: dict[Position, Relocation] = {}
@@ -55,23 +54,33 @@ class Relocator:
         self, entry: BlobEntry, failed_nodes: Sequence[int], done: Sequence[Move], skipped: Collection[str]
     ) -> dict[int, int]:
         config, header = self._node.replica.config, entry.blob.header
-        ranking = rank_nodes(config, self._node.consortium_id, header.round_id, header.member)
+        health, now = self._node.health, self._read_clock()
         excluded = repair.find_excluded_members(config, entry, self._node.node_id).union(skipped)
+        member_failures, former_readers = (
+            count_by_owner(config, failed_nodes),
+            list_former_readers(config, header),
+        )
+        slow_members = health.get_penalties("slow_upload", now)
+        node_failures = self._failure_counts.get(get_position(header), Counter())
+
+        def get_rank(node_id: int) -> tuple[float, ...]:
+            member, endpoint = config.node_owners[node_id].name, config.nodes[node_id].endpoint
+            return (
+                # One member can have more nodes that time out than `relocate` has attempts.
+                member_failures[member],
+                # Entries of `health` expire, so every attempt could otherwise use the same nodes.
+                node_failures[node_id],
+                member in former_readers,
+                self._node.pool.is_down(endpoint) or health.is_suspect(endpoint, now),
+                slow_members.get(member, 0.0),
+            )
+
         ranking = [
             node_id
-            for node_id in ranking
+            for node_id in rank_nodes(config, self._node.consortium_id, header.round_id, header.member)
             if node_id not in failed_nodes and config.node_owners[node_id].name not in excluded
         ]
-        end_times = self._slow_members.get_end_times()
-        ranking.sort(key=lambda node_id: end_times.get(config.node_owners[node_id].name, 0.0))
-        ranking.sort(
-            key=lambda node_id: self._node.repair_downloads.is_suspect(config.nodes[node_id].endpoint)
-        )
-        # Penalties expire, so every attempt could otherwise use the same nodes.
-        if failure_counts := self._failure_counts.get(get_position(header)):
-            ranking.sort(key=lambda node_id: failure_counts[node_id])
-        # One member can have more nodes that time out than `relocate` has attempts.
-        sort_by_owner_failures(config, ranking, failed_nodes)
+        ranking.sort(key=get_rank)
         entry = repair.apply_moves(config, entry, done)
         holders, targets = list(entry.holders), {}
         for index in repair.find_movable_shards(config, entry):
@@ -87,14 +96,36 @@ class Relocator:
         Members that have recently failed are used only if no shard can move without them, or if every upload
         so far has failed. Another member's nodes could otherwise use up all attempts.
         """
-        failing = {} if failed_nodes and not done else self._failing_members.get_end_times()
+        failing = () if failed_nodes and not done else self._list_failing_members()
         targets = self._select_targets(entry, failed_nodes, done, failing)
         return (
             targets if targets or done or not failing else self._select_targets(entry, failed_nodes, (), ())
         )
 
+    def are_recipients_down(self, entry: BlobEntry) -> bool:
+        """Return whether a shard could move, but only to nodes that are known to be down."""
+        config, has_recipient = self._node.replica.config, False
+        excluded = repair.find_excluded_members(config, entry, self._node.node_id)
+        shard_indexes = repair.find_movable_shards(config, entry)
+        for node_id, node in config.nodes.items():
+            if (
+                node.state == "active"
+                and config.node_owners[node_id].name not in excluded
+                and any(
+                    repair.select_new_holder(config, entry.holders, index, [node_id]) is not None
+                    for index in shard_indexes
+                )
+            ):
+                if not self._node.pool.is_down(node.endpoint):
+                    return False
+                has_recipient = True
+        return has_recipient
+
+    def _list_failing_members(self) -> Collection[str]:
+        return self._node.health.get_penalties("failed_upload", self._read_clock())
+
     def needs_failing_member(self, entry: BlobEntry) -> bool:
-        failing = self._failing_members.get_end_times()
+        failing = self._list_failing_members()
         return bool(failing) and not self._select_targets(entry, (), (), failing)
 
     async def _send_shard(self, entry: BlobEntry, image: ShardImage, node_id: int) -> Receipt | None:
@@ -111,7 +142,7 @@ class Relocator:
             logger.info(
                 "%s did not take a repaired shard: %s", node.replica.config.nodes[node_id].name, error
             )
-            self._node.repair_downloads.record_failure(endpoint)
+            node.health.record_failure(endpoint, self._read_clock())
             return None
         return receipt
 
@@ -134,8 +165,9 @@ class Relocator:
         async def send_shard(index: int, node_id: int) -> Receipt | None:
             member, start_time = self._node.replica.config.node_owners[node_id].name, self._read_clock()
             receipt = await self._send_shard(entry, images[index], node_id)
-            seconds = self._read_clock() - start_time
-            self._slow_members.add_penalty(member, seconds - EXPECTED_UPLOAD_SECONDS)
+            now = self._read_clock()
+            seconds = now - start_time
+            self._node.health.add_penalty("slow_upload", member, seconds - EXPECTED_UPLOAD_SECONDS, now)
             if receipt is None:
                 wasted_seconds[member] += seconds
             return receipt
@@ -160,7 +192,7 @@ class Relocator:
         if len(moves) < len(images):
             self._failure_counts[position] = failure_counts + Counter(failed_nodes)
             for member, seconds in wasted_seconds.items():
-                self._failing_members.add_penalty(member, seconds)
+                self._node.health.add_penalty("failed_upload", member, seconds, self._read_clock())
         if moves:
             self.queue_relocation(Relocation(entry, tuple(moves)))
         return len(moves)

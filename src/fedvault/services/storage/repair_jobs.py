@@ -2,10 +2,8 @@
 
 import asyncio
 import logging
-import sqlite3
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 from fractions import Fraction
 
@@ -105,8 +103,9 @@ class RepairJobs:
             or assignment.retry_at > self._read_wall_clock()
         ):
             return False
-        is_responsible = self._is_repairable_in_place(assignment) or self._election.is_elected(
-            assignment.entry
+        is_responsible = self._is_repairable_in_place(assignment) or (
+            self._election.is_elected(assignment.entry)
+            and not self.relocator.are_recipients_down(assignment.entry)
         )
         # Unreadable blobs are first in the queue, so attempts at them would starve the others.
         return is_responsible and self._node.has_enough_sources(assignment.entry)
@@ -151,18 +150,16 @@ class RepairJobs:
 
     async def _run_job(self, position: Position) -> None:
         try:
-            with suppress(sqlite3.OperationalError):
-                try:
-                    assignment = self._database.find_assignment(position)
-                    if assignment and assignment.redundancy is not None:
-                        await self._repair_blob(assignment)
-                except InvalidBlobError as error:
-                    logger.error("%s, so they cannot be repaired", error)
-                    self._postpone(position, NEVER)
-                except FedvaultError as error:
-                    logger.warning("cannot repair round %s, member=%r yet: %s", *position, error)
-                    self._failure_times[position] = self._read_clock()
-                    self._postpone(position, self._get_retry_time())
+            assignment = self._database.find_assignment(position)
+            if assignment and assignment.redundancy is not None:
+                await self._repair_blob(assignment)
+        except InvalidBlobError as error:
+            logger.error("%s, so they cannot be repaired", error)
+            self._postpone(position, NEVER)
+        except FedvaultError as error:
+            logger.warning("cannot repair round %s, member=%r yet: %s", *position, error)
+            self._failure_times[position] = self._read_clock()
+            self._postpone(position, self._get_retry_time())
         finally:
             del self._running[position]
             self.relocator.has_more_work = bool(self._running)

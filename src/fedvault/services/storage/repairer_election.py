@@ -16,17 +16,15 @@ from fedvault.ledger import repair
 from fedvault.ledger.repairers import select_repairers
 from fedvault.remote.node_probes import probe_node
 from fedvault.services.storage.node import NodeContext
-from fedvault.transfers.pacing import MAX_CREDIT_SECONDS
+from fedvault.services.storage.pacer import HANDSHAKE_COST_BYTES
 
-# Round traffic slows a correct repairer only while its credit lasts.
-TAKEOVER_SECONDS = MAX_CREDIT_SECONDS + 5
+# The timeout is longer if the pacing of one blob needs that.
+TAKEOVER_SECONDS = 45.0
 # A holder that commits just often enough cannot stay elected for longer than this.
 MAX_TERM_SECONDS = 7200.0
 FIRST_PROBE_SECONDS = 1.0
 PROBE_STAGGER_SECONDS = 3.0
 PROBE_INTERVAL_SECONDS = 5.0
-# A handshake costs as much CPU time as a transfer of this size.
-PROBE_COST_BYTES = 2**20
 
 
 def _find_sole_recipient(config: Config, entry: BlobEntry) -> str | None:
@@ -59,7 +57,6 @@ class RepairerElection:
         self._due_times: dict[tuple[int, int], float] = {}
         self._progress_times: dict[int, float] = {}
         self._next_probe_times: dict[int, float] = {}
-        self._unreachable: set[int] = set()
         node.follower.listeners.append(self._record_progress)
 
     def restart(self) -> None:
@@ -90,18 +87,17 @@ class RepairerElection:
                     self._progress_times[record.repairer_id] = self._read_clock()
 
     async def _probe_node(self, node_id: int) -> None:
-        node, is_ready = self._node, True
-        await node.pacer.wait_for_budget("maintenance", PROBE_COST_BYTES)
+        node, probed = self._node, self._node.replica.config.nodes[node_id]
+        await node.pacer.wait_for_budget("maintenance", HANDSHAKE_COST_BYTES)
         try:
-            await probe_node(node.pool, node.consortium_id, node.replica.config.nodes[node_id])
+            await probe_node(node.pool, node.consortium_id, probed)
         except FedvaultError:
-            is_ready = False
+            if not node.health.is_silent(probed.endpoint, self._read_clock()):
+                node.repair_needed.set()
+            node.health.expect_reply(probed.endpoint, self._read_clock())
+        else:
+            node.health.record_reply(probed.endpoint)
         self._next_probe_times[node_id] = self._read_clock() + PROBE_INTERVAL_SECONDS
-        if is_ready:
-            self._unreachable.discard(node_id)
-        elif node_id not in self._unreachable:
-            self._unreachable.add(node_id)
-            self._node.repair_needed.set()
 
     def _is_reachable(self, node_id: int, now: float, distance: int) -> bool:
         """Return the result of the last probe, and start another if it is due.
@@ -114,7 +110,7 @@ class RepairerElection:
         if now >= max(self._next_probe_times.get(node_id, 0.0), first_time):
             self._next_probe_times[node_id] = float("inf")
             self._node.start_task(self._probe_node(node_id))
-        return node_id not in self._unreachable
+        return not self._node.health.is_silent(self._node.replica.config.nodes[node_id].endpoint, now)
 
     def is_elected(self, entry: BlobEntry) -> bool:
         order, now = order_repairers(self._node.replica.config, entry), self._read_clock()
@@ -122,14 +118,14 @@ class RepairerElection:
             return False
         idle_seconds, skipped_count = now - self._start_time, 0
         own_index, term_seconds = order.index(self._node.node_id), self._compute_term_seconds(entry, now)
+        timeout = max(
+            TAKEOVER_SECONDS, self._node.pacer.compute_peer_timeout("repair", entry.blob.header.length)
+        )
         for index, node_id in enumerate(order[:own_index]):
             if not self._is_reachable(node_id, now, own_index - index):
                 continue
             skipped_count += 1
             idle_seconds = min(idle_seconds, now - self._progress_times.get(node_id, self._start_time))
-            if (
-                idle_seconds < skipped_count * TAKEOVER_SECONDS
-                and term_seconds < skipped_count * MAX_TERM_SECONDS
-            ):
+            if idle_seconds < skipped_count * timeout and term_seconds < skipped_count * MAX_TERM_SECONDS:
                 return False
         return True

@@ -12,7 +12,9 @@ from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK, format_round_id
+from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, FinishedTask, State
+from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
 from fedvault.ledger.executor import apply_block
 from fedvault.ledger.heads import ChainHead, create_head
@@ -38,6 +40,10 @@ def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> in
     if not is_damaged and states.count("active") == len(states):
         return None
     return entry.blob.header.code.parity_shards - states.count("lost") - is_damaged
+
+
+def _format_property_name(prefix: str, position: Position) -> str:
+    return f"{prefix}/{format_round_id(position[0])}/{position[1]}"
 
 
 class LedgerReplica(ChainHead):
@@ -142,6 +148,9 @@ class LedgerReplica(ChainHead):
                     elif key.startswith(Table.TASK.value):
                         finished_tasks.append(finished := decode(value, FinishedTask))
                         self.database.put_property(f"task/{finished.config.task.name}", finished)
+                for record in block.records:
+                    if isinstance(record, ModelRecord):
+                        self._record_exclusions(record.attested.manifest)
             try:
                 proofs.verify_state(head.header, head.state)
             except IntegrityError as error:
@@ -178,10 +187,19 @@ class LedgerReplica(ChainHead):
             database.put_assignment(replace(current, is_damaged=is_damaged, redundancy=redundancy))
         database.put_unassigned_entry(entry)
 
+    def _record_exclusions(self, manifest: Manifest) -> None:
+        for position in ((manifest.round_id, item.member) for item in manifest.excluded):
+            if self.database.find_assignment(position):
+                self.database.put_property(_format_property_name("excluded", position), True)
+
+    def is_excluded(self, position: Position) -> bool:
+        """Return whether the aggregators excluded that update while this node held a shard of it."""
+        return self.database.get_property(_format_property_name("excluded", position)) is not None
+
     def _record_erasure(self, blob: Blob) -> None:
         """Give the blob's files to the collector. The blob is kept, because a backup may bring them back."""
         database, header = self.database, blob.header
-        database.put_property(f"erased/{format_round_id(header.round_id)}/{header.member}", blob)
+        database.put_property(_format_property_name("erased", get_position(header)), blob)
         if assignment := database.find_assignment(get_position(header)):
             database.delete_assignment(assignment.position)
             database.add_unassigned(assignment.key, compute_file_size(header), None, 0)

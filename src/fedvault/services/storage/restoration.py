@@ -15,15 +15,18 @@ from fedvault.ledger.repairers import is_former_reader, select_repairers
 from fedvault.network.server import Reply
 from fedvault.network.turns import run_outside_turns
 from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND, compute_transfer_timeout
+from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.services.storage.access import authorize_rebuild
-from fedvault.services.storage.assignments import Assignment
+from fedvault.services.storage.assignments import Assignment, Position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.shard_files import ShardImage
 from fedvault.shards.errors import InvalidBlobError, ShardHashError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_shard, verify_table
-from fedvault.transfers.pacing import MAX_CREDIT_SECONDS
+
+# A request's timeout allows this long for the repairer's reads, unless their pacing needs longer.
+MAX_REBUILD_SECONDS = 40.0
 
 
 class Restorer:
@@ -35,14 +38,19 @@ class Restorer:
         self._waited_seconds: defaultdict[str, float] = defaultdict(float)
         # A member's lock is held until its shard is sent, which bounds the memory that it can occupy.
         self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # The blobs that no repairer could rebuild, and of which at least one found the encoding invalid.
+        self.possibly_invalid: set[Position] = set()
 
     async def _request_shard(self, assignment: Assignment, repairer_id: int) -> ShardImage:
         node, blob, shard_index = self._node, assignment.entry.blob, assignment.shard_index
         config, geometry = node.replica.config, Geometry(blob.header)
         signature = node.key.sign(Tag.DAMAGE, node.consortium_id, (blob, shard_index, repairer_id))
         request = RebuildShard(blob, DamageReport(shard_index, signature))
-        pause_seconds = min(MAX_CREDIT_SECONDS, blob.header.length / MIN_TRANSFER_BYTES_PER_SECOND)
-        timeout = compute_transfer_timeout(geometry.shard_bytes) + pause_seconds
+        rebuild_seconds = min(MAX_REBUILD_SECONDS, blob.header.length / MIN_TRANSFER_BYTES_PER_SECOND)
+        rebuild_seconds = max(
+            rebuild_seconds, node.pacer.compute_peer_timeout("restoration", blob.header.length)
+        )
+        timeout = compute_transfer_timeout(geometry.shard_bytes) + rebuild_seconds
         endpoint, member = config.nodes[repairer_id].endpoint, config.node_owners[repairer_id].name
         data, start_time = node.files.buffers.allocate(geometry.shard_bytes), time.monotonic()
         # A request in progress counts with its whole timeout, so concurrent repairs ask other members.
@@ -79,9 +87,14 @@ class Restorer:
         errors: list[FedvaultError] = []
         for repairer_id in repairers:
             try:
-                return await self._request_shard(assignment, repairer_id)
+                image = await self._request_shard(assignment, repairer_id)
             except FedvaultError as error:
                 errors.append(error)
+            else:
+                self.possibly_invalid.discard(assignment.position)
+                return image
+        if any(isinstance(error, IntegrityError) for error in errors):
+            self.possibly_invalid.add(assignment.position)
         members = {config.node_owners[node_id].name for node_id in repairers}
         if len(members) > 1 and all(isinstance(error, IntegrityError) for error in errors):
             raise InvalidBlobError(f"the shards of {description} are not a valid encoding for any repairer")
@@ -101,12 +114,7 @@ class Restorer:
     async def answer_request(self, peer: Identity, request: RebuildShard) -> Reply:
         node = self._node
         assignment = await authorize_rebuild(node, peer, request)
-        lock = self._member_locks[peer.organization]
-        await lock.acquire()
-        try:
+        async with acquire_reply_slot(self._member_locks[peer.organization]) as release:
             image = await run_outside_turns(self._rebuild_shard(assignment, request.report))
-        except BaseException:
-            lock.release()
-            raise
         node.counters["shards_rebuilt_for_peers"] += 1
-        return Reply(image.table.hashes, image.data, lock.release)
+        return Reply(image.table.hashes, image.data, release)

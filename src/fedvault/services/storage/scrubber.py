@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import time
+from collections.abc import AsyncIterator
 
 from msgspec.structs import replace
 
@@ -14,7 +15,9 @@ from fedvault.formats.storage_requests import RunScrub, ScrubReport
 from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.assignments import FIRST_POSITION, Assignment, Position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, DamagedShardError, compute_file_size
+from fedvault.services.storage.own_state import OwnStateController
+from fedvault.services.storage.repairer_election import TAKEOVER_SECONDS
+from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, UnusableShardError, compute_file_size
 from fedvault.shards.geometry import Geometry
 
 # The pauses of one pass add up to this period. It leaves a day of the promised 14 for the reads and for round
@@ -32,9 +35,8 @@ RECONNECT_SECONDS = 3.0
 
 
 class Scrubber:
-    def __init__(self, node: NodeContext) -> None:
-        self._node, self._database = node, node.database
-        self.is_inventory_complete = asyncio.Event()
+    def __init__(self, node: NodeContext, own_state: OwnStateController) -> None:
+        self._node, self._database, self._own_state = node, node.database, own_state
         self._report: ScrubReport | None = None
         self._scrub_requested, self._scrub_ended = asyncio.Event(), asyncio.Event()
         self._next_foreign_scrub_time = 0.0
@@ -59,7 +61,7 @@ class Scrubber:
             for bucket in reversed(range(replica.get_round_number(task) // ROUNDS_PER_BUCKET + 1)):
                 await self._check_bucket(task, bucket)
                 await self._node.pacer.wait_for_budget("maintenance", 0)
-        self.is_inventory_complete.set()
+        self._node.is_inventory_complete.set()
 
     async def run_inventory(self) -> None:
         start_time = time.process_time()
@@ -79,7 +81,7 @@ class Scrubber:
                 stripes = geometry.stripes[first_stripe : first_stripe + step]
                 await node.pacer.wait_for_budget("maintenance", len(stripes) * geometry.chunk_bytes)
                 await node.read_shard(blob, assignment.key, stripes)
-        except DamagedShardError:
+        except UnusableShardError:
             return False
         # An operator may have restored the file, or a read error may have been transient.
         node.replica.set_damaged(assignment.position, assignment.key, False)
@@ -100,19 +102,33 @@ class Scrubber:
             FIRST_POSITION, 1
         )
         for assignment in page:
-            await self._verify_shard(assignment)
             self._database.put_property("scrub_position", assignment.position)
+            await self._verify_shard(assignment)
 
-    async def _wait_for_repair(self, position: Position, reconnect_deadline: float) -> bool:
-        """Return whether the shard was repaired at the next attempt."""
+    def _is_repair_expected(self, assignment: Assignment) -> bool:
+        """Return whether an attempt at a restoration is pending, or the shard is about to move."""
         node = self._node
-        while (assignment := self._database.find_assignment(position)) and assignment.is_damaged:
-            if assignment.retry_at > time.time() or not node.can_repair_in_place:
-                return False
-            if not node.has_enough_sources(assignment.entry) and time.monotonic() > reconnect_deadline:
-                return False
-            await asyncio.sleep(REPAIR_POLL_SECONDS)
-        return True
+        if self._own_state.is_move_expected():
+            return self._own_state.is_replaceable(assignment)
+        return assignment.retry_at <= time.time() and node.has_enough_sources(assignment.entry)
+
+    async def _wait_for_repairs(self, positions: list[Position]) -> AsyncIterator[bool]:
+        """Yield, for each shard, whether it was restored or has moved."""
+        storage, now = self._node.replica.config.storage, time.monotonic()
+        # This node does not see a move fail. Within this time, a correct repairer has taken over.
+        stall_seconds = storage.lost_after_seconds + (storage.code.parity_shards + 1) * TAKEOVER_SECONDS
+        reconnect_deadline, stall_deadline = now + RECONNECT_SECONDS, now + stall_seconds
+        damaged_count = self._database.count_damaged()
+        for position in positions:
+            while assignment := self._database.find_damaged(position):
+                now = time.monotonic()
+                if now > stall_deadline and (count := self._database.count_damaged()) < damaged_count:
+                    damaged_count, stall_deadline = count, now + stall_seconds
+                if now > (stall_deadline if self._is_repair_expected(assignment) else reconnect_deadline):
+                    break
+                await asyncio.sleep(REPAIR_POLL_SECONDS)
+            yield assignment is None
+            await asyncio.sleep(0)
 
     async def run_requested_scrub(self) -> None:
         """Wait for a request, then verify every shard and wait for the repairs."""
@@ -133,10 +149,8 @@ class Scrubber:
                 report.scrub_id, False, shard_count, checked_count, len(damaged)
             )
         duration = time.monotonic() - start_time
-        reconnect_deadline = time.monotonic() + RECONNECT_SECONDS
-        for position in damaged:
-            repaired_count = report.repaired_count + await self._wait_for_repair(position, reconnect_deadline)
-            self._report = report = replace(report, repaired_count=repaired_count)
+        async for is_repaired in self._wait_for_repairs(damaged):
+            self._report = report = replace(report, repaired_count=report.repaired_count + is_repaired)
         self._report = replace(report, is_complete=True)
         self._next_foreign_scrub_time = time.monotonic() + duration / MAX_FOREIGN_SCRUB_TIME_FRACTION
         self._scrub_requested.clear()

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import sqlite3
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -10,14 +9,18 @@ from contextlib import suppress
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.config import Identity
-from fedvault.formats.model_requests import PullModelShard, ReadModelSlice
+from fedvault.formats.encoding import decode
+from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelSlice
 from fedvault.formats.requests import GetStatus, ReadShard, Status, StoreShard
 from fedvault.network.server import Call, Server
 from fedvault.runtime.tasks import wait_at_most
+from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
+from fedvault.services.storage.model_duties import ModelDuties
 from fedvault.services.storage.model_pulls import ModelPulls
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.relay import Relay
 from fedvault.services.storage.repairer import Repairer
@@ -38,7 +41,7 @@ async def repeat_step(step: Callable[[], Awaitable[None]]) -> None:
     while True:
         try:
             await step()
-        except (FedvaultError, OSError, sqlite3.OperationalError) as error:
+        except (FedvaultError, OSError) as error:
             logger.warning("%s failed and will be retried: %s", step.__name__, error)
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
@@ -49,9 +52,10 @@ class StorageServer:
         self._is_ready = asyncio.Event()
         self._uploads, self._reads, self._relay = Uploads(node), Reads(node), Relay(node)
         self._model_pulls = ModelPulls(node, self._uploads)
-        self._repairer, self._scrubber, self._challenger = Repairer(node), Scrubber(node), Challenger(node)
-        self._collector = Collector(node)
-        self._announced_rounds: dict[tuple[str, str], int] = {}
+        self._model_duties = ModelDuties(node, self._relay, self._model_pulls)
+        self._repairer, self._challenger, self._collector = Repairer(node), Challenger(node), Collector(node)
+        self._own_state = OwnStateController(node, self._repairer.jobs.restorer)
+        self._scrubber = Scrubber(node, self._own_state)
         self.server = Server(
             node.key,
             self._handle_call,
@@ -65,8 +69,8 @@ class StorageServer:
         """Call once the replica has caught up past a read barrier."""
         self._is_ready.set()
         self._node.follower.listeners.append(lambda blocks: self._node.pacer.observe_ledger())
-        self._node.follower.listeners.append(lambda blocks: self._relay.observe_ledger())
-        self._relay.observe_ledger()
+        self._node.follower.listeners.append(lambda blocks: self._model_duties.observe_ledger())
+        self._model_duties.observe_ledger()
         for step in (
             self._scrubber.run_inventory,
             self._scrubber.scrub_next_shard,
@@ -78,6 +82,7 @@ class StorageServer:
             self._collector.purge_trash,
             self._challenger.challenge_nodes,
             self._challenger.check_parity,
+            self._own_state.update_state,
             self._trim_buffers,
         ):
             self._node.start_task(repeat_step(step))
@@ -88,15 +93,6 @@ class StorageServer:
         await asyncio.sleep(TRIM_INTERVAL_SECONDS)
         if (counters["read_bytes"], counters["repaired_shards"]) == previous:
             self._node.window_buffers.trim_idle_buffers(0)
-
-    def _record_announcement(self, peer: Identity, task: str) -> None:
-        """Only a member's first announcement in each round counts, so false ones cannot stop repair."""
-        head, slot = self._node.replica.find_task(task), (task, peer.organization)
-        if head and peer.role == "member" and self._announced_rounds.get(slot) != head.state.round.number:
-            self._announced_rounds[slot] = head.state.round.number
-            length = self._node.genesis.get_definition(head.config).update_length
-            is_own = peer.organization == self._node.organization
-            self._node.pacer.record_round_traffic(length, length if is_own else 0)
 
     async def _identify_peer(self, peer_key: bytes) -> Identity:
         if not self._is_ready.is_set():
@@ -110,7 +106,11 @@ class StorageServer:
     async def _allocate_body(self, peer_key: bytes, request: object, length: int) -> memoryview:
         if not isinstance(request, StoreShard | storage.StoreRepairedShard):
             raise InvalidInputError(f"{type(request).__name__} takes no body")
-        return await self._uploads.admit(await self._identify_peer(peer_key), request, length)
+        peer = await self._identify_peer(peer_key)
+        if isinstance(request, StoreShard):
+            # The barrier ends during the upload, so the aggregators' reads do not wait for it.
+            self._reads.freshness.start_barrier()
+        return await self._uploads.admit(peer, request, length)
 
     async def _handle_call(self, call: Call) -> object:
         request: storage.StorageRequest = call.request
@@ -120,15 +120,15 @@ class StorageServer:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key)
         match request:
-            case storage.PauseRepair():
-                self._record_announcement(peer, request.task)
-                return None
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
             case storage.ReadForRebuild():
                 return await self._reads.read_shard(peer, request.request, request.report)
             case storage.RebuildShard():
                 return await self._repairer.jobs.restorer.answer_request(peer, request)
+            case ExpectModel():
+                self._model_duties.expect_model(peer, request)
+                return None
             case ReadModelSlice():
                 return await self._relay.read_slice(peer, request)
             case PullModelShard():
@@ -155,6 +155,8 @@ class StorageServer:
             "repair_bytes_per_second": self._repairer.jobs.get_rate(),
             **{f"{name}_total": count for name, count in node.counters.items()},
         }
+        if data_loss_time := node.database.get_property(DATA_LOSS_PROPERTY):
+            gauges["seconds_since_data_loss"] = time.time() - decode(data_loss_time, float)
         return Status(
             "ready" if self._is_ready.is_set() else "recovering",
             replica.header.height,
@@ -169,7 +171,7 @@ class StorageServer:
             async with asyncio.timeout(REPORT_WAIT_SECONDS):
                 await node.follower.wait_for_height(request.min_height, None)
                 # A large store's first inventory outlasts the timeout, while the node already serves reads.
-                await self._scrubber.is_inventory_complete.wait()
+                await node.is_inventory_complete.wait()
         if node.replica.header.height < request.min_height:
             raise UnavailableError("the storage node is recovering")
         used_bytes, free_bytes = node.quota.get_usage()
@@ -185,4 +187,5 @@ class StorageServer:
             invalid=tuple(storage.BlobName(*item) for item in database.list_invalid(MAX_LISTED_INVALID)),
             repair_rate=self._repairer.jobs.get_rate(),
             suspected_nodes=tuple(self._challenger.suspects),
+            unproven_nodes=tuple(self._challenger.find_unproven_shards()),
         )

@@ -1,16 +1,16 @@
 """The storage node's process: start, catch-up, and a fresh start after a corrupt database or a new key."""
 
 import asyncio
-import errno
 import logging
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
+from pathlib import Path
 
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Endpoint
+from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.runtime.buffers import BufferPool
-from fedvault.runtime.files import create_empty_file
 from fedvault.runtime.tasks import open_task_group
 from fedvault.services.access_log import AccessLog
 from fedvault.services.lifecycle import (
@@ -21,14 +21,17 @@ from fedvault.services.lifecycle import (
     run_with_restarts,
 )
 from fedvault.services.owner_marker import ForeignDirectoryError
-from fedvault.services.storage.adoption import adopt_directory
-from fedvault.services.storage.assignments import AssignmentDatabase, discard_database
+from fedvault.services.storage.adoption import adopt_directory, check_mounted
+from fedvault.services.storage.assignments import MEMORY_PATH, AssignmentDatabase
+from fedvault.services.storage.cache import compute_cache_bytes
+from fedvault.services.storage.database_file import discard_database, is_corruption
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
 from fedvault.services.storage.shard_files import ShardFiles
 
 DATABASE_FILE_NAME = "assignments.sqlite"
+DATABASE_RETRY_SECONDS = 5.0
 # The idle buffers hold ten shards of a 60 MB update: fresh pages for the next round would cost more than the
 # transfers.
 MAX_IDLE_BUFFER_BYTES = 64 * 2**20
@@ -51,8 +54,7 @@ async def _catch_up(node: NodeContext) -> None:
     """An old disk looks like an intact one, so every start catches up past a read barrier."""
     while True:
         try:
-            async with node.connect_to_all_validators() as ledger:
-                head = await ledger.read_barrier()
+            head = await node.ledger.read_barrier()
         except FedvaultError as error:
             logger.warning("cannot read the ledger yet: %s", error)
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
@@ -82,24 +84,27 @@ async def _adopt_unmarked_directory(options: ServiceOptions, node: NodeContext) 
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
+async def _check_database(node: NodeContext) -> None:
+    """Raise FedvaultError unless the database is on disk, for which the trash is emptied if need be."""
+    await node.quota.check_disk_space(node.database.compute_required_bytes())
+    node.database.check_writes()
+
+
 async def _check_writes(node: NodeContext) -> None:
     await asyncio.to_thread(node.files.check_writes, node.replica.state.round.number)
-    try:
-        node.database.check_writes()
-    except sqlite3.Error as error:
-        raise UnavailableError(f"cannot write {DATABASE_FILE_NAME}: {error}") from error
+    await _check_database(node)
 
 
 async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeContext) -> None:
     storage_server = StorageServer(node)
 
-    async def is_address_outdated(error: FedvaultError) -> bool:
-        """The replica's address may be outdated, and then belong to another machine."""
-        if options.listen_address or getattr(error.__cause__, "errno", None) == errno.EADDRINUSE:
-            return False
-        logger.warning("%s; looking for a newer address in the ledger", error)
-        await _catch_up(node)
-        return identity.is_endpoint_changed()
+    async def recover_from_full_disk() -> None:
+        await asyncio.sleep(DATABASE_RETRY_SECONDS)
+        if node.database.is_in_memory or node.files.has_write_failure:
+            # Another server's disk may have been mounted since the start.
+            options.check_marker()
+            with suppress(UnavailableError):
+                await _check_database(node)
 
     async def serve_shards() -> None:
         await _catch_up(node)
@@ -108,6 +113,7 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
             await _adopt_unmarked_directory(options, node)
             logger.info("ready at height %d", node.replica.header.height)
             storage_server.start_serving()
+            node.start_task(repeat_step(recover_from_full_disk))
             await identity.wait_for_endpoint_change()
 
     node.follower.listeners.append(lambda blocks: identity.notify_commit())
@@ -118,7 +124,6 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
             identity,
             serve_shards,
             AccessLog(storage_server.server, options.home.genesis.config, lambda: node.replica.config).run,
-            is_address_outdated=is_address_outdated,
             check_writes=partial(_check_writes, node),
         )
     finally:
@@ -126,10 +131,9 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
     raise _NodeStoppedError
 
 
-async def _run_once(options: ServiceOptions) -> None:
+async def _run_once(options: ServiceOptions, database_path: Path | str) -> None:
     home, genesis, files = options.home, options.home.genesis, _open_files(options)
-    create_empty_file(options.data_directory / DATABASE_FILE_NAME)
-    with closing(AssignmentDatabase(options.data_directory / DATABASE_FILE_NAME)) as database:
+    with closing(AssignmentDatabase(database_path)) as database:
         try:
             replica = LedgerReplica(genesis, f"{home.name}-{options.key_name}", database, files.get_size)
         except ForeignDatabaseError as error:
@@ -138,17 +142,27 @@ async def _run_once(options: ServiceOptions) -> None:
             ) from None
         identity = ServerIdentity(options, partial(_get_endpoint, replica))
         async with open_task_group() as group:
-            node = NodeContext(home.name, identity.key, replica, files, group.create_task, options.load_keys)
+            node = NodeContext(
+                home.name,
+                identity.key,
+                replica,
+                files,
+                group.create_task,
+                options.load_keys,
+                options.bootstrap_path,
+            )
+            node.cache.max_bytes = compute_cache_bytes(options.process_count)
+            apply_trusted_epoch(home, node.ledger.verifier)
             await _serve(options, identity, node)
 
 
 async def _run_with_recovery(options: ServiceOptions) -> None:
     """Return when the node's identity is outdated. A corrupt database is derived from the ledger again."""
-    path = options.data_directory / DATABASE_FILE_NAME
+    path, is_file_usable = options.data_directory / DATABASE_FILE_NAME, True
     while True:
         try:
             try:
-                await _run_once(options)
+                await _run_once(options, path if is_file_usable else MEMORY_PATH)
             except BaseExceptionGroup as group:
                 raise group.exceptions[0] from None
         except _NodeStoppedError:
@@ -156,13 +170,23 @@ async def _run_with_recovery(options: ServiceOptions) -> None:
         except sqlite3.OperationalError as error:
             raise InvalidInputError(f"cannot use {path}: {error}") from error
         except sqlite3.DatabaseError as error:
+            if not is_corruption(error):
+                raise
             logger.error("discarding %s, and deriving it from the ledger again: %s", path, error)
-            discard_database(path)
+            try:
+                discard_database(path)
+            except OSError:
+                is_file_usable = False
 
 
 async def run_storage_node(options: ServiceOptions) -> None:
     """Serve until cancelled. Raise FedvaultError if the node cannot start."""
-    # Release 0.1 could move certified shards to the trash, so the collector decides about each again.
+
+    def prepare_adoption() -> None:
+        check_mounted(options.data_directory)
+        # Release 0.1 could move certified shards to the trash, so the collector decides about each again.
+        _open_files(options).restore_trash()
+
     # The marker is written after the catch-up, because only the ledger identifies the owner of the files.
-    with claim_directory(options, adopt=lambda: _open_files(options).restore_trash()):
+    with claim_directory(options, adopt=prepare_adoption):
         await run_with_restarts(partial(_run_with_recovery, options))

@@ -9,6 +9,7 @@ next multiple of 4096, the chunks. Zero bytes pad every part.
 import contextlib
 import errno
 import fcntl
+import logging
 import mmap
 import os
 import re
@@ -48,8 +49,12 @@ _PREFIX = struct.Struct("<8sII")
 _FILE_NAME = re.compile(
     rf"((?:{TASK_NAME_PATTERN}@)?[0-9]{{1,16}})-" r"([0-9a-f]{64})-([0-9]{1,2})-([0-9]{1,16})\.shard"
 )
-# Other errors, such as EMFILE, say nothing about the file.
+# These errors say nothing about the file.
+_PROCESS_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+# After other errors, such as EACCES, the file may be intact.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+
+logger = logging.getLogger(__name__)
 
 
 class ShardKey(NamedTuple):
@@ -95,11 +100,12 @@ class ShardKey(NamedTuple):
         return f"{prefix}-{self.shard_index}-{self.generation}.shard"
 
 
-class DamagedShardError(UnavailableError):
-    """The error for a damaged shard.
+class UnusableShardError(UnavailableError):
+    """The error for a shard file that this node cannot read. An assigned shard then needs repair."""
 
-    The shard's file is missing, unreadable or different from what its shard root commits to.
-    """
+
+class DamagedShardError(UnusableShardError):
+    """The error for a file that is of no use to anyone: it is missing, or differs from its shard root."""
 
 
 @contextlib.contextmanager
@@ -108,6 +114,23 @@ def _report_corruption(key: ShardKey) -> Iterator[None]:
         yield
     except ShardHashError as error:
         raise DamagedShardError(f"{key.file_name} is corrupt: {error}") from None
+
+
+@contextlib.contextmanager
+def _log_failure(action: str, path: Path) -> Iterator[None]:
+    """Suppress an OSError, so that one file or directory does not end a loop over many."""
+    try:
+        yield
+    except FileNotFoundError:
+        pass
+    except OSError as error:
+        logger.warning("cannot %s %s: %s", action, path, error.strerror)
+
+
+def _list_directory(directory: Path) -> list[Path]:
+    with _log_failure("list", directory):
+        return list(directory.iterdir())
+    return []
 
 
 def _get_data_offset(geometry: Geometry) -> int:
@@ -153,12 +176,16 @@ class ShardFiles:
         self._durable_directories: set[Path] = set()
         self._failed_write_bytes = 0
         for directory in (self.directory, self.trash_directory):
-            self._create_directory(directory)
+            with _log_failure("write in", directory):
+                self._create_directory(directory)
 
     def _create_directory(self, directory: Path) -> None:
         # A directory that exists may not be durable yet: another thread or a killed process created it.
         if directory not in self._durable_directories or not directory.is_dir():
             create_directory(directory)
+            # After a read-only remount, ext4 fails every fsync, which would stop the process.
+            if os.statvfs(directory).f_flag & os.ST_RDONLY:
+                raise OSError(errno.EROFS, os.strerror(errno.EROFS))
             sync_directory(directory.parent)
             self._durable_directories.add(directory)
 
@@ -211,6 +238,11 @@ class ShardFiles:
         self._write_file(path, image.contents, path.name)
         return shard
 
+    @property
+    def has_write_failure(self) -> bool:
+        """Whether a write has failed, and none of its size has succeeded since."""
+        return self._failed_write_bytes > 0
+
     def check_writes(self, round_number: int) -> None:
         """Write and delete a file as for a shard of that round. Raise like `write`.
 
@@ -221,8 +253,6 @@ class ShardFiles:
         # A mapping has the alignment that O_DIRECT needs.
         self._write_file(path, memoryview(mmap.mmap(-1, size)), "a shard file")
         path.unlink()
-        if self._failed_write_bytes <= size:
-            self._failed_write_bytes = 0
 
     def _write_file(self, path: Path, contents: memoryview, description: str) -> None:
         temporary = path.with_name(secrets.token_hex(8) + self._temporary_suffix)
@@ -245,6 +275,8 @@ class ShardFiles:
             code = "no_capacity" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unavailable"
             self._failed_write_bytes = len(contents)
             raise UnavailableError(f"cannot write {description}: {error.strerror}", code) from None
+        if self._failed_write_bytes <= len(contents):
+            self._failed_write_bytes = 0
 
     def _read_ranges(
         self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int]
@@ -273,8 +305,12 @@ class ShardFiles:
             finally:
                 os.close(descriptor)
         except OSError as error:
-            error_type = DamagedShardError if error.errno in _DAMAGE_ERRNOS else UnavailableError
-            raise error_type(f"cannot read {key.file_name}: {error.strerror}") from None
+            message = f"cannot read {key.file_name}: {error.strerror}"
+            if error.errno in _PROCESS_ERRNOS:
+                raise UnavailableError(message) from None
+            raise (DamagedShardError if error.errno in _DAMAGE_ERRNOS else UnusableShardError)(
+                message
+            ) from None
 
     def read_metadata(self, key: ShardKey) -> tuple[bytes, Blob]:
         """Return the consortium id and the blob that `key.shard_root` commits to; raise DamagedShardError."""
@@ -329,10 +365,8 @@ class ShardFiles:
     def list_bucket(self, bucket: RoundId) -> dict[ShardKey, int]:
         """Return the size of each shard file in `bucket`, and delete earlier processes' temporary files."""
         sizes = {}
-        with (
-            contextlib.suppress(FileNotFoundError),
-            os.scandir(self.directory / format_round_id(bucket)) as entries,
-        ):
+        directory = self.directory / format_round_id(bucket)
+        with _log_failure("list", directory), os.scandir(directory) as entries:
             for entry in entries:
                 with contextlib.suppress(OSError):
                     if key := ShardKey.from_file_name(entry.name):
@@ -349,10 +383,10 @@ class ShardFiles:
     def restore_trash(self) -> None:
         """Move each file of the trash back, unless a file has taken its path."""
         buckets = set()
-        for name in os.listdir(self.trash_directory):
-            if (key := ShardKey.from_file_name(name)) and not (path := self.get_path(key)).exists():
+        for source in _list_directory(self.trash_directory):
+            if (key := ShardKey.from_file_name(source.name)) and not (path := self.get_path(key)).exists():
                 self._create_directory(path.parent)
-                os.rename(self.trash_directory / name, path)
+                os.rename(source, path)
                 buckets.add(path.parent)
         for bucket in buckets:
             sync_directory(bucket)
@@ -360,10 +394,12 @@ class ShardFiles:
     def move_to_trash(self, key: ShardKey) -> int:
         """Return the bytes moved. The file's modification time becomes the time of its deletion."""
         path = self.get_path(key)
-        self._create_directory(self.trash_directory)
         try:
+            self._create_directory(self.trash_directory)
             size = path.stat().st_size
-            os.utime(path)
+            # Another user's file can be moved, but keeps its time.
+            with contextlib.suppress(PermissionError):
+                os.utime(path)
             os.replace(path, self.trash_directory / key.file_name)
         except FileNotFoundError:
             return 0
@@ -382,22 +418,31 @@ class ShardFiles:
             sync_directory(path.parent)
 
     def erase_trash(self, shard_roots: frozenset[bytes]) -> None:
-        """Delete the trash's files with one of `shard_roots` durably."""
-        self._create_directory(self.trash_directory)
-        for name in os.listdir(self.trash_directory):
-            if (key := ShardKey.from_file_name(name)) and key.shard_root in shard_roots:
-                (self.trash_directory / name).unlink(missing_ok=True)
-        sync_directory(self.trash_directory)
+        """Delete the trash's files with one of `shard_roots` durably; raise OSError if any remains."""
+
+        def list_copies() -> list[Path]:
+            paths = self.trash_directory.iterdir() if self.trash_directory.exists() else ()
+            return [
+                path
+                for path in paths
+                if (key := ShardKey.from_file_name(path.name)) and key.shard_root in shard_roots
+            ]
+
+        for path in list_copies():
+            with _log_failure("erase", path):
+                path.unlink()
+                sync_directory(self.trash_directory)
+        if remaining := list_copies():
+            raise OSError(f"{self.trash_directory} still has {len(remaining)} files of erased updates")
 
     def purge_trash(self, min_age_seconds: float) -> int:
         """Delete the files that have been in the trash for `min_age_seconds`; return the remaining bytes."""
         cutoff, remaining_bytes = time.time() - min_age_seconds, 0
-        with contextlib.suppress(FileNotFoundError), os.scandir(self.trash_directory) as entries:
-            for entry in entries:
-                with contextlib.suppress(FileNotFoundError):
-                    status = entry.stat()
-                    if status.st_mtime <= cutoff:
-                        os.unlink(entry.path)
-                    else:
-                        remaining_bytes += status.st_size
+        for path in _list_directory(self.trash_directory):
+            with _log_failure("delete", path):
+                status = path.stat()
+                remaining_bytes += status.st_size
+                if status.st_mtime <= cutoff:
+                    path.unlink()
+                    remaining_bytes -= status.st_size
         return remaining_bytes

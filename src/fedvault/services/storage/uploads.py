@@ -1,10 +1,8 @@
 """Receiving shards: admission before the body arrives, and a receipt once it is durable."""
 
 import asyncio
-import sqlite3
 import time
 from collections import Counter
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -187,13 +185,10 @@ class Uploads:
             await node.quota.check_capacity(size, purpose)
         account = _get_account(peer, purpose, key.task)
         self._check_sender_limit(account, key, size, purpose)
-        try:
-            image = node.files.create_image(table, claim.shard_index)
-            if not self._replica.is_assigned(get_position(blob.header), key):
-                delay = RELOCATION_CHECK_SECONDS if purpose == "repair" else COLLECTION_DELAY_SECONDS
-                node.database.add_unassigned(key, size, account, time.time() + delay)
-        except sqlite3.OperationalError as error:
-            raise UnavailableError(f"the node cannot record the shard: {error}", "no_capacity") from None
+        image = node.files.create_image(table, claim.shard_index)
+        if not self._replica.is_assigned(get_position(blob.header), key):
+            delay = RELOCATION_CHECK_SECONDS if purpose == "repair" else COLLECTION_DELAY_SECONDS
+            node.database.add_unassigned(key, size, account, time.time() + delay)
         if purpose == "model" and key not in node.incoming:
             # Readers are waiting for this round to end, so the node must learn of it at once.
             node.start_task(node.follower.wait_for_round_end(key.round_id, MODEL_WAIT_SECONDS))
@@ -216,8 +211,7 @@ class Uploads:
         if upload.purpose != "repair":
             node.pacer.record_round_traffic(upload.claim.blob.header.length)
         if upload.key not in node.incoming and node.files.get_size(upload.key) is None:
-            with suppress(sqlite3.OperationalError):
-                node.database.delete_unassigned(upload.key)
+            node.database.delete_unassigned(upload.key)
 
     async def store(self, body: memoryview) -> Receipt:
         """Store the filled buffer from `admit`. Concurrent uploads of one shard share one write."""

@@ -1,10 +1,12 @@
 """Catch-up for a validator whose view of the membership is too old for the consensus connections.
 
 With an old or empty disk it may know none of its peers' current keys, nor which of its own keys is in force.
-It then asks the addresses that it knows, under any server key: a batch of blocks verifies itself.
+It then asks the addresses that it knows, and the bootstrap addresses, under any server key: a batch of blocks
+verifies itself.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import count
@@ -14,30 +16,53 @@ from fedvault.consensus.replica import Replica
 from fedvault.consensus.settings import MAX_SYNC_BATCH_BYTES
 from fedvault.errors import FedvaultError
 from fedvault.formats.blocks import BlockBatch
-from fedvault.formats.config import Endpoint
+from fedvault.formats.config import Config, Endpoint, Member
 from fedvault.formats.requests import GetBlocks
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
+from fedvault.remote.head_cache import BOOTSTRAP_ADVICE
 
 STALL_SECONDS = 2.0
 FETCH_TIMEOUT_SECONDS = 5.0
+WARNING_ATTEMPT_COUNT = 15
 # The next source is asked after this long, because a faulty one can send each block just in time.
 MAX_SOURCE_SECONDS = 30.0
 
+logger = logging.getLogger(__name__)
+
+
+def _select_address(
+    config: Config, members: Sequence[Member], bootstrap_addresses: Sequence[str], attempt: int
+) -> str:
+    """Alternate between the validators of `members` and the `bootstrap_addresses` that `config` lacks."""
+    known = {name: endpoint.address for name, endpoint in config.validator_endpoints.items()}
+    groups = [[known[member.name] for member in members]]
+    if unknown := [address for address in bootstrap_addresses if address not in known.values()]:
+        groups.insert(0, unknown)
+    index, group_index = divmod(attempt, len(groups))
+    return groups[group_index][index % len(groups[group_index])]
+
 
 async def fetch_blocks_when_stalled(
-    replica: Replica, load_keys: Callable[[], Sequence[SigningKey]], add_event: Callable[[Event], None]
+    replica: Replica,
+    load_keys: Callable[[], Sequence[SigningKey]],
+    add_event: Callable[[Event], None],
+    bootstrap_addresses: Sequence[str] = (),
 ) -> None:
     """Run forever. Act only while the head of `replica` does not advance."""
     ledger, loop = replica.ledger, asyncio.get_running_loop()
-    for attempt in count(replica.validators.own_index or 0):
+    failure_count = 0
+    for attempt in count(2 * (replica.validators.own_index or 0)):
         head = ledger.head
         await asyncio.sleep(STALL_SECONDS)
         members = replica.list_bootstrap_sources()
         if not members or ledger.head is not head:
+            failure_count = 0
             continue
-        source = head.config.validator_endpoints[members[attempt % len(members)].name]
-        endpoint, deadline = Endpoint(source.address, ANY_SERVER_KEY), loop.time() + MAX_SOURCE_SECONDS
+        if (failure_count := failure_count + 1) == WARNING_ATTEMPT_COUNT and not replica.is_ready:
+            logger.warning("still recovering at height %d; %s", head.header.height, BOOTSTRAP_ADVICE)
+        address = _select_address(head.config, members, bootstrap_addresses, attempt)
+        endpoint, deadline = Endpoint(address, ANY_SERVER_KEY), loop.time() + MAX_SOURCE_SECONDS
         for key in reversed(load_keys()):
             request = GetBlocks(head.header.height + 1, ledger.verifier.epoch, max_bytes=MAX_SYNC_BATCH_BYTES)
             pool = ConnectionPool(key)

@@ -22,6 +22,7 @@ from fedvault.services.validator.vote_log import VoteLog
 
 DATABASE_NAME = "ledger.sqlite"
 RECOVERY_REQUEST_NAME = "recovery.json"
+RESERVATIONS_NAME = "reservations"
 
 logger = logging.getLogger(__name__)
 

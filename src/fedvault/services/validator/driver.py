@@ -67,7 +67,8 @@ class ReplicaDriver:
 
     def add_event(self, event: Event) -> None:
         self._events.append(event)
-        self._wakeup.set()
+        if not self._wakeup.is_set() and len(self._events) >= self._replica.get_batch_size(event):
+            self._wakeup.set()
 
     async def submit_record(self, sender: bytes, record: Record) -> int:
         """Return the ledger index of `record` or an equivalent one; raise FedvaultError if it is refused."""

@@ -4,21 +4,18 @@ from collections import deque
 from contextlib import suppress
 
 from fedvault.errors import FedvaultError
-from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.storage_requests import BlobName
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.placement import count_by_owner
 from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import find_finished_task
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.node_probes import find_confirming_holders, probe_node
-from fedvault.remote.parity_checks import find_unproven_holders
+from fedvault.remote.missing_shards import MissingShards
+from fedvault.remote.node_probes import probe_node
 
-# Blobs whose repair one member can block count only if they have this many different senders.
-REQUIRED_SENDER_COUNT = 2
-# With 4 members, one blob shows a failure, and up to 3 more exclude the other members as its cause.
 MAX_REPORTS_PER_ORGANIZATION = 4
 
 
@@ -28,23 +25,17 @@ class NodeCheck:
     Only each organization's latest reports are kept, so false ones displace no others and cost bounded work.
     """
 
-    def __init__(self, ledger: Ledger, pool: ConnectionPool, node_id: int) -> None:
-        self._ledger, self._pool, self._node_id = ledger, pool, node_id
+    def __init__(self, ledger: Ledger, pool: ConnectionPool, public_key: bytes, node_id: int) -> None:
+        self._ledger, self._pool, self._public_key, self._node_id = ledger, pool, public_key, node_id
         self._consortium_id = ledger.genesis.consortium_id
         self._reported_blobs: dict[str, deque[BlobName]] = {}
-        self._missing_blobs: list[BlobName] = []
-        # Each of `_possible_liars` could have falsified the parity checks of all `_unproven_blobs`.
-        self._unproven_blobs: list[BlobName] = []
-        self._possible_liars: set[str] = set()
-
-    @property
-    def failed_blobs(self) -> list[BlobName]:
-        """The blobs that counted against the node in the latest check."""
-        return self._missing_blobs + self._unproven_blobs
+        # The blobs that counted against the node when it was last ready, the longest failing first.
+        self.failed_blobs: list[BlobName] = []
+        self.is_ready = True
 
     @property
     def is_undecided(self) -> bool:
-        return bool(self._reported_blobs or self._unproven_blobs)
+        return bool(self._reported_blobs)
 
     def add_report(self, organization: str, name: BlobName | None) -> None:
         names = self._reported_blobs.setdefault(organization, deque(maxlen=MAX_REPORTS_PER_ORGANIZATION))
@@ -67,60 +58,39 @@ class NodeCheck:
             return None
         return ledger.tables.get(build_key(Table.BLOB, name.round_id, name.member), BlobEntry)
 
+    def _may_demand_chunk(self, header: BlobHeader) -> bool:
+        """No other holder can falsify a chunk, but it is ciphertext, so this member must be a reader."""
+        config = self._ledger.head.config
+        identity = config.identities.get(self._public_key)
+        if identity is None or not header.is_model:
+            return False
+        if finished := find_finished_task(self._ledger.tables, header.task):
+            config = config.add_task(finished.config)
+        return identity.organization in config.for_task(header.task).trainers
+
     async def _passes_probe(self, entry: BlobEntry | None) -> bool:
         node = self._ledger.head.config.nodes[self._node_id]
+        includes_chunk = entry is not None and self._may_demand_chunk(entry.blob.header)
         with suppress(FedvaultError):
-            await probe_node(self._pool, self._consortium_id, node, entry)
+            await probe_node(self._pool, self._consortium_id, node, entry, includes_chunk=includes_chunk)
             return True
         return False
 
-    async def _count_sources(self, entry: BlobEntry) -> tuple[int, int]:
-        """Return the number of confirmed other shards, and the most of them that one other member holds."""
-        config = self._ledger.head.config
-        sources = await find_confirming_holders(self._pool, self._consortium_id, config, entry, self._node_id)
-        counts = count_by_owner(config, sources)
-        del counts[config.node_owners[self._node_id].name]
-        return len(sources), max(counts.values(), default=0)
-
-    async def _check_missing_shard(self, name: BlobName, entry: BlobEntry) -> bool:
-        """Record a blob whose challenge the node failed, and return whether the node is now at fault."""
-        if any(other.member == name.member for other in self._missing_blobs):
-            return False
-        source_count, max_member_count = await self._count_sources(entry)
-        spare_count = source_count - entry.blob.header.code.data_shards
-        if spare_count < 0:
-            return False
-        self._missing_blobs.append(name)
-        # A member can confirm its shards here, and still refuse them to the repair.
-        return spare_count >= max_member_count or len(self._missing_blobs) == REQUIRED_SENDER_COUNT
-
-    async def _check_confirmed_shard(self, name: BlobName, entry: BlobEntry) -> bool:
-        """Check the blob's parity, and return whether no one other member explains the node's failures."""
-        failures = await find_unproven_holders(self._pool, self._ledger.head.config, entry)
-        if (members := failures.get(self._node_id)) is None:
-            return False
-        if self._unproven_blobs:
-            if members >= self._possible_liars:
-                return False
-            members &= self._possible_liars
-        self._unproven_blobs.append(name)
-        self._possible_liars = members
-        return not members
-
     async def is_at_fault(self) -> bool:
-        if not await self._passes_probe(None):
+        """While the node is not ready, `failed_blobs` and the reports wait for its return."""
+        self.is_ready = await self._passes_probe(None)
+        if not self.is_ready:
             return True
         candidates = [
             *self.failed_blobs,
             *(name for names in self._reported_blobs.values() for name in names),
         ]
-        self._missing_blobs, self._unproven_blobs, self._reported_blobs = [], [], {}
+        missing = MissingShards(self._pool, self._consortium_id, self._node_id)
+        self.failed_blobs, self._reported_blobs = missing.blobs, {}
         for name in dict.fromkeys(candidates):
             entry = self._find_consistent_blob(name)
-            if entry is None or self._node_id not in entry.holders:
+            if entry is None or self._node_id not in entry.holders or await self._passes_probe(entry):
                 continue
-            is_confirmed = await self._passes_probe(entry)
-            check_shard = self._check_confirmed_shard if is_confirmed else self._check_missing_shard
-            if await check_shard(name, entry):
+            if await missing.add_blob(self._ledger.head.config, entry):
                 return True
         return False

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from itertools import islice
+from pathlib import Path
 
 from msgspec import Raw
 from msgspec.structs import replace
@@ -11,6 +12,8 @@ from fedvault.formats import requests
 from fedvault.formats.audits import AuditsQuery
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
+from fedvault.formats.governance import ErasureQuery
+from fedvault.formats.key_records import AuditorAccessQuery
 from fedvault.formats.state import (
     BlobEntry,
     EvidenceEntry,
@@ -21,13 +24,18 @@ from fedvault.formats.state import (
     TagEntry,
 )
 from fedvault.ledger import prover
+from fedvault.ledger.auditor_access import list_auditor_access
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.config_rows import find_config
+from fedvault.ledger.erasures import list_further_erasures
 from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
-from fedvault.ledger.transition import find_config
+from fedvault.ledger.transition import set_final_model
 from fedvault.runtime.tasks import ConditionWaiters
+from fedvault.services.validator.model_lookup import ModelIndex, read_input_rounds
 from fedvault.services.validator.round_pages import read_audits, read_evaluations, read_models
+from fedvault.services.validator.round_times import CommitTimes, read_close_bracket
 
 EVIDENCE_PAGE_SIZE = 10_000
 GROUP_KEY_PAGE_BYTES = 2**18
@@ -41,11 +49,14 @@ class LedgerQueries:
     The validator calls `notify_commit` after each commit, and `answer` only while it is not recovering.
     """
 
-    def __init__(self, ledger: Ledger) -> None:
-        self.ledger = ledger
+    def __init__(self, ledger: Ledger, data_directory: Path) -> None:
+        self.ledger, self._commit_times = ledger, CommitTimes(data_directory)
+        self._commit_times.record_commit(ledger.head.state)
         self._waiters = ConditionWaiters()
+        self._models = ModelIndex(ledger)
 
     def notify_commit(self) -> None:
+        self._commit_times.record_commit(self.ledger.head.state)
         self._waiters.notify()
 
     async def wait_until(self, predicate: Callable[[], bool], wait_ms: int) -> bool:
@@ -119,7 +130,7 @@ class LedgerQueries:
         rows, byte_count = [], 0
         for generation in range(query.first.generation, query.last_generation + 1):
             row = self.ledger.tables.read_value(
-                build_group_key_row(replace(query.first, generation=generation))
+                build_group_key_row(replace(query.first, generation=generation), query.row_index)
             )
             if row is None or byte_count >= GROUP_KEY_PAGE_BYTES:
                 break
@@ -144,6 +155,10 @@ class LedgerQueries:
                 return entry if entry and entry.ledger_index < record_count else None
             case requests.FingerprintQuery(member, fingerprint):
                 return tables.get(build_key(Table.FINGERPRINT, fingerprint, member), FingerprintEntry)
+            case requests.InputRoundsQuery():
+                return read_input_rounds(self.ledger, query, record_count)
+            case requests.ModelRoundsQuery(fingerprint):
+                return self._models.list_rounds(fingerprint, record_count)
             case requests.ProposalQuery(digest):
                 index = tables.get(build_key(Table.UNIQUE, 0, f"executed/{digest.hex()}"), int)
                 return index if index is not None and index < record_count else None
@@ -153,17 +168,34 @@ class LedgerQueries:
                     decode(value, FinishedTask)
                     for _, value in self.ledger.store.scan_values(start, end, limit)
                 )
-                return [task for task in tasks if task.ledger_index < record_count]
+                rollbacks = [
+                    item for item in self.ledger.head.state.all_rollbacks if item.ledger_index < record_count
+                ]
+                return [
+                    set_final_model(tables, task, rollbacks)
+                    for task in tasks
+                    if task.ledger_index < record_count
+                ]
             case requests.ModelsQuery():
                 return read_models(self.ledger, query, record_count)
             case requests.EvaluationsQuery():
                 return read_evaluations(self.ledger, query, record_count)
+            case requests.ClosesQuery():
+                return read_close_bracket(self.ledger, query)
+            case requests.CommitTimeQuery():
+                return self._commit_times.is_committed_within(query)
             case requests.TagsQuery(first_index):
                 start, end = build_key(Table.TAG, first_index), build_key(Table.TAG, record_count)
                 rows = self.ledger.store.scan_values(start, end, requests.TAG_PAGE_SIZE)
                 return [decode(value, TagEntry) for _, value in rows]
             case AuditsQuery():
                 return read_audits(self.ledger, query, record_count)
+            case AuditorAccessQuery(task):
+                return list_auditor_access(self.ledger.begin_transition(self.ledger.head), task)
+            case ErasureQuery(round_id, members):
+                return list_further_erasures(
+                    self.ledger.begin_transition(self.ledger.head), round_id, members
+                )
             case requests.GroupKeyQuery():
                 return self._read_group_keys(query)
             case requests.EvidenceQuery(first_index):

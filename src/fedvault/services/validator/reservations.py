@@ -1,35 +1,88 @@
 """Reservations of the open round, which keep two copies of a home from requesting different updates."""
 
-from fedvault.errors import RefusedError
+import asyncio
+import logging
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeAlias
+
+from fedvault.consensus.events import RoundReserved
+from fedvault.errors import DurabilityError, FedvaultError, RefusedError, UnavailableError
+from fedvault.formats.encoding import decode, encode
 from fedvault.formats.statements import SignedStatement
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.chain import Ledger
+from fedvault.network.turns import run_outside_turns
+from fedvault.runtime.files import write_file
+from fedvault.runtime.loop import stop_process
+from fedvault.runtime.tasks import wait_uninterrupted
+
+# The task, the round's number and the member.
+Slot: TypeAlias = tuple[str, int, str]
+
+logger = logging.getLogger(__name__)
 
 
 class Reservations:
-    """The first fingerprint of each member in each open round, in memory only. No ledger rule reads it.
+    """The first fingerprint of each member in each open round, in the file `path`. No ledger rule reads it.
 
-    A new submit key starts without a reservation, since evidence needs two signatures of one key.
+    A reservation outlasts a restart and a new submit key, as does the request that it has permitted.
     """
 
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
-        # By task and member: ((round, submit key), fingerprint).
-        self._entries: dict[tuple[str, str], tuple[tuple[int, bytes | None], bytes]] = {}
+    def __init__(self, ledger: Ledger, path: Path, add_event: Callable[[RoundReserved], None]) -> None:
+        self._add_event = add_event
+        self._ledger, self._path, self._write_lock = ledger, path, asyncio.Lock()
+        self._stored: dict[Slot, bytes] = {}
+        try:
+            self._stored = dict(decode(path.read_bytes(), list[tuple[Slot, bytes]]))
+        except FileNotFoundError:
+            pass
+        except (OSError, FedvaultError) as error:
+            logger.warning("ignoring the reservations in %s: %s", path, error)
+        self._fingerprints = dict(self._stored)
+        self._rounds: set[tuple[str, int]] = set()
 
-    def reserve_round(self, sender: bytes, signed: SignedStatement) -> bool:
+    async def reserve_round(self, sender: bytes, signed: SignedStatement) -> bool:
         """Return whether `signed` has the reserved fingerprint. Raise RefusedError if it may not reserve."""
         statement = signed.statement
-        head, slot = self._ledger.head.for_task(statement.task), (statement.task, statement.member)
+        head = self._ledger.head.for_task(statement.task)
         member = head.config.get_trainer(statement.member)
         identity = head.config.identities.get(sender)
         if identity is None or identity.organization != member.name:
             raise RefusedError(f"only {member.name!r} may reserve a round for its update")
         check_sender(self._ledger.genesis, head.config, signed)
         check_round_open(head.state.round, statement.round_number)
-        scope, entry = (statement.round_number, member.submit_key), self._entries.get(slot)
-        if entry is None or entry[0] != scope:
-            tasks = head.config.task_names
-            self._entries = {key: item for key, item in self._entries.items() if key[0] in tasks}
-            entry = self._entries[slot] = scope, statement.fingerprint
-        return entry[1] == statement.fingerprint
+        slot = statement.task, statement.round_number, statement.member
+        if self._fingerprints.setdefault(slot, statement.fingerprint) != statement.fingerprint:
+            return False
+        self._add_event(RoundReserved(statement.round_id, statement.member))
+        await run_outside_turns(self._store_reservation(slot))
+        return True
+
+    async def _store_reservation(self, slot: Slot) -> None:
+        """One write stores every reservation that has arrived during the previous one."""
+        async with self._write_lock:
+            if slot in self._stored:
+                return
+            rounds = {(task, item.number) for task, item in self._ledger.head.state.current_rounds.items()}
+            if rounds != self._rounds:
+                self._fingerprints = {
+                    key: item for key, item in self._fingerprints.items() if key[:2] in rounds
+                }
+                self._rounds = rounds
+            entries = self._fingerprints.copy()
+            write = asyncio.get_running_loop().run_in_executor(None, self._write_entries, entries)
+            # A write that continued after a cancellation could replace the next one's file.
+            await wait_uninterrupted(write)
+            if error := write.result():
+                raise UnavailableError(f"cannot write {self._path}: {error}")
+
+    def _write_entries(self, entries: dict[Slot, bytes]) -> OSError | None:
+        try:
+            write_file(self._path, encode(list(entries.items())))
+        except OSError as error:
+            return error
+        except DurabilityError as error:
+            stop_process(error)
+        self._stored = entries
+        return None

@@ -52,7 +52,8 @@ def read_evaluations(
 ) -> tuple[list[EvaluationEntry], int]:
     entries: list[EvaluationEntry] = []
     for count, round_id in enumerate(_iterate_round_ids(query), 1):
-        entries += _read_entries(ledger, build_key(Table.EVALUATION, round_id), EvaluationEntry, record_count)
+        rows = _read_entries(ledger, build_key(Table.EVALUATION, round_id), EvaluationEntry, record_count)
+        entries += (entry for entry in rows if not entry.is_withdrawn(record_count))
         if len(entries) >= EVALUATION_PAGE_SIZE:
             return entries, count
     return entries, query.round_count

@@ -5,7 +5,7 @@ import logging
 import os
 import secrets
 import time
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -16,16 +16,19 @@ from fedvault.consensus.replica import Replica
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.config import Endpoint
-from fedvault.formats.storage_requests import ReportNode, ScanBlobs, StorageLedgerRequest
+from fedvault.formats.blocks import Header
+from fedvault.formats.config import LEDGER_VERSION
+from fedvault.formats.storage_requests import DateNodeChange, ReportNode, ScanBlobs, StorageLedgerRequest
 from fedvault.home.directory import Home
+from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.refusals import explain_refusal
-from fedvault.network.connection import run_callback
+from fedvault.network.callbacks import run_callback
 from fedvault.network.limits import DECODED_SIZE_FACTOR
 from fedvault.network.server import Call, Server
+from fedvault.remote.head_cache import list_bootstrap_addresses
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import stop_process
 from fedvault.services.access_log import AccessLog
@@ -56,15 +59,16 @@ MAX_CORRUPT_DATABASE_COUNT = 3
 # upper estimate in advance (journal/143).
 CHECK_SECONDS_PER_BYTE = 1e-6
 
-ClientRequest = (
+_DeferredRequest = (
     requests.SubmitRecord
     | requests.ReserveRound
     | requests.ReportAbsence
+    | requests.ReportOverdue
     | requests.ProbeOwnServers
-    | requests.ReadBarrier
     | requests.LedgerRead
     | StorageLedgerRequest
 )
+ClientRequest = _DeferredRequest | requests.ReadBarrier
 
 logger = logging.getLogger(__name__)
 
@@ -131,7 +135,8 @@ class Validator:
         self, options: ServiceOptions, settings: ReplicaSettings, ledger: Ledger, log: VoteLog
     ) -> None:
         self._options, self._ledger = options, ledger
-        self.identity = ServerIdentity(options, self._get_endpoint)
+        ledger.trusted_epoch = apply_trusted_epoch(options.home, ledger.verifier)
+        self.identity = ServerIdentity(options, lambda: options.find_endpoint(ledger.head.config))
         log_entries = files.load_vote_log(log)
         if log_entries is not None:
             files.remove_recovery_request(options.data_directory)
@@ -148,11 +153,13 @@ class Validator:
         self._config = self._logged_config = ledger.head.config
         self._peers = Peers(self.identity.key)
         self._peers.set_config(self._config)
-        self._queries = LedgerQueries(ledger)
-        self._reservations = Reservations(ledger)
+        self._queries = LedgerQueries(ledger, options.data_directory)
         self._absences = AbsenceVoter(ledger, self.identity.key)
         self._prober = ReachabilityProber(ledger, self.identity.key)
         self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
+        self._reservations = Reservations(
+            ledger, options.data_directory / files.RESERVATIONS_NAME, self._driver.add_event
+        )
         self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
         self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._server = Server(
@@ -162,10 +169,6 @@ class Validator:
             find_identity=lambda key: ledger.head.config.identities.get(key),
             explain_refusal=lambda key: explain_refusal(ledger.head.config, key),
         )
-
-    def _get_endpoint(self) -> Endpoint | None:
-        member = self._ledger.head.config.members_by_name.get(self._options.home.name)
-        return member.validator if member else None
 
     async def run(self) -> None:
         """Return when the key or the address has changed."""
@@ -183,12 +186,17 @@ class Validator:
                 AccessLog(server, self._ledger.genesis.config, lambda: self._ledger.head.config).run,
                 partial(self.identity.wait_for_replacement, lambda: self._ledger.is_catching_up),
                 partial(
-                    fetch_blocks_when_stalled, self._replica, self._options.load_keys, self._driver.add_event
+                    fetch_blocks_when_stalled,
+                    self._replica,
+                    self._options.load_keys,
+                    self._driver.add_event,
+                    list_bootstrap_addresses(self._options.bootstrap_path),
                 ),
             )
 
     def _handle_commit(self, snapshots: Sequence[Snapshot]) -> None:
         self._queries.notify_commit()
+        self._absences.notify_commit()
         # Every validator describes the same records, so a bug in a description must not stop them.
         run_callback(log_commits, self._logged_config, snapshots)
         self._logged_config = snapshots[-1].config if snapshots else self._logged_config
@@ -198,7 +206,7 @@ class Validator:
             self._peers.set_config(config)
         self.identity.notify_commit()
 
-    def _handle_call(self, call: Call) -> requests.Status | Awaitable[object] | None:
+    def _handle_call(self, call: Call) -> requests.Status | Header | Awaitable[object] | None:
         request, sender, turns = call.request, call.peer_key, self._server.turns
         organization = self._ledger.head.config.identities[sender].organization
         turns.charge_time(organization, CHECK_SECONDS_PER_BYTE * call.request_bytes / DECODED_SIZE_FACTOR)
@@ -218,7 +226,16 @@ class Validator:
             isinstance(request, requests.GetBlocks) and sender in self._replica.validators.indexes
         ):
             raise UnavailableError(f"the validator of {self._options.home.name!r} is recovering")
+        if isinstance(request, requests.ReadBarrier):
+            is_reached = partial(self._replica.is_committed, self._replica.barrier_position)
+            return self._ledger.head.header if is_reached() else self._wait_for_barrier(is_reached)
         return self._answer_request(sender, request)
+
+    async def _wait_for_barrier(self, is_reached: Callable[[], bool]) -> Header:
+        """The finalization usually follows at once. Otherwise the replica sends its notarization to all."""
+        if not await self._queries.wait_until(is_reached, self._replica.view_timeout_ms // 2):
+            await self._driver.wait_for_barrier()
+        return self._ledger.head.header
 
     def _get_status(self, task: str) -> requests.Status:
         replica, head, now = self._replica, self._ledger.head.for_task(task), time.time()
@@ -230,11 +247,11 @@ class Validator:
             now,
             None if deadline_ms is None else now + (deadline_ms - get_time_ms()) / 1000,
             replica.get_gauges(),
-            head.round_config.awaits_keys,
+            head.round_config.awaits_keys or head.config.version < LEDGER_VERSION,
             seconds_left=replica.get_time_left_ms(task) / 1000,
         )
 
-    async def _answer_request(self, sender: bytes, request: ClientRequest) -> object:
+    async def _answer_request(self, sender: bytes, request: _DeferredRequest) -> object:
         ledger = self._ledger
         try:
             match request:
@@ -244,15 +261,12 @@ class Validator:
                     return prover.create_record_proof(ledger, ledger_index, epoch)
                 case requests.ReserveRound(signed, min_height):
                     await self._queries.wait_for_height(min_height)
-                    return self._reservations.reserve_round(sender, signed)
-                case requests.ReportAbsence():
+                    return await self._reservations.reserve_round(sender, signed)
+                case requests.ReportAbsence() | requests.ReportOverdue():
                     return await self._absences.answer_report(sender, request)
                 case requests.ProbeOwnServers(timeout_ms):
                     return await self._prober.list_unreachable_servers(sender, timeout_ms / 1000)
-                case requests.ReadBarrier(epoch):
-                    await self._driver.wait_for_barrier()
-                    return prover.create_head_proof(ledger, epoch)
-                case ReportNode() | ScanBlobs():
+                case ReportNode() | DateNodeChange() | ScanBlobs():
                     return await self._storage.answer(sender, request)
                 case _:
                     return await self._queries.answer(request)

@@ -1,7 +1,9 @@
 """A validator's part in storage health: it probes reported nodes, and votes to declare them lost.
 
-A report is only a hint. A validator votes once each of its own checks has found the node at fault for
-`lost_after_seconds`. The validators to which a storage node reported collect the quorum.
+A report is only a hint. A validator votes once each of its own checks has found the same fault for
+`lost_after_seconds`: the node is not ready, or it lacks one particular shard. A correct node that lacks a
+shard declares itself sooner, unless it keeps restarting, so an outage only pauses a shard's timer. The
+validators to which a storage node reported collect the quorum.
 """
 
 import asyncio
@@ -12,24 +14,26 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.config import Identity
+from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
-from fedvault.formats.repair import LossClaim, NodeLossRecord
-from fedvault.formats.signatures import SigningKey, is_signature_valid
-from fedvault.formats.statements import ValidatorSignatures
+from fedvault.formats.repair import LossClaim, NodeStateChange, TimedNodeLossRecord
+from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import (
+    BlobName,
     HealthPage,
     LossVote,
     ReportNode,
     ScanBlobs,
     StorageLedgerRequest,
+    TimedVote,
 )
-from fedvault.formats.thresholds import compute_quorum
-from fedvault.ledger import health, repair
+from fedvault.ledger import health
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.node_states import check_sequence, create_loss_claim
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval
+from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import cancel_tasks, start_background_task
 from fedvault.services.validator.node_check import NodeCheck
 from fedvault.services.validator.queries import LedgerQueries
@@ -67,16 +71,30 @@ class StorageMonitor:
         await cancel_tasks(list(self._tasks))
         await self._pool.close()
 
-    async def answer(self, sender: bytes, request: StorageLedgerRequest) -> HealthPage | LossVote | None:
+    async def answer(self, sender: bytes, request: StorageLedgerRequest) -> HealthPage | TimedVote | None:
         ledger = self._ledger
+        if isinstance(request, ReportNode):
+            return self._answer_report(ledger.head.config.identities.get(sender), request)
+        await self._queries.wait_for_height(request.min_height)
         if isinstance(request, ScanBlobs):
-            await self._queries.wait_for_height(request.min_height)
             return health.scan_blobs(ledger.store, ledger.head.config, request)
-        return self._answer_report(ledger.head.config.identities.get(sender), request)
+        return self._date_change(sender, request.change)
+
+    def _sign_with_time(self, tag: Tag, value: object) -> tuple[int, bytes]:
+        time_ms = int(time.time() * 1000)
+        return time_ms, self._key.sign(tag, self._consortium_id, (value, time_ms))
+
+    def _date_change(self, sender: bytes, change: NodeStateChange) -> TimedVote:
+        """Votes for a later sequence would let the node backdate its next declaration."""
+        node = self._ledger.head.config.nodes.get(change.node_id)
+        if node is None or node.endpoint.public_key != sender:
+            raise RefusedError(f"only node {change.node_id} may request votes for a change of its state")
+        check_sequence(change, node.reinstatement_count)
+        return TimedVote(*self._sign_with_time(Tag.NODE_CHANGE_TIME, change))
 
     def _create_claim(self, node_id: int) -> LossClaim:
         head = self._ledger.head
-        return repair.create_loss_claim(head.config, head.state.epoch, node_id)
+        return create_loss_claim(head.config, head.state.epoch, node_id)
 
     def _answer_report(self, peer: Identity | None, report: ReportNode) -> LossVote | None:
         if peer is None or peer.role not in ("storage", "validator"):
@@ -84,7 +102,7 @@ class StorageMonitor:
         claim = self._create_claim(report.node_id)
         if (watch := self._watches.get(report.node_id)) is None:
             watch = self._watches[report.node_id] = _Watch(
-                NodeCheck(self._ledger, self._pool, report.node_id)
+                NodeCheck(self._ledger, self._pool, self._key.public_key, report.node_id)
             )
             task = start_background_task(self._watch_node(report.node_id, watch))
             self._tasks.add(task)
@@ -93,23 +111,30 @@ class StorageMonitor:
         watch.is_collector |= peer.role == "storage"
         if watch.overdue_sequence != claim.sequence:
             return None
-        return LossVote(claim, self._key.sign(Tag.NODE_LOSS, self._consortium_id, claim))
+        return LossVote(*self._sign_with_time(Tag.NODE_LOSS, claim), claim)
 
     async def _probe_while_at_fault(self, node_id: int, watch: _Watch) -> None:
         """Raise RefusedError once the node is declared lost, or may not be declared lost."""
-        failed_seconds, last_failure_time, announced_reports = 0.0, None, list[ReportNode]()
+        last_failure_time, announced_reports, timed_sequence = 0.0, list[ReportNode](), None
+        # By missing blob, or None for the current outage.
+        failed_seconds: dict[BlobName | None, float] = {}
         while True:
             claim = self._create_claim(node_id)
             if not await watch.check.is_at_fault():
                 break
             config = self._ledger.head.config
-            interval, now = compute_probe_interval(config), time.monotonic()
-            # Time for which this process was suspended is no evidence about the node.
-            failed_seconds += min(now - (last_failure_time or now), interval + PROBE_TIMEOUT_SECONDS)
-            last_failure_time = now
-            is_overdue = failed_seconds >= config.storage.lost_after_seconds
-            watch.overdue_sequence = claim.sequence if is_overdue else None
+            interval, now = compute_probe_interval(config), asyncio.get_running_loop().time()
             names = watch.check.failed_blobs
+            if claim.sequence != timed_sequence:
+                timed_sequence, failed_seconds = claim.sequence, {}
+            fault, seconds = names[0] if watch.check.is_ready else None, 0.0
+            if fault in failed_seconds:
+                # Time for which this process was suspended is no evidence about the node.
+                elapsed_seconds = min(now - last_failure_time, interval + PROBE_TIMEOUT_SECONDS)
+                seconds = failed_seconds[fault] + elapsed_seconds
+            failed_seconds, last_failure_time = ({} if fault else failed_seconds) | {fault: seconds}, now
+            is_overdue = max(failed_seconds.values()) >= config.storage.lost_after_seconds
+            watch.overdue_sequence = claim.sequence if is_overdue else None
             reports = [ReportNode(node_id, name) for name in names] or [ReportNode(node_id, None)]
             if watch.is_collector and (is_overdue or reports != announced_reports):
                 announced_reports = reports
@@ -131,21 +156,14 @@ class StorageMonitor:
             del self._watches[node_id]
 
     async def _collect_votes(self, report: ReportNode, claim: LossClaim) -> None:
-        validators, votes = list(self._ledger.head.config.validator_endpoints.values()), {}
+        config = self._ledger.head.config
 
-        async def request_vote(index: int) -> None:
-            endpoint = validators[index]
-            with suppress(FedvaultError):
-                vote = await self._pool.call(endpoint, report, LossVote | None, timeout=PROBE_TIMEOUT_SECONDS)
-                if vote and is_signature_valid(
-                    endpoint.public_key, Tag.NODE_LOSS, self._consortium_id, claim, vote.signature
-                ):
-                    votes[index] = vote.signature
+        def request_vote(endpoint: Endpoint) -> Awaitable[LossVote | None]:
+            return self._pool.call(endpoint, report, LossVote | None, timeout=PROBE_TIMEOUT_SECONDS)
 
-        await asyncio.gather(*map(request_vote, range(len(validators))))
-        if len(votes) >= compute_quorum(len(validators)):
-            name = self._ledger.head.config.nodes[claim.node_id].name
-            logger.warning("declaring %s lost: a quorum's probes keep failing", name)
-            record = NodeLossRecord(claim, ValidatorSignatures.from_mapping(votes))
-            with suppress(FedvaultError):
-                await self._submit_record(self._key.public_key, record)
+        with suppress(FedvaultError):
+            votes = await collect_timed_votes(self._consortium_id, config, Tag.NODE_LOSS, claim, request_vote)
+            logger.warning(
+                "declaring %s lost: a quorum's probes keep failing", config.nodes[claim.node_id].name
+            )
+            await self._submit_record(self._key.public_key, TimedNodeLossRecord(claim, *votes))

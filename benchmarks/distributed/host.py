@@ -1,0 +1,175 @@
+"""One host's part of the rounds: its servers, its trainers, its faults and its measurements."""
+
+import json
+import os
+import re
+import runpy
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter, defaultdict
+from dataclasses import asdict
+from datetime import datetime
+from fnmatch import fnmatch
+from functools import partial
+from itertools import chain
+from pathlib import Path
+
+from fedvault.home.directory import Home
+from fedvault.local_cluster import control
+from fedvault.local_cluster.bench import usage
+from fedvault.local_cluster.bench.member import MemberGroup, MemberLocation
+from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, TRAFFIC_PRESETS
+from fedvault.local_cluster.bench.workers import WorkerGroup
+
+MAX_MEMBER_PROCESSES = 32
+
+# Release 0.2's package lacks this module, which imports only the standard library.
+socket_counters = runpy.run_path(
+    Path(__file__).parents[2] / "src/fedvault/local_cluster/bench/socket_counters.py"
+)
+
+
+def read_socket_bytes():
+    return dict(socket_counters["read_socket_bytes"]())
+
+
+def select_traffic(preset, round_number):
+    """Round 1 has no history to audit."""
+    return TRAFFIC_PRESETS[preset] if round_number > 1 else PLAIN_TRAFFIC
+
+
+def read_host_cpu_ticks():
+    """Return the machine's busy and total ticks. Busy includes the kernel's work and stolen time."""
+    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    return sum(ticks) - ticks[3] - ticks[4], sum(ticks)
+
+
+class Host:
+    """The processes of the members `names` in `cluster`. The trainers' processes end with `stack`."""
+
+    def __init__(self, stack, options, cluster, names):
+        self._options, self._cluster = options, cluster
+        self._servers = cluster.select_processes()
+        self._log_offsets = defaultdict(int)
+        self._start_servers()
+        trainers = list(Home(cluster.auditor_home).genesis.config.trainers)
+        self._trainer_count = len(trainers)
+        locations = [
+            MemberLocation(cluster.get_member_home(name), trainers.index(name), None)
+            for name in names
+            if name in trainers
+        ]
+        process_count = min(len(locations), MAX_MEMBER_PROCESSES)
+        self._groups = [locations[index::process_count] for index in range(process_count)]
+        self._members = WorkerGroup(stack)
+
+    def _start_servers(self):
+        if self._servers:
+            # The aggregators' debug logs have the times of their jobs.
+            aggregators = [process for process in self._servers if process.role == "aggregator"]
+            control.spawn_processes(self._cluster, aggregators, {"FEDVAULT_LOG_LEVEL": "debug"})
+            control.start_processes(self._cluster, timeout=self._options.timeout)
+
+    def start_members(self):
+        for group in self._groups:
+            self._members.start_worker(partial(MemberGroup, group, self._options.timeout))
+        self._members.receive_results()
+
+    def _call_members(self, method_name, values, *arguments):
+        """Call each process with `arguments`, and with its trainers' items of `values`."""
+        calls = [(*arguments, [values[item.member_index] for item in group]) for group in self._groups]
+        self._members.send_calls(method_name, calls)
+        return self._members.receive_results()
+
+    def _list_processes(self):
+        yield from (("member", pid) for pid in self._members.pids)
+        for process in self._servers:
+            if pid := self._cluster.get_pid(process.name):
+                yield from ((process.role, item) for item in usage.list_process_tree(pid))
+
+    def _signal_servers(self, pattern, signal_number):
+        for process in self._servers:
+            if fnmatch(process.name, pattern) and (pid := self._cluster.get_pid(process.name)):
+                # A server leads the process group of its workers.
+                os.killpg(pid, signal_number)
+
+    def _fetch_request_counts(self):
+        """Return the servers' counts by "ROLE TYPE". Release 0.2 has none."""
+        counts, statuses = Counter(), control.fetch_statuses(self._cluster, self._servers)
+        for process, status in zip(self._servers, statuses, strict=True):
+            for name, count in getattr(status, "request_counts", {}).items():
+                counts[f"{process.role} {name}"] += count
+        return counts
+
+    def _read_log_events(self, start):
+        """Return the last time since `start` of each kind of finished job, and each warning's count."""
+        jobs, warnings = {}, defaultdict(int)
+        for process in self._servers:
+            with open(self._cluster.get_log_path(process.name), "rb") as log:
+                log.seek(self._log_offsets[process.name])
+                lines = log.readlines()
+                self._log_offsets[process.name] = log.tell()
+            for entry in (json.loads(line) for line in lines if re.fullmatch(rb"\{.*\}\n", line)):
+                logged_at, words = datetime.fromisoformat(entry["time"]).timestamp(), entry["message"].split()
+                if logged_at > start and entry["level"] not in ("debug", "info"):
+                    warnings[f"{process.role}: {re.sub('[0-9]+', 'N', entry['message'])[:80]}"] += 1
+                elif logged_at > start and words[0] == "finished":
+                    jobs[words[1]] = logged_at
+                elif logged_at > start and re.fullmatch(r"round \S+ has ended", entry["message"]):
+                    jobs["certified"] = logged_at
+        return {"jobs": jobs, "warnings": warnings}
+
+    def run_round(self, channel, round_number, spread_seconds):
+        traffic = select_traffic(self._options.traffic, round_number)
+        schedules = traffic.draw_schedules(self._trainer_count, spread_seconds, round_number)
+        self._call_members("prepare_updates", traffic.draw_norm_factors(self._trainer_count))
+        # Release 0.2 lacks `sync_file_system`.
+        subprocess.run(["sync", "-f", self._cluster.directory], check=True)
+        processes = list(self._list_processes())
+        # The reply follows the check of the previous model, whose reads must not count as this round's.
+        channel.exchange_value(None)
+        initial_requests, initial_bytes = self._fetch_request_counts(), read_socket_bytes()
+        start = channel.exchange_value(None)
+        last_arrival = start + max(schedule.submit_seconds for schedule in schedules)
+        faults = [
+            threading.Timer(
+                last_arrival + seconds - time.time(),
+                self._signal_servers,
+                (pattern, signal.Signals[f"SIG{name}"]),
+            )
+            for number, name, seconds, pattern in self._options.faults
+            if number == round_number
+        ]
+        initial_ticks = read_host_cpu_ticks()
+        with usage.measure_cpu_seconds(processes) as cpu_seconds:
+            for timer in faults:
+                timer.daemon = True
+                timer.start()
+            times = chain(*self._call_members("run_round", schedules, start))
+            # The reply follows the slowest member's model, so the work below delays no member.
+            channel.exchange_value(
+                [
+                    [item.member_index, asdict(entry)]
+                    for item, entry in zip(chain(*self._groups), times, strict=True)
+                ]
+            )
+        busy_ticks, total_ticks = (
+            end - begin for begin, end in zip(initial_ticks, read_host_cpu_ticks(), strict=True)
+        )
+        roles = socket_counters["sum_socket_bytes"](processes, initial_bytes, read_socket_bytes())
+        for role, entry in roles.items():
+            entry["cpu_seconds"] = cpu_seconds[role]
+            entry["peak_memory_bytes"] = max(
+                usage.read_peak_memory(pid) for item, pid in processes if item == role
+            )
+        report = {"roles": roles, "cpu_use": busy_ticks / max(1, total_ticks), **self._read_log_events(start)}
+        if faults:
+            for timer in faults:
+                timer.cancel()
+                timer.join()
+            self._signal_servers("*", signal.SIGCONT)
+            self._start_servers()
+        report["requests"] = self._fetch_request_counts() - initial_requests
+        channel.send_value(report | {"model_hashes": list(chain(*self._members.call_all("hash_models")))})

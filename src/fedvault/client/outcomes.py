@@ -1,0 +1,108 @@
+"""What became of a member's own updates."""
+
+from collections import deque
+from itertools import islice
+
+from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.results import UpdateOutcome
+from fedvault.client.stage_log import result_logger
+from fedvault.errors import RefusedError
+from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.statements import Manifest
+from fedvault.home.directory import Home
+from fedvault.home.signing_log import read_reserved_fingerprint
+from fedvault.home.training_log import TrainingLog
+from fedvault.ledger.heads import Head
+from fedvault.ledger.retractions import find_rollback_index
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.runtime.tasks import gather_all
+
+# One rollback can abandon thousands of a member's updates, and each outcome costs a query.
+MAX_ROLLED_BACK_OUTCOMES = 16
+MAX_LOGGED_OUTCOMES = 64
+
+
+def _find_manifest_outcome(head: Head, manifest: Manifest, member: str) -> UpdateOutcome | None:
+    task, number = manifest.task, manifest.round_number
+    if exclusion := next((item for item in manifest.excluded if item.member == member), None):
+        return UpdateOutcome(task, number, "excluded", reason=exclusion.reason)
+    if (
+        factor := next((item.clip_factor for item in manifest.inputs if item.member == member), None)
+    ) is None:
+        return None
+    if manifest.model is None:
+        return UpdateOutcome(task, number, "unused")
+    if (index := find_rollback_index(head.state.rollbacks, number)) is not None:
+        return UpdateOutcome(task, number, "rolled_back", factor, ledger_index=index)
+    return UpdateOutcome(task, number, "included" if factor == 1 else "clipped", factor)
+
+
+class OutcomeReader:
+    """The outcomes of the updates of a home's member, in the task of `ledger`."""
+
+    def __init__(self, ledger: LedgerClient, home: Home) -> None:
+        self._ledger, self._home = ledger, home
+        # The key is the home's last round and the number of rollbacks, which determine the outcomes.
+        self._recent: dict[tuple[int, int], list[UpdateOutcome | None]] = {}
+        self._logged = deque[UpdateOutcome](maxlen=MAX_LOGGED_OUTCOMES)
+
+    async def _fetch_outcome(self, head: Head, round_number: int) -> UpdateOutcome | None:
+        """Return None if the member has no update in that round."""
+        state = await get_round_state(self._ledger, head, round_number)
+        if (entry := state.find_update(self._home.name)) is None:
+            return None
+        if entry not in state.get_input_set():
+            return UpdateOutcome(state.task, round_number, "revoked", ledger_index=entry.revoked_index)
+        if state.end_index is None:
+            return UpdateOutcome(state.task, round_number, "pending")
+        if any(item.ledger_index == state.end_index for item in head.state.rollbacks):
+            return UpdateOutcome(state.task, round_number, "rolled_back", ledger_index=state.end_index)
+        if isinstance(record := (await self._ledger.get_record(state.end_index)).record, ModelRecord):
+            return _find_manifest_outcome(head, record.attested.manifest, entry.member)
+        return UpdateOutcome(state.task, round_number, "unused")
+
+    async def get_outcome(self, round_number: int) -> UpdateOutcome:
+        if outcome := await self._fetch_outcome(await self._ledger.read_barrier(), round_number):
+            return outcome
+        round_id = self._ledger.get_round_id(round_number)
+        raise RefusedError(f"round {round_id} has no certified update of {self._home.name!r}", "not_found")
+
+    async def fetch_recent(self, head: Head, model_round: int) -> list[UpdateOutcome | None]:
+        """Return the outcome of the home's last update, and of each one that a rollback has abandoned since.
+
+        The list is empty if the manifest of `model_round` says it all, as it does in an ordinary round.
+        """
+        rollbacks, last_round = (
+            head.state.rollbacks,
+            TrainingLog(self._home, head.state.task).read_saved_round(),
+        )
+        if last_round is None or last_round >= head.state.round.number:
+            return []
+        recent = {
+            item.ledger_index: item.restored_round for item in rollbacks if item.ended_round >= last_round
+        }
+        if last_round == model_round and not recent:
+            return []
+        if (key := (last_round, len(rollbacks))) not in self._recent:
+            abandoned = (
+                number
+                for number in range(last_round, min(recent.values(), default=last_round), -1)
+                if find_rollback_index(rollbacks, number) in recent
+                and read_reserved_fingerprint(self._home, self._ledger.get_round_id(number))
+            )
+            numbers = {last_round, *islice(abandoned, MAX_ROLLED_BACK_OUTCOMES)}
+            self._recent = {key: await gather_all(self._fetch_outcome(head, number) for number in numbers)}
+        return self._recent[key]
+
+    async def report_outcomes(
+        self, head: Head, manifest: Manifest, *, is_latest: bool
+    ) -> list[UpdateOutcome]:
+        """Return the outcome in `manifest` and, for the latest model, the recent ones. Log new warnings."""
+        recent = await self.fetch_recent(head, manifest.round_number) if is_latest else []
+        found = {*recent, _find_manifest_outcome(head, manifest, self._home.name)}
+        outcomes = sorted(filter(None, found), key=lambda outcome: outcome.round_number)
+        for outcome in outcomes:
+            if outcome.state != "included" and outcome not in self._logged:
+                self._logged.append(outcome)
+                result_logger.warning("%s", outcome)
+        return outcomes

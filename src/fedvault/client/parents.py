@@ -1,0 +1,82 @@
+"""Finds the round of a named parent, and keeps an update of an abandoned parent out of later rounds.
+
+An adapter does not name its parent, and nothing here infers it: only the callers' statements count.
+"""
+
+from collections.abc import Iterable
+
+from fedvault.client.session import Session
+from fedvault.client.tasks import describe_task_selection
+from fedvault.client.updates import NewUpdate
+from fedvault.errors import RefusedError
+from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RoundQuery
+from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
+from fedvault.formats.state import FingerprintEntry, RoundState, State
+from fedvault.home.training_log import TrainingLog
+from fedvault.ledger.authorization import check_unfinished
+from fedvault.ledger.retractions import find_rollback_index
+from fedvault.remote.ledger_client import Head, LedgerClient
+
+
+async def _list_model_rounds(
+    ledger: LedgerClient, head: Head, fingerprints: Iterable[bytes]
+) -> list[RoundId]:
+    queries = map(ModelRoundsQuery, fingerprints)
+    return [item for query in queries for item in await ledger.run_query(query, list[RoundId], head)]
+
+
+def _describe_abandoned_model(state: State, round_ids: Iterable[RoundId]) -> str | None:
+    """Name the first of these rounds' models that a rollback has abandoned, if any."""
+    for round_id in round_ids:
+        task, number = split_round_id(round_id)
+        if (index := find_rollback_index(state.list_rollbacks(task), number)) is not None:
+            return f"model {round_id}, which the rollback at ledger index {index} abandoned"
+    return None
+
+
+async def find_round_of_parent(session: Session, head: Head, update: NewUpdate) -> int:
+    """Return the round of an update that names its parent. Only a read barrier's `head` may refuse it."""
+    ledger, current, parents = session.ledger, head.state.round, update.origin.parents
+    if update.origin.names_parent_of(current):
+        return current.number
+    for fingerprint in update.fingerprints:
+        query = FingerprintQuery(session.home.name, fingerprint)
+        earlier: FingerprintEntry | None = await ledger.run_query(query, FingerprintEntry | None, head)
+        if earlier and earlier.task == ledger.task and earlier.parent in parents:
+            return earlier.round_number
+    check_unfinished(current)
+    round_ids = await _list_model_rounds(ledger, head, parents)
+    own_round_ids = [item for item in round_ids if split_round_id(item)[0] == ledger.task]
+    if abandoned := _describe_abandoned_model(head.state, own_round_ids):
+        cause = f"the parent is {abandoned}"
+    elif own_round_ids:
+        number = split_round_id(own_round_ids[-1])[1]
+        cause = f"round {number + 1}, which started from model {number}, has closed"
+    else:
+        cause = f"no round starts from model {parents[0].hex()}"
+    advice = f"train on the latest model, for round {current.number}{describe_task_selection(head)}"
+    raise RefusedError(f"{cause}; {advice}", "round_closed")
+
+
+async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:
+    """Raise RefusedError if an earlier call named a parent for `update` that is abandoned at `head`.
+
+    The number of a round names that round's parent.
+    """
+    ledger, state = session.ledger, head.state
+    assert state.round.parent is not None
+    if not state.all_rollbacks:
+        return
+    named = TrainingLog(session.home).read_named_parents(update.fingerprint)
+    for task in {item.task for item in state.all_rollbacks}:
+        if (number := TrainingLog(session.home, task).read_attempted_round(update.fingerprint)) is not None:
+            ended = await ledger.run_query(RoundQuery(build_round_id(task, number)), RoundState | None, head)
+            if ended and ended.parent:
+                named.add(ended.parent.fingerprint)
+    others = named - {state.round.parent.fingerprint, *update.origin.parents}
+    if abandoned := _describe_abandoned_model(state, await _list_model_rounds(ledger, head, others)):
+        raise RefusedError(
+            f"update {update.fingerprint.hex()} was submitted before as trained from {abandoned}; "
+            "train a new adapter from the latest model",
+            "replay",
+        )

@@ -1,0 +1,77 @@
+"""`skip_checks`: submits what the client would refuse, to exercise the cluster's own checks."""
+
+from contextlib import suppress
+from dataclasses import replace
+
+from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.results import Certificate
+from fedvault.client.session import Session
+from fedvault.client.signed_updates import SignedUpdate, encode_update
+from fedvault.client.submission import Submission, find_target_round
+from fedvault.client.updates import NewUpdate
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
+from fedvault.formats.requests import ModelRoundsQuery
+from fedvault.formats.round_ids import RoundId, split_round_id
+from fedvault.formats.round_records import EvidenceRecord, UpdateRecord
+from fedvault.formats.state import UpdateEntry
+from fedvault.home.signing_log import reserve_round
+from fedvault.ledger.heads import Head
+
+
+class _UncheckedSubmission(Submission):
+    """A submission that signs whatever the home or its copies have signed before."""
+
+    async def sign_update(self) -> SignedUpdate:
+        # The record keeps a later checked submission from conflicting with this one.
+        reserve_round(self.session.home, self.round_id, self.update.fingerprint)
+        encoded = encode_update(self.session, self.head, self.update, self.round_id)
+        return SignedUpdate(self.session, self.head, encoded)
+
+    async def reserve_round(self, signed: SignedUpdate) -> bool:
+        return True
+
+
+async def _send_conflicting_update(submission: Submission, entry: UpdateEntry) -> None:
+    """Send the update although the member's `entry` is certified, and commit both requests as evidence."""
+    ledger = submission.ledger
+    if (signed := submission.signed) is None:
+        signed = await submission.sign_update()
+        # No node takes shards for a closed round, but evidence needs only the signed statement.
+        if submission.head.state.round.round_id == submission.round_id:
+            with suppress(FedvaultError):
+                await signed.certify()
+    certified = (await ledger.get_record(entry.ledger_index)).record
+    assert isinstance(certified, UpdateRecord)
+    # A certificate under version 1 yields no evidence.
+    with suppress(RefusedError, InvalidInputError):
+        await ledger.submit_record(EvidenceRecord(certified.signed, signed.sign_request(())))
+
+
+async def _find_unchecked_round(session: Session, update: NewUpdate) -> tuple[Head, int]:
+    """Like `find_target_round`, but a parent also names an ended round in which the member has an update."""
+    try:
+        return await find_target_round(session, update)
+    except RefusedError as error:
+        if error.code != "round_closed":
+            raise
+        ledger, head = session.ledger, await session.ledger.read_barrier()
+        for query in map(ModelRoundsQuery, update.origin.parents):
+            for task, number in map(split_round_id, await ledger.run_query(query, list[RoundId], head)):
+                if task == ledger.task:
+                    ended = await get_round_state(ledger, head, number + 1)
+                    if ended.find_update(session.home.name):
+                        return head, ended.number
+        raise
+
+
+async def submit_unchecked_update(session: Session, update: NewUpdate) -> Certificate:
+    """Like `submit_update`. A second update for the round becomes evidence against the member."""
+    head, round_number = await _find_unchecked_round(session, update)
+    submission = _UncheckedSubmission(session, head, update, round_number)
+    submission.state = replace(submission.state, lacks_parent=False)
+    try:
+        return await submission.run()
+    except RefusedError:
+        if submission.state.entry:
+            await _send_conflicting_update(submission, submission.state.entry)
+        raise

@@ -1,0 +1,45 @@
+"""A member's update before it is signed."""
+
+from dataclasses import dataclass
+
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.state import RoundState
+from fedvault.shards.fingerprints import (
+    combine_slice_hashes,
+    compute_fingerprint,
+    hash_slices,
+    read_payload_shape,
+)
+
+
+def list_version_1_fingerprints(genesis: Genesis, payload: memoryview) -> list[bytes]:
+    """Return the fingerprint that `payload` had before the upgrade, if the consortium had version 1."""
+    return [compute_fingerprint(payload, len(payload))] if genesis.version == 1 else []
+
+
+@dataclass(frozen=True, slots=True)
+class Origin:
+    """What a caller states about an update: its `round_number`, or else the fingerprints of its parent.
+
+    `parent_task` is the task that the parent names. `reference` is signed with the update. No round after
+    `max_round` takes the update, even if it has the same parent.
+    """
+
+    round_number: int | None
+    parents: tuple[bytes, ...]
+    parent_task: str | None
+    reference: str
+    max_round: int | None
+
+    def names_parent_of(self, round_state: RoundState) -> bool:
+        return round_state.parent is not None and round_state.parent.fingerprint in self.parents
+
+
+class NewUpdate:
+    """A canonical payload with its hashes. `fingerprints` has `fingerprint`, and any of version 1."""
+
+    def __init__(self, genesis: Genesis, payload: memoryview, origin: Origin) -> None:
+        self.payload, self.origin, self.shape = payload, origin, read_payload_shape(payload)
+        self.slice_hashes = hash_slices(self.shape, payload)
+        self.fingerprint = combine_slice_hashes(self.shape, self.slice_hashes)
+        self.fingerprints = (self.fingerprint, *list_version_1_fingerprints(genesis, payload))

@@ -1,0 +1,157 @@
+"""How much a machine reads of the partitions for which it is a standby, or too slow (journal/620).
+
+In the pauses between updates, a standby reads what would take long to catch up with. Once all have
+arrived, it waits for the active machines until a timeout. Reports of progress only move work to another
+machine: after that timeout, every machine reads whatever lacks a proof.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from fedvault.aggregation.partitions import Machine, Partition
+from fedvault.coordination.inputs import Demand, InputTable
+from fedvault.coordination.timers import Timers
+from fedvault.coordination.view import RoundView
+
+# A standby reads nothing in advance if its declared link carries the whole partition in this time.
+CATCH_UP_SECONDS = 0.75
+# It reads a larger one an input at a time, once its active partitions have had no work for this long.
+IDLE_SECONDS = 1.0
+# The other machines may finish this much later, plus this fraction of the time that the own reads took.
+SLACK_SECONDS, SLACK_FRACTION = 0.5, 0.05
+# The timeout while the own reads are unfinished, from their latest progress.
+NO_PROGRESS_SECONDS = 5.0
+# A machine reports its progress in this many steps.
+STEP_COUNT = 20
+# A comparison ends GRACE_SECONDS after the threshold of other organizations has gained WINDOW_STEP_COUNT
+# steps. A machine is slow if it is behind them, and they have gained SLOW_FACTOR times as much.
+WINDOW_STEP_COUNT, GRACE_SECONDS, SLOW_FACTOR = 4, 2.0, 4
+
+
+def _compute_reference(view: RoundView, values: Mapping[Machine, int], machine: Machine) -> int:
+    """Return a value that the threshold of other organizations has reached, and so a correct one."""
+    highest = Counter[str]()
+    for other, value in values.items():
+        if other.organization != machine.organization:
+            highest[other.organization] = max(highest[other.organization], value)
+    ordered = sorted(highest.values(), reverse=True)
+    return ordered[view.threshold - 1] if len(ordered) >= view.threshold else 0
+
+
+class StandbyPolicy:
+    """The demands of one machine in one round.
+
+    A machine's count is the number of inputs that it has measured in all its active partitions. A slow
+    machine is last in its committees until a later comparison finds otherwise.
+    """
+
+    def __init__(self) -> None:
+        self._counts: dict[Machine, int] = {}
+        self._window_counts: dict[Machine, int] = {}
+        self._window_end_time = math.inf
+        self._slow_machines: set[Machine] = set()
+        self._start_times: dict[range, float] = {}
+        self._final_time = self._progress_time = math.inf
+        self._progress, self._progress_counts = (-1, False), dict[Machine, int]()
+        self._idle_time, self._is_idle = math.inf, False
+        self.is_timed_out = False
+
+    def get_count(self, machine: Machine) -> int:
+        return self._counts.get(machine, 0)
+
+    def add_count(self, machine: Machine, count: int) -> None:
+        """A machine's first count is no gain, because the receiver may have restarted."""
+        self._counts[machine] = count
+        self._window_counts.setdefault(machine, count)
+
+    @staticmethod
+    def _get_step(view: RoundView) -> int:
+        return max(len(view.round_config.trainers) // STEP_COUNT, 1)
+
+    def get_reported_count(self, view: RoundView) -> int:
+        count = self.get_count(view.machine)
+        return count - count % self._get_step(view)
+
+    def _compare_machines(self, view: RoundView, timers: Timers) -> None:
+        counts = {item: self.get_count(item) for item in view.active_neighbors}
+        gains = {item: count - self._window_counts.get(item, 0) for item, count in counts.items()}
+        min_gain = WINDOW_STEP_COUNT * self._get_step(view)
+        if self._window_end_time == math.inf and _compute_reference(view, gains, view.machine) >= min_gain:
+            self._window_end_time = timers.now + GRACE_SECONDS
+        if timers.has_reached(self._window_end_time):
+            self._slow_machines = {
+                item
+                for item, count in counts.items()
+                if SLOW_FACTOR * gains[item] < _compute_reference(view, gains, item)
+                and count + min_gain // 2 <= _compute_reference(view, counts, item)
+            }
+            self._window_counts, self._window_end_time = dict(self._counts), math.inf
+
+    def _detect_timeout(
+        self, view: RoundView, inputs: InputTable, pending: Collection[Partition], timers: Timers
+    ) -> None:
+        """A slow machine has stopped reading, so it follows the progress of the others.
+
+        The threshold of them must gain. Two liars could move their median count at any pace.
+        """
+        self._final_time = min(self._final_time, timers.now)
+        if view.machine in self._slow_machines:
+            counts = self._progress_counts
+            gains = {item: self.get_count(item) - counts.get(item, 0) for item in view.active_neighbors}
+            has_progress = (
+                self._progress_time == math.inf or _compute_reference(view, gains, view.machine) > 0
+            )
+        else:
+            active = [item for item in view.active_partitions if item in pending]
+            is_finished = not any(inputs.get_partition(item.slices).missing for item in active)
+            progress = len(view.members) if is_finished else self._counts[view.machine], is_finished
+            has_progress, self._progress = progress > self._progress, max(progress, self._progress)
+        if has_progress:
+            self._progress_counts, self._progress_time = dict(self._counts), timers.now
+        slack_seconds = SLACK_SECONDS + SLACK_FRACTION * (self._progress_time - self._final_time)
+        timeout = slack_seconds if self._progress[1] else NO_PROGRESS_SECONDS
+        self.is_timed_out = timers.has_reached(self._progress_time + timeout)
+
+    def observe_progress(
+        self, view: RoundView, inputs: InputTable, pending: Collection[Partition], timers: Timers
+    ) -> None:
+        """`pending` has the own partitions that lack a proof of their measurements."""
+        counts = (len(inputs.get_partition(item.slices).measured) for item in view.active_partitions)
+        self.add_count(view.machine, min(counts, default=0))
+        self._compare_machines(view, timers)
+        is_busy = not view.has_begun or any(inputs.has_work(item.slices) for item in view.active_partitions)
+        self._idle_time = math.inf if is_busy else min(self._idle_time, timers.now + IDLE_SECONDS)
+        self._is_idle = timers.has_reached(self._idle_time) and not inputs.is_reading
+        if view.is_final:
+            self._detect_timeout(view, inputs, pending, timers)
+
+    def create_demand(
+        self, view: RoundView, partition: Partition, is_urgent: bool, timers: Timers
+    ) -> Demand | None:
+        """With `is_urgent`, the machine reads all of the partition now.
+
+        A machine that has sent no report is last in the committee. The reports are due once the inputs are
+        final, or SLACK_SECONDS after the first one, or that long after this machine has been added.
+        """
+        planned_rank = partition.committee.index(view.machine) - view.threshold
+        has_reports = view.is_final and planned_rank < view.threshold - 1
+        if view.has_begun and not has_reports:
+            start_time = self._start_times.setdefault(partition.slices, timers.now)
+            has_reports = timers.has_reached(start_time + SLACK_SECONDS)
+        order = sorted(
+            partition.committee,
+            key=lambda item: (has_reports and item not in self._counts, item in self._slow_machines),
+        )
+        rank = order.index(view.machine) - view.threshold
+        if max(planned_rank, rank) < 0:
+            return Demand(partition.slices, None)
+        # A standby that replaces a machine precedes all others.
+        rank = max(rank + 1, 0)
+        if not rank or is_urgent or (has_reports and self.is_timed_out):
+            return Demand(partition.slices, rank)
+        if view.machine in self._slow_machines:
+            return None
+        megabits = len(view.round_config.trainers) * len(partition.slices) * view.slice_bytes * 8 / 10**6
+        is_small = megabits <= CATCH_UP_SECONDS * view.config.link_rates[view.machine.organization]
+        return Demand(partition.slices, rank, int(self._is_idle and not (view.is_final or is_small)))

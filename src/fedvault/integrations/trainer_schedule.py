@@ -1,0 +1,68 @@
+"""The learning rate schedule of a Trainer, as a function of the plan and of the parent's ancestry."""
+
+import math
+from typing import Any
+
+import torch
+from torch.optim.lr_scheduler import LambdaLR
+from transformers import get_scheduler
+from transformers.trainer_utils import has_length
+
+from fedvault.errors import InvalidInputError
+
+
+def _describe_function(function: Any) -> tuple[Any, Any]:
+    """Return a value that is equal for equal partial functions."""
+    return getattr(function, "func", function), getattr(function, "keywords", None)
+
+
+class Schedule:
+    """The scheduler of one call of Trainer.train, which was built for `max_steps` steps."""
+
+    def __init__(self, args: Any, optimizer: Any, scheduler: Any, dataloader: Any, max_steps: int) -> None:
+        self._args, self._scheduler, self._max_steps = args, scheduler, max_steps
+        self._default_rate = getattr(optimizer, "defaults", {}).get("lr") or args.learning_rate
+        self.steps_per_epoch = (
+            math.ceil(len(dataloader) / args.gradient_accumulation_steps) if has_length(dataloader) else None
+        )
+        expected = _describe_function(self._create_function(max_steps))
+        self._follows_arguments = isinstance(scheduler, LambdaLR) and all(
+            _describe_function(function) == expected for function in scheduler.lr_lambdas
+        )
+
+    def check_resizable(self) -> None:
+        """Raise InvalidInputError if the schedule depends on a length that `align_position` cannot change."""
+        first, second = (_describe_function(self._create_function(self._max_steps * n)) for n in (1, 2))
+        if first != second and not self._follows_arguments:
+            raise InvalidInputError(
+                f"the Trainer's {type(self._scheduler).__name__} does not come from lr_scheduler_type, so "
+                "it cannot follow plan.last_round. Pass it in Trainer(optimizers=...), or set the Trainer's "
+                "length and add the callback with add_callback"
+            )
+
+    def align_position(self, step: int, step_count: int) -> None:
+        """Continue at `step` of a schedule of `step_count` steps. A custom LambdaLR keeps its length."""
+        scheduler = self._scheduler
+        if self._follows_arguments:
+            scheduler.lr_lambdas = [self._create_function(step_count)] * len(scheduler.lr_lambdas)
+        if isinstance(scheduler, LambdaLR):
+            scheduler.last_epoch = step
+            groups = zip(
+                scheduler.optimizer.param_groups, scheduler.base_lrs, scheduler.lr_lambdas, strict=True
+            )
+            for group, base_rate, compute_factor in groups:
+                group["lr"] = base_rate * compute_factor(step)
+            # The Trainer logs this copy.
+            scheduler._last_lr = [group["lr"] for group in scheduler.optimizer.param_groups]
+
+    def _create_function(self, step_count: int) -> Any:
+        """Return the Trainer's function from a step to a factor, or None if a metric drives its schedule."""
+        args = self._args
+        scheduler = get_scheduler(
+            args.lr_scheduler_type,
+            torch.optim.SGD([torch.zeros(1)], self._default_rate),
+            args.get_warmup_steps(step_count),
+            step_count,
+            args.lr_scheduler_kwargs,
+        )
+        return scheduler.lr_lambdas[0] if isinstance(scheduler, LambdaLR) else None

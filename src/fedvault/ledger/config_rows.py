@@ -1,0 +1,67 @@
+"""How the history tables store each config.
+
+Storage nodes change their states far more often than anything else in a config changes. From version 3, the
+configs that differ only in those states therefore share one row, and each adds a small row of its own.
+"""
+
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import TypeAlias
+
+from msgspec.structs import astuple, replace
+
+from fedvault.formats.config import Config, Declarer, LossHistory, StorageNode
+from fedvault.formats.encoding import decode, decode_typed
+from fedvault.formats.repair import NodeState
+from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.ledger.tables import Table, Tables, build_key
+
+# A node's `state`, its `reinstatement_count`, and the fields of its `loss_history`.
+_NodeFields: TypeAlias = tuple[NodeState, int, tuple[Declarer, int, int] | None]
+_INITIAL_FIELDS: _NodeFields = ("active", 0, None)
+
+
+def _get_node_fields(node: StorageNode) -> _NodeFields:
+    return node.state, node.reinstatement_count, astuple(node.loss_history) if node.loss_history else None
+
+
+def _replace_node_fields(config: Config, fields: Mapping[int, _NodeFields]) -> Config:
+    def replace_node(node: StorageNode) -> StorageNode:
+        if node.node_id not in fields:
+            return node
+        state, count, history = fields[node.node_id]
+        return replace(
+            node, state=state, reinstatement_count=count, loss_history=history and LossHistory(*history)
+        )
+
+    members = (
+        replace(member, storage_nodes=tuple(map(replace_node, member.storage_nodes)))
+        for member in config.members
+    )
+    return replace(config, members=tuple(members))
+
+
+@lru_cache(maxsize=32)
+def _decode_config(data: bytes, node_data: bytes | None = None) -> Config:
+    config = decode(data, Config)
+    if node_data is None:
+        return config
+    return _replace_node_fields(config, decode_typed(node_data, tuple[bytes, dict[int, _NodeFields]])[1])
+
+
+def find_config(tables: Tables, digest: bytes) -> Config | None:
+    if node_data := tables.read_value(build_key(Table.NODE_STATES, digest)):
+        digest = decode_typed(node_data, tuple[bytes, object])[0]
+    data = tables.read_value(build_key(Table.CONFIG, digest))
+    return None if data is None else _decode_config(data, node_data)
+
+
+def put_config_row(tables: Tables, config: Config) -> None:
+    config = shared = config.for_task(DEFAULT_TASK)
+    fields = {node_id: _get_node_fields(node) for node_id, node in config.nodes.items()}
+    fields = {node_id: value for node_id, value in fields.items() if value != _INITIAL_FIELDS}
+    if fields and config.version > 2:
+        shared = _replace_node_fields(config, dict.fromkeys(fields, _INITIAL_FIELDS))
+        tables.put(build_key(Table.NODE_STATES, config.digest), (shared.digest, fields))
+    if tables.read_value(key := build_key(Table.CONFIG, shared.digest)) is None:
+        tables.put(key, shared)

@@ -1,0 +1,78 @@
+"""The rule that keeps a model and its remaining inputs from determining an erased one.
+
+A reader that subtracts the remaining inputs from the model gets the weighted sum of the erased ones. That
+sum must hide each of its terms, as a model must. These rules need history.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.governance import Change, EraseUpdate
+from fedvault.formats.round_ids import RoundId
+from fedvault.formats.state import FingerprintEntry, UpdateEntry
+from fedvault.ledger.revocations import find_blob
+from fedvault.ledger.risks import compute_max_hidden_weight, map_input_weights
+from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.transition import Transition
+
+
+def _map_model_inputs(transition: Transition, round_id: RoundId) -> dict[str, int]:
+    """Return the weights of the inputs of the round's model, which counts from its decision on."""
+    round_state, config = transition.find_round(round_id), transition.find_round_config(round_id)
+    if round_state is None or config is None:
+        return {}
+
+    def is_input(entry: UpdateEntry) -> bool:
+        if config.version == 1:
+            has_model = find_blob(transition, round_id, MODEL_MEMBER) is not None
+            return has_model and entry.member not in round_state.unreadable_members
+        key = build_key(Table.FINGERPRINT, entry.fingerprint, entry.member)
+        usage = transition.tables.get(key, FingerprintEntry)
+        return usage is not None and usage.is_disclosed and usage.round_id == round_id
+
+    return map_input_weights(config, (item.member for item in round_state.get_input_set() if is_input(item)))
+
+
+def select_further_inputs(weights: Mapping[str, int], erased: Collection[str]) -> list[str]:
+    """Return the members of `weights` with which the sum of the `erased` inputs hides each of its terms.
+
+    It takes those whose weight is nearest to the heaviest erased one, and all if no fewer suffice.
+    """
+    erased_weights, further = sorted(weights[name] for name in erased), list[str]()
+    if not erased:
+        return further
+    heaviest = erased_weights[-1]
+    for name in sorted(
+        weights.keys() - erased,
+        key=lambda name: (max(weights[name] / heaviest, heaviest / weights[name]), name),
+    ):
+        if erased_weights[-1] <= compute_max_hidden_weight(erased_weights[:-1]):
+            break
+        further.append(name)
+        erased_weights = sorted([*erased_weights, weights[name]])
+    return further
+
+
+def list_further_erasures(
+    transition: Transition, round_id: RoundId, members: Collection[str] = ()
+) -> list[str]:
+    """Return the members whose inputs must be erased with those of `members`, and with the erased ones."""
+    weights = _map_model_inputs(transition, round_id)
+    erased = [
+        name
+        for name in weights
+        if name in members or ((entry := find_blob(transition, round_id, name)) and entry.is_erased)
+    ]
+    return select_further_inputs(weights, erased)
+
+
+def check_erased_inputs_hidden(transition: Transition, changes: Iterable[Change]) -> None:
+    """Raise InvalidInputError unless the erasures among `changes`, which have been applied, suffice."""
+    round_ids = (change.blob.header.round_id for change in changes if isinstance(change, EraseUpdate))
+    for round_id in dict.fromkeys(round_ids):
+        if further := list_further_erasures(transition, round_id):
+            raise InvalidInputError(
+                f"model {round_id} and its remaining inputs would determine an erased one; "
+                f"also erase the updates of {', '.join(further)}"
+            )

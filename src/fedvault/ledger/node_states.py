@@ -1,0 +1,196 @@
+"""Rules for a storage node's state.
+
+The owner's admin key sets any state, which then stays. The validators and the node's own key declare it lost
+automatically, and the node then reinstates itself after a wait.
+"""
+
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.config import Config, Declarer, LossHistory, Member, StorageNode
+from fedvault.formats.encoding import Tag
+from fedvault.formats.repair import (
+    LossClaim,
+    NodeLossRecord,
+    NodeState,
+    NodeStateChange,
+    NodeStateRecord,
+    OwnNodeStateRecord,
+    TimedNodeLossRecord,
+)
+from fedvault.formats.statements import ValidatorSignatures
+from fedvault.ledger.budgets import CONFIG_CHANGES, NODE_CHANGES
+from fedvault.ledger.config_rules import check_config, count_missing_slots, count_slots
+from fedvault.ledger.proofs import verify_votes
+from fedvault.ledger.transition import Transition
+
+# A loss period is `lost_after_seconds`. With its default, each count of periods equals the time before it.
+MAX_WAIT_SECONDS, MAX_WAIT_LOSS_PERIODS = 86_400, 48
+RESET_SECONDS, RESET_LOSS_PERIODS = 7 * 86_400, 336
+
+
+def get_node_owner(config: Config, node_id: int) -> Member:
+    if node_id not in config.node_owners:
+        raise RefusedError(f"no storage node has node_id={node_id}", "not_found")
+    return config.node_owners[node_id]
+
+
+def _replace_member(config: Config, member: Member, **fields: object) -> Config:
+    members = (replace(item, **fields) if item.name == member.name else item for item in config.members)
+    return replace(config, members=tuple(members))
+
+
+def _replace_node_state(
+    config: Config, node_id: int, state: NodeState, history: LossHistory | None = None
+) -> Config:
+    owner, node = config.node_owners[node_id], config.nodes[node_id]
+    reinstatement_count = node.reinstatement_count + (state == "active" and node.state != "active")
+    changed = replace(node, state=state, reinstatement_count=reinstatement_count, loss_history=history)
+    nodes = tuple(changed if item is node else item for item in owner.storage_nodes)
+    return _replace_member(config, owner, storage_nodes=nodes)
+
+
+def check_sequence(change: NodeStateChange, expected: int) -> None:
+    if change.sequence != expected:
+        raise RefusedError(f"the change has sequence={change.sequence}, expected {expected}", "replay")
+
+
+def _check_state_change(config: Config, changed: Config, node_id: int) -> None:
+    """Check that the node's owner may have a node in the state that `changed` gives it."""
+    owner, state = config.node_owners[node_id], changed.nodes[node_id].state
+    if state == "lost":
+        return
+    if owner.state == "removed":
+        raise RefusedError(f"{owner.name!r} is removed, so it can only declare its nodes lost")
+    if state == "active":
+        owner.check_role("storage")
+    if config.nodes[node_id].state == "lost":
+        # Another process may have taken the lost node's address.
+        check_config(changed, config)
+
+
+def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
+    change, config = record.change, transition.config
+    owner, node = get_node_owner(config, change.node_id), config.nodes[change.node_id]
+    transition.check_signature([owner.admin_key], Tag.NODE_STATE, change, record.signature)
+    transition.claim_unique(0, f"node_state/{change.node_id}/{change.sequence}/{change.state}")
+    check_sequence(change, owner.sequence)
+    CONFIG_CHANGES.charge(transition, owner.name)
+    changed = _replace_node_state(config, change.node_id, change.state)
+    _check_state_change(config, changed, change.node_id)
+    # Only a reinstatement voids the votes that declared a node lost, so no other change may follow them.
+    if config.version > 1 and (node.state, change.state) == ("lost", "draining"):
+        raise RefusedError(f"{node.name} is lost, so its shards are already being rebuilt elsewhere")
+    transition.put_config(_replace_member(changed, owner, sequence=owner.sequence + 1))
+
+
+def _count_surviving_slots(config: Config) -> int:
+    """Return how many shards of one blob the active nodes can hold while any one member is down."""
+    owners, storage = [member for member in config.members if member.storage_nodes], config.storage
+    return min(
+        count_slots((item for item in owners if item is not absent), storage.member_cap, storage.region_cap)
+        for absent in owners
+    )
+
+
+def check_declaration(config: Config, node_id: int) -> None:
+    """Raise RefusedError unless the node may be declared lost automatically.
+
+    After an outage of much of the store, enough active nodes must remain for a new blob, also while one
+    further member is down. Only the first member that fails may use those spare slots, because a small store
+    could otherwise never repair a dead node.
+    """
+    owner, node = get_node_owner(config, node_id), config.nodes[node_id]
+    if node.state == "lost":
+        raise RefusedError(f"{node.name} is already lost", "replay")
+    changed, shard_count = _replace_node_state(config, node_id, "lost"), config.storage.code.shard_count
+    message = f"without {node.name}, the active nodes cannot hold {shard_count} shards of a blob"
+    if count_missing_slots(changed, config.storage):
+        raise RefusedError(message)
+    has_other_loss = any(
+        item.is_temporarily_lost and config.node_owners[item.node_id] is not owner
+        for item in config.nodes.values()
+    )
+    if has_other_loss and _count_surviving_slots(changed) < min(shard_count, _count_surviving_slots(config)):
+        raise RefusedError(f"{message} while one further member is down")
+
+
+def _compute_history(
+    config: Config, node: StorageNode, declarer: Declarer, time_ms: int
+) -> LossHistory | None:
+    """Return the history after a declaration. A draining node has none: it must not become active."""
+    if node.state != "active":
+        return None
+    reset_ms = 1000 * min(RESET_SECONDS, RESET_LOSS_PERIODS * config.storage.lost_after_seconds)
+    if (previous := node.loss_history) is None or time_ms >= previous.changed_ms + reset_ms:
+        return LossHistory(declarer, 1, time_ms)
+    return LossHistory(declarer, previous.declaration_count + 1, max(time_ms, previous.changed_ms))
+
+
+def compute_reinstatement_time(config: Config, node: StorageNode) -> float | None:
+    """Return the Unix time from which the node may reinstate itself, if it is temporarily lost."""
+    if node.loss_history is None or not node.is_temporarily_lost:
+        return None
+    period_count = min(1 << (node.loss_history.declaration_count - 1), MAX_WAIT_LOSS_PERIODS)
+    wait_seconds = min(period_count * config.storage.lost_after_seconds, MAX_WAIT_SECONDS)
+    return node.loss_history.changed_ms / 1000 + wait_seconds
+
+
+def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:
+    """Return what validators sign to declare the node lost; raise RefusedError if they must not."""
+    check_declaration(config, node_id)
+    owner, node = config.node_owners[node_id], config.nodes[node_id]
+    return LossClaim(node_id, epoch, owner.sequence if config.version == 1 else node.reinstatement_count)
+
+
+def _check_votes(transition: Transition, tag: Tag, values: list[object], votes: ValidatorSignatures) -> None:
+    if transition.verify_signatures:
+        verify_votes(transition.config.validator_keys, tag, transition.genesis.consortium_id, values, votes)
+
+
+def apply_node_loss(transition: Transition, record: NodeLossRecord) -> None:
+    """Before version 3 the record has no time, and only the admin key reinstates the node."""
+    claim, config = record.claim, transition.config
+    suffix = "" if config.version == 1 else f"/{claim.epoch}"
+    transition.claim_unique(0, f"node_loss/{claim.node_id}/{claim.sequence}{suffix}")
+    if claim != create_loss_claim(config, transition.state.epoch, claim.node_id):
+        raise RefusedError(f"the votes against node {claim.node_id} are outdated", "replay")
+    values: list[object] = [claim] * len(record.votes.signers)
+    history = None
+    if isinstance(record, TimedNodeLossRecord):
+        values = [(claim, time_ms) for time_ms in record.times_ms]
+        history = _compute_history(config, config.nodes[claim.node_id], "validators", record.time_ms)
+    _check_votes(transition, Tag.NODE_LOSS, values, record.votes)
+    transition.put_config(_replace_node_state(config, claim.node_id, "lost", history))
+
+
+def change_own_state(config: Config, node_id: int, state: NodeState, time_ms: int) -> Config:
+    """Return `config` after the node's own change at `time_ms`; raise FedvaultError if that is refused."""
+    node = config.nodes[node_id]
+    if state == "draining":
+        raise InvalidInputError(f"only the admin key may drain {node.name}")
+    if state == "lost":
+        if node.state != "active":
+            raise RefusedError(f"{node.name} is already {node.state}", "replay")
+        check_declaration(config, node_id)
+        return _replace_node_state(config, node_id, state, _compute_history(config, node, "node", time_ms))
+    if node.loss_history is None or (due_time := compute_reinstatement_time(config, node)) is None:
+        raise RefusedError(f"{node.name} is {node.state}, and no automatic declaration made it so")
+    if (remaining_seconds := due_time - time_ms / 1000) > 0:
+        raise RefusedError(f"{node.name} may reinstate itself in {remaining_seconds:.1f} s")
+    changed = _replace_node_state(config, node_id, state, replace(node.loss_history, changed_ms=time_ms))
+    _check_state_change(config, changed, node_id)
+    return changed
+
+
+def apply_own_node_state(transition: Transition, record: OwnNodeStateRecord) -> None:
+    change, config = record.change, transition.config
+    get_node_owner(config, change.node_id)
+    node = config.nodes[change.node_id]
+    transition.check_signature([node.endpoint.public_key], Tag.OWN_NODE_STATE, change, record.signature)
+    transition.claim_unique(0, f"own_node_state/{change.node_id}/{change.sequence}/{change.state}")
+    check_sequence(change, node.reinstatement_count)
+    changed = change_own_state(config, change.node_id, change.state, record.time_ms)
+    _check_votes(transition, Tag.NODE_CHANGE_TIME, [(change, item) for item in record.times_ms], record.votes)
+    NODE_CHANGES.charge(transition, node.name)
+    transition.put_config(changed)

@@ -1,0 +1,128 @@
+"""One round's workspaces in the worker processes, and which of them has each slice."""
+
+import asyncio
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import count
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from msgspec.structs import replace
+
+from fedvault.coordination.view import RoundView
+from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
+from fedvault.services.aggregator.workers import Worker
+from fedvault.services.aggregator.workspace import UpdateKey, Workspace
+from fedvault.shards.geometry import Geometry
+
+R = TypeVar("R")
+P = ParamSpec("P")
+
+# Each worker sends each holder its own request, which costs as much CPU time as 200 kB of its reply. So only
+# as many workers are used as have requests of about this size.
+TARGET_REQUEST_BYTES = 700_000
+
+_workspace_ids = count()
+
+
+def assign_slices(groups: Sequence[Sequence[int]], worker_count: int, run_length: int) -> dict[int, int]:
+    """Return each slice's worker. A group is read together, and split into runs of about `run_length`.
+
+    All groups use the first group's workers, so each worker's scheduler puts its active reads first.
+    """
+    worker_indexes, next_index = dict[int, int](), 0
+    worker_count = max(1, min(worker_count, round(len(groups[0]) / run_length)))
+    for group in groups:
+        run_count = max(1, min(worker_count, round(len(group) / run_length)))
+        for position, index in enumerate(group):
+            worker_indexes[index] = (next_index + position * run_count // len(group)) % worker_count
+        next_index += run_count
+    return worker_indexes
+
+
+class RoundWorkers:
+    """A ReadingWorkspace in each of `workers`. A slice stays with one worker until the round ends."""
+
+    def __init__(self, workers: Sequence[Worker], view: RoundView) -> None:
+        self._workers, self._id = workers, next(_workspace_ids)
+        self._worker_indexes: dict[int, int] = {}
+        self._connections: list[asyncio.Future[None]] = []
+        for worker in workers:
+            worker.submit_call(
+                WorkerState.open_workspace, self._id, view.genesis.consortium_id, view.definition.spec
+            )
+        self._assign_partitions(view)
+
+    def add_slices(self, slices: range, view: RoundView) -> None:
+        """Give `slices` workers, even if `view` is newer than their job and no longer lists them."""
+        self._assign_partitions(view)
+        self._worker_indexes = dict.fromkeys(slices, 0) | self._worker_indexes
+
+    def _assign_partitions(self, view: RoundView) -> None:
+        """Assign the slices that `view` adds to this machine, and connect their workers to the nodes."""
+        groups: defaultdict[int, list[int]] = defaultdict(list)
+        for partition in view.own_partitions:
+            rank = view.get_standby_rank(partition)
+            groups[-1 if rank is None else rank] += partition.slices
+        if all(index in self._worker_indexes for group in groups.values() for index in group):
+            return
+        chunk_bytes = Geometry(replace(view.model_header, size=view.definition.update_shape)).chunk_bytes
+        run_length = max(1, round(TARGET_REQUEST_BYTES / chunk_bytes))
+        added = assign_slices([groups[rank] for rank in sorted(groups)], len(self._workers), run_length)
+        slice_counts = Counter(added[index] for index in groups[min(groups)])
+        nodes = [node.endpoint for node in view.config.nodes.values() if node.state != "lost"]
+        self._connections += (
+            self.submit_call(
+                worker_index,
+                ReadingWorkspace.connect_nodes,
+                nodes,
+                slice_count * chunk_bytes,
+                1 / len(slice_counts),
+            )
+            for worker_index, slice_count in slice_counts.items()
+        )
+        self._worker_indexes = added | self._worker_indexes
+
+    def split_slices(self, indexes: Iterable[int]) -> dict[int, list[int]]:
+        """Return `indexes` by the index of their worker."""
+        parts: dict[int, list[int]] = {}
+        for index in indexes:
+            parts.setdefault(self._worker_indexes[index], []).append(index)
+        return parts
+
+    def submit_call(
+        self,
+        worker_index: int,
+        method: Callable[Concatenate[ReadingWorkspace, P], object],
+        *arguments: P.args,
+        **_: P.kwargs,
+    ) -> "asyncio.Future[Any]":
+        return self._workers[worker_index].submit_call(
+            WorkerState.call_workspace, self._id, method, *arguments
+        )
+
+    async def call_method(
+        self,
+        method: Callable[Concatenate[Workspace, int, P], R],
+        slice_index: int,
+        *arguments: P.args,
+        **keywords: P.kwargs,
+    ) -> R:
+        """Return `method(workspace, slice_index, *arguments)` from the slice's worker, or else the first."""
+        worker_index = self._worker_indexes.get(slice_index, 0)
+        result: R = await self.submit_call(worker_index, method, slice_index, *arguments, **keywords)
+        return result
+
+    async def update_sum(self, slices: range, changes: Mapping[UpdateKey, float]) -> None:
+        """Give each update of `changes` that multiplier in the sums of `slices`. 0.0 removes it."""
+        await asyncio.gather(
+            *(
+                self.submit_call(worker_index, Workspace.update_sums, indexes, changes)
+                for worker_index, indexes in self.split_slices(slices).items()
+            )
+        )
+
+    def close(self) -> None:
+        for connection in self._connections:
+            connection.cancel()
+        for worker in self._workers:
+            worker.submit_call(WorkerState.close_workspace, self._id)

@@ -1,0 +1,167 @@
+"""A worker's reads. It receives its slices of each blob on its own connections, into its Workspace."""
+
+import asyncio
+import gc
+from collections import deque
+from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
+from itertools import groupby
+from operator import methodcaller
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from fedvault.errors import FedvaultError
+from fedvault.formats.aggregator_requests import InputMeasurement
+from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Endpoint
+from fedvault.formats.spec import AdapterSpec
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.shard_reader import BlobSource
+from fedvault.remote.transfers import Transfers
+from fedvault.runtime.tasks import gather_all
+from fedvault.services.aggregator.readers import AttemptReader, Peers, create_reader
+from fedvault.services.aggregator.slice_store import MemoryBudget, SliceStore
+from fedvault.services.aggregator.workspace import UpdateKey, Workspace
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.hashes import VerifiedShard, VerifiedTable, select_stripe
+from fedvault.transfers.peer_health import PeerHealth
+
+MAX_UNREPORTED_OBSERVATIONS = 1024
+
+
+class ReadRequest(NamedTuple):
+    """A read of the update `update`, or else of the parent, from `peers`, or else from the holders."""
+
+    blob: Blob
+    cipher: BlobCipher
+    update: UpdateKey | None
+    peers: Peers | None
+
+
+class ReadState(NamedTuple):
+    """What can change during a read."""
+
+    holders: Sequence[Endpoint | None]
+    is_uploading: bool
+    priority: int
+
+
+class ReadOutcome(NamedTuple):
+    """An update's measurements by slice, or an `error`. Each of `observations` takes a PeerHealth."""
+
+    measurements: dict[int, InputMeasurement]
+    error: FedvaultError | None
+    request_time: float
+    observations: list[Callable[[PeerHealth], object]]
+
+
+class _ReportingHealth(PeerHealth):
+    """A worker's table of peer health. The aggregator repeats its `observations`, to choose model holders."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.observations = deque[Callable[[PeerHealth], object]](maxlen=MAX_UNREPORTED_OBSERVATIONS)
+
+    def record_failure(self, peer: Endpoint, now: float) -> None:
+        super().record_failure(peer, now)
+        self.observations.append(methodcaller("record_failure", peer, now))
+
+    def record_slowness(self, peer: Endpoint, ratio: float, now: float) -> None:
+        super().record_slowness(peer, ratio, now)
+        self.observations.append(methodcaller("record_slowness", peer, ratio, now))
+
+
+def split_runs(indexes: Sequence[int]) -> list[range]:
+    """Return the ranges of consecutive numbers in the ascending `indexes`."""
+    runs = (
+        [item[1] for item in run] for _, run in groupby(enumerate(indexes), lambda item: item[1] - item[0])
+    )
+    return [range(run[0], run[-1] + 1) for run in runs]
+
+
+class WorkerState:
+    """What the rounds of all tasks share in the worker `index`. `workspaces` has one entry for each round."""
+
+    def __init__(
+        self, create_pool: Callable[[], ConnectionPool], directory: Path, budget: MemoryBudget, index: int
+    ) -> None:
+        self.directory, self.budget, self.health = directory, budget, _ReportingHealth()
+        budget.worker_index = index
+        self.downloads = Transfers(create_pool(), health=self.health)
+        # Windows are decoded in the order of their arrival, one slice in each iteration of the event loop.
+        self.decoding_lock = asyncio.Lock()
+        self.workspaces: dict[int, ReadingWorkspace] = {}
+
+    def open_workspace(self, workspace_id: int, consortium_id: bytes, spec: AdapterSpec) -> None:
+        self.workspaces[workspace_id] = ReadingWorkspace(self, consortium_id, spec)
+
+    def call_workspace(self, workspace_id: int, method: Callable[..., object], *arguments: object) -> object:
+        return method(self.workspaces[workspace_id], *arguments)
+
+    def close_workspace(self, workspace_id: int) -> None:
+        self.workspaces.pop(workspace_id).close()
+        # The tracebacks of failed reads form cycles that reference their buffers.
+        gc.collect()
+
+
+class ReadingWorkspace(Workspace):
+    """A Workspace that reads its slices. The aggregator names each read by a `read_id`."""
+
+    def __init__(self, worker: WorkerState, consortium_id: bytes, spec: AdapterSpec) -> None:
+        super().__init__(spec, SliceStore(worker.directory, worker.budget))
+        self._worker, self._consortium_id = worker, consortium_id
+        self._reads: dict[int, tuple[AttemptReader, BlobSource]] = {}
+
+    async def connect_nodes(
+        self, endpoints: Sequence[Endpoint], request_bytes: int, link_share: float
+    ) -> None:
+        self._worker.downloads.limit.share = link_share
+        await self._worker.downloads.pool.connect_all(endpoints, request_bytes)
+
+    def read_slices(
+        self, indexes: Sequence[int], read_id: int, request: ReadRequest, state: ReadState
+    ) -> Coroutine[Any, Any, ReadOutcome]:
+        """Request the chunks at once. They are verified and decoded only after `set_table`."""
+        reader = create_reader(self._worker.downloads, self._consortium_id, request.peers)
+        self._reads[read_id] = reader, BlobSource(request.blob, ())
+        self.set_read_state(read_id, state)
+        return self._run_read(indexes, read_id, request)
+
+    def set_read_state(self, read_id: int, state: ReadState) -> None:
+        if read_id in self._reads:
+            reader, source = self._reads[read_id]
+            source.holders, source.is_uploading, reader.priority = state
+            self._worker.downloads.request_poll()
+
+    def set_table(self, read_id: int, table: VerifiedTable) -> None:
+        """The caller has checked `table` against the blob's fingerprint."""
+        if read_id in self._reads:
+            reader, source = self._reads[read_id]
+            source.table = table
+            reader.has_table.set()
+
+    async def _run_read(self, indexes: Sequence[int], read_id: int, request: ReadRequest) -> ReadOutcome:
+        (reader, source), measurements, failure = self._reads[read_id], dict[int, InputMeasurement](), None
+        add_window = partial(self._add_window, request, measurements)
+        try:
+            await gather_all(reader.read_windows(source, run, add_window) for run in split_runs(indexes))
+        except FedvaultError as error:
+            failure = error.with_traceback(None)
+        finally:
+            del self._reads[read_id]
+        observations = list(self._worker.health.observations)
+        self._worker.health.observations.clear()
+        return ReadOutcome(measurements, failure, reader.request_time, observations)
+
+    async def _add_window(
+        self, request: ReadRequest, measurements: dict[int, InputMeasurement], shards: list[VerifiedShard]
+    ) -> None:
+        """An invalid slice does not end the read, so a peer can repeat all of it from this machine."""
+        async with self._worker.decoding_lock:
+            for index in shards[0].stripes:
+                chunks = [select_stripe(shard, index) for shard in shards]
+                if request.update:
+                    measurements[index] = self.add_update(index, request.update, request.cipher, chunks)
+                else:
+                    self.decode_parent(index, request.cipher, chunks)
+                await asyncio.sleep(0)

@@ -1,0 +1,159 @@
+"""What remains possible after a task has finished: withdrawing its model, and sharing its keys."""
+
+import shutil
+
+import pytest
+
+from fedvault import RefusedError
+from fedvault.formats.config import GROUPS, KeyId, WrappedSecret
+from fedvault.formats.key_records import SecretShare
+from fedvault.home.directory import Home
+from fedvault.home.identity import create_auditor_home
+from tests.cluster.governance_support import (
+    approve_proposal,
+    create_newcomer,
+    execute_proposal,
+    read_head,
+    submit_shares,
+)
+from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.runbooks import open_runbook
+from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
+
+SENDER, AUDITOR, NEW_AUDITOR = PARTICIPANTS[1], "auditor-0", "auditor-1"
+
+
+def propose_changes(cluster, *options, expected_status=0):
+    arguments = ("governance", "propose", *options, "--reason", "test")
+    return cluster.run_cli(*arguments, home=PARTICIPANTS[0], expected_status=expected_status)
+
+
+def withdraw_final_model(cluster, task, successor, output_directory):
+    client, selection = cluster.get_client(SENDER, task), ("--task", task)
+    execute_proposal(cluster, *selection, "--set", "plan.last_round", 2)
+    good, poisoned = (cluster.run_round(None if task == "default" else PARTICIPANTS, task) for _ in range(2))
+    approve_proposal(cluster, cluster.run_cli("model", "tag", "v1", "--round", 2, *selection, home=SENDER))
+    assert client.get_model(timeout=TIMEOUT).fingerprint == poisoned.fingerprint
+
+    replacements = {"summaries": task, "summaries-2": successor, "last-good": output_directory}
+    replacements |= {"50": 2, "49": 1, "west": SENDER, "north": PARTICIPANT_OPTIONS[1:]}
+    with open_runbook(cluster, "A finished task's model is wrong", replacements, SENDER) as runbook:
+        index = approve_proposal(cluster, runbook.run("governance propose --task"))["executed_index"]
+        runbook.run("model get")
+        approve_proposal(cluster, runbook.run("governance propose --create-task"))
+    initial = cluster.get_client(SENDER, successor).get_model(timeout=TIMEOUT)
+    assert (initial.fingerprint, initial.spec) == (good.fingerprint, good.spec)
+
+    final, withdrawn = client.get_model(timeout=TIMEOUT), client.get_model(2, timeout=TIMEOUT)
+    assert (final.fingerprint, final.is_final) == (good.fingerprint, True)
+    assert (withdrawn.rolled_back_index, withdrawn.is_final) == (index, False)
+    read = ("model", "get", *selection, "--tag", "v1", "--output", output_directory)
+    cluster.run_cli(*read, home=SENDER, expected_status=3)
+    with pytest.raises(RefusedError, match="is finished"):
+        client.submit_update(cluster.create_update(SENDER, 3, final), parent=final, timeout=TIMEOUT)
+    refusal = propose_changes(cluster, *selection, "--rollback", 2, expected_status=2)
+    assert f"index {index} abandoned it; --accept-risks" in refusal["message"]
+
+
+def test_final_model_is_withdrawn_and_a_new_task_starts_from_the_last_good_one(cluster, tmp_path):
+    for task, successor in (("default", "second"), ("second", "third")):
+        withdraw_final_model(cluster, task, successor, tmp_path / task)
+    for options in (("--rollback", 0), ("--set", "deadline_seconds", 60)):
+        assert "no task is selected" in propose_changes(cluster, *options, expected_status=2)["message"]
+    propose_changes(cluster, "--set", "lost_after_seconds", 60)
+
+
+def finish_both_tasks(cluster):
+    create_task(cluster, "private", *PARTICIPANT_OPTIONS)
+    cluster.run_round()
+    cluster.run_round(PARTICIPANTS, "private")
+    execute_proposal(cluster, "--finish-task", "default", "--finish-task", "private")
+
+
+def get_history_findings(cluster, home):
+    findings = cluster.run_cli("doctor", home=home, expected_status=None)["findings"]
+    return [item for item in findings if item["check"] == "history" and item["level"] != "ok"]
+
+
+def assert_replayed(cluster, auditor):
+    for task in ("default", "private"):
+        assert cluster.run_cli("audit", "replay", "--round", 1, "--task", task, home=auditor)["matches"]
+
+
+def test_auditor_is_replaced_only_once_its_successor_opens_every_finished_task(cluster):
+    finish_both_tasks(cluster)
+    public_file = create_newcomer(cluster, NEW_AUDITOR)
+    status = propose_changes(cluster, "--add", public_file, "--withhold-task", "private")
+    assert status["withheld_tasks"] == ["private"]
+    listing = run_cli("governance", "list", "--home", cluster.get_home(SENDER)).stdout
+    assert "Finished tasks withheld from the auditors that it admits: private." in listing
+    approve_proposal(cluster, status)
+
+    def assert_removal_refused():
+        cluster.run_cli("keys", "sync", home=NEW_AUDITOR)
+        refusal = propose_changes(cluster, "--remove", AUDITOR, expected_status=2)
+        assert "no auditor could read every round" in refusal["message"]
+
+    cluster.run_cli("keys", "sync")
+    with pytest.raises(RefusedError, match=f"--approve-auditor {NEW_AUDITOR}"):
+        cluster.get_client(NEW_AUDITOR, "private").get_update(1, SENDER, timeout=TIMEOUT)
+    fixes = [item["fix"] for item in get_history_findings(cluster, NEW_AUDITOR)]
+    assert ["--task private --approve-auditor" in fix for fix in fixes] == [True, True]
+    assert_removal_refused()
+
+    execute_proposal(cluster, "--task", "private", "--approve-auditor", NEW_AUDITOR)
+    invalid = WrappedSecret(read_head(cluster).config.auditors[1].decryption_key, bytes(80))
+    submit_shares(cluster, OUTSIDER, *(SecretShare(KeyId("private", group, 1), invalid) for group in GROUPS))
+    assert_removal_refused()
+    assert ["has not confirmed" in item["message"] for item in get_history_findings(cluster, SENDER)] == [
+        True
+    ]
+
+    for home in (AUDITOR, NEW_AUDITOR):
+        cluster.run_cli("keys", "sync", home=home)
+    assert get_history_findings(cluster, SENDER) == []
+    execute_proposal(cluster, "--remove", AUDITOR)
+    assert_replayed(cluster, NEW_AUDITOR)
+
+
+def execute_as_members(cluster, *options):
+    """Unlike `execute_proposal`, this needs no auditor."""
+    status = propose_changes(cluster, *options)
+    for member in cluster.members[1:]:
+        status = cluster.run_cli("governance", "approve", status["number"], home=member)
+    assert status["state"] == "executed"
+
+
+def test_auditor_and_participant_regain_finished_tasks_after_losing_their_keys(cluster, tmp_path):
+    finish_both_tasks(cluster)
+    expected = cluster.get_client(task="private").get_model().fingerprint
+    directory = cluster.get_home(AUDITOR)
+    cluster.delete_from_home(AUDITOR)
+    create_auditor_home(directory, AUDITOR)
+    shutil.copy(cluster.genesis_path, directory)
+    public_key = cluster.run_cli("keys", "create", "admin")["public_key"]
+    execute_as_members(cluster, "--replace-key", AUDITOR, "admin", public_key)
+    cluster.run_cli("keys", "rotate", "client", "decryption")
+    cluster.run_cli("keys", "rotate", "decryption", home=SENDER)
+    home = Home(cluster.get_home(SENDER))
+    home.save_secrets("decryption", home.load_secrets("decryption")[-1:])
+
+    cluster.run_cli("keys", "sync", home=cluster.genesis.config.aggregators[0])
+    assert_replayed(cluster, AUDITOR)
+    read = ("model", "get", "--task", "private", "--output", tmp_path / "model")
+    assert cluster.run_cli(*read, home=SENDER)["fingerprint"] == expected
+
+
+def test_reinstated_auditor_replays_the_last_round_of_its_suspension(create_cluster):
+    cluster = create_cluster(plan={"last_round": 1})
+    parent = cluster.get_client(SENDER).get_model()
+    execute_as_members(cluster, "--suspend", AUDITOR)
+    for member in cluster.members:
+        update = cluster.create_update(member, 1, parent)
+        cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
+    assert cluster.get_client(SENDER).wait_for_model(1, TIMEOUT).is_final
+    # A running aggregator would share these generations by itself, at times before the command does.
+    cluster.stop(*cluster.list_names("aggregator"))
+    execute_as_members(cluster, "--reinstate", AUDITOR)
+    assert cluster.run_cli("keys", "sync", home=cluster.genesis.config.aggregators[0])["actions"]
+    assert cluster.run_cli("audit", "replay", "--round", 1)["matches"]

@@ -1,0 +1,87 @@
+"""Every frozen parameter comes from the pinned checkpoint, however Transformers converts it on loading."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+peft = pytest.importorskip("peft")
+transformers = pytest.importorskip("transformers")
+
+from fedvault import InvalidInputError  # noqa: E402
+from fedvault.adapters.base_weights import check_base_model  # noqa: E402
+from fedvault.adapters.reader import create_spec  # noqa: E402
+from fedvault.cli.model_options import load_pinned_model  # noqa: E402
+
+SIZES = {"hidden_size": 16, "intermediate_size": 24, "num_hidden_layers": 2, "num_attention_heads": 2}
+DECODER = SIZES | {"vocab_size": 96, "num_key_value_heads": 2, "head_dim": 8}
+TOWERS = {"text_config": DECODER, "vision_config": SIZES | {"image_size": 8, "patch_size": 4}}
+ARCHITECTURES = {
+    "LlamaForCausalLM": DECODER | {"tie_word_embeddings": True},
+    "Gemma3ForConditionalGeneration": TOWERS | {"mm_tokens_per_image": 4},
+    "LlavaForConditionalGeneration": TOWERS,
+    "MixtralForCausalLM": DECODER | {"num_local_experts": 3},
+}
+
+
+def save_base(directory, class_name, settings):
+    model_class = getattr(transformers, class_name)
+    settings = {key: dict(value) if isinstance(value, dict) else value for key, value in settings.items()}
+    model_class(model_class.config_class(**settings)).save_pretrained(directory / "base")
+    return model_class.from_pretrained(directory / "base")
+
+
+def pin_model(directory, base, **options):
+    model = peft.get_peft_model(base, peft.LoraConfig(r=2, **options))
+    model.save_pretrained(directory / "model-0", save_embedding_layers=False)
+    return model, load_pinned_model(directory / "model-0", None, None)[0]
+
+
+@pytest.mark.parametrize("class_name", ARCHITECTURES)
+def test_change_of_each_frozen_parameter_is_refused(tmp_path, class_name):
+    base = save_base(tmp_path, class_name, ARCHITECTURES[class_name])
+    parameters = list(base.parameters())
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    for parameter in parameters:
+        original, parameter.data = parameter.data, parameter.data + 0.5
+        with pytest.raises(InvalidInputError, match="differs from the pinned checkpoint"):
+            check_base_model(model, spec)
+        parameter.data = original
+    check_base_model(model, spec)
+
+
+def test_random_frozen_layer_is_refused_unless_the_adapter_has_it(tmp_path):
+    save_base(tmp_path, "BertForMaskedLM", SIZES | {"vocab_size": 96})
+    load_classifier = transformers.AutoModelForSequenceClassification.from_pretrained
+    with pytest.raises(
+        InvalidInputError, match=r"2 frozen parameters, such as bert\.pooler.*modules_to_save"
+    ):
+        check_base_model(*pin_model(tmp_path, load_classifier(tmp_path / "base"), task_type="SEQ_CLS"))
+    options = {"task_type": "SEQ_CLS", "modules_to_save": ["pooler"]}
+    check_base_model(*pin_model(tmp_path, load_classifier(tmp_path / "base"), **options))
+
+
+@pytest.mark.parametrize(
+    ("row_count", "token_indices", "is_accepted"),
+    [(90, None, True), (98, [96, 97], True), (98, None, False), (98, [97], False)],
+)
+def test_added_embedding_rows_must_be_in_the_adapter(tmp_path, row_count, token_indices, is_accepted):
+    base = save_base(tmp_path, "LlamaForCausalLM", ARCHITECTURES["LlamaForCausalLM"])
+    base.resize_token_embeddings(row_count)
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"], trainable_token_indices=token_indices)
+    if is_accepted:
+        check_base_model(model, spec)
+    else:
+        with pytest.raises(InvalidInputError, match="other random values"):
+            check_base_model(model, spec)
+
+
+def test_local_path_does_not_identify_an_unpinned_base(tmp_path):
+    model, _ = pin_model(
+        tmp_path, save_base(tmp_path, "LlamaForCausalLM", DECODER), target_modules=["q_proj"]
+    )
+    spec = create_spec(tmp_path / "model-0")[0]
+    with pytest.raises(InvalidInputError, match=r"pins no base model.*base_model_directory"):
+        check_base_model(model, spec)
+    check_base_model(model, spec, tmp_path / "base")
+    save_base(tmp_path / "other", "LlamaForCausalLM", DECODER)
+    with pytest.raises(InvalidInputError, match="differs from the named checkpoint"):
+        check_base_model(model, spec, tmp_path / "other" / "base")

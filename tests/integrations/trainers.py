@@ -1,0 +1,65 @@
+"""A Trainer of the tiny model for the first member of a Task."""
+
+import time
+
+import numpy as np
+from transformers import Trainer, TrainerCallback, TrainingArguments
+
+from fedvault.adapters.peft_models import get_adapter_tensors
+from fedvault.integrations.transformers import FedvaultCallback
+from tests.cluster.harness import TIMEOUT
+from tests.integrations import training
+
+
+class StepActions(TrainerCallback):
+    """A callback that calls `actions[n]` before the step that follows n completed ones."""
+
+    def __init__(self, actions):
+        self.actions = actions
+
+    def on_step_begin(self, args, state, control, **options):
+        if action := self.actions.get(state.global_step):
+            action()
+
+
+class StepRecorder(TrainerCallback):
+    """A callback that records the optimizer's first group before each step, and the adapter before each
+    forward pass.
+    """
+
+    def __init__(self, spec, delay_seconds=0):
+        self.spec, self.delay_seconds, self.groups, self.adapters = spec, delay_seconds, [], []
+
+    def on_step_begin(self, args, state, control, model, optimizer, **options):
+        self.groups.append(dict(optimizer.param_groups[0]))
+        self.adapters.append(copy_adapter(model, self.spec))
+        time.sleep(self.delay_seconds)
+
+
+def copy_adapter(model, spec):
+    return {name: tensor.float().numpy().copy() for name, tensor in get_adapter_tensors(model, spec).items()}
+
+
+def create_trainer(
+    task, directory, *, model=None, is_added_later=False, delay_seconds=0, callback=None, **arguments
+):
+    """Return a Trainer whose own length is 4 steps, and its recorder."""
+    defaults = {"per_device_train_batch_size": 2, "num_train_epochs": 1, "save_strategy": "no"}
+    callbacks = [
+        FedvaultCallback(task.home, task=task.name, timeout=TIMEOUT, **(callback or {})),
+        StepRecorder(task.spec, delay_seconds),
+    ]
+    trainer = Trainer(
+        model or training.load_tiny_model(),
+        TrainingArguments(directory, use_cpu=True, disable_tqdm=True, **(defaults | arguments)),
+        train_dataset=training.create_tiny_dataset(),
+        eval_dataset=training.create_tiny_dataset()[:6],
+        callbacks=[] if is_added_later else callbacks,
+    )
+    for item in callbacks if is_added_later else ():
+        trainer.add_callback(item)
+    return trainer, callbacks[1]
+
+
+def assert_equal_tensors(actual, expected):
+    assert all(np.array_equal(actual[name], values) for name, values in expected.items())

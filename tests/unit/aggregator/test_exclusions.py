@@ -1,0 +1,103 @@
+"""When a correct machine signs the exclusion of an input. With two liars, one such signature is a verdict."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.coordination import jobs
+from fedvault.coordination.inputs import OUTAGE_SECONDS, UNREADABLE_SECONDS, Demand, InputTable
+from fedvault.coordination.timers import Timers
+from fedvault.formats.encoding import Tag
+from tests.support.consortium import get_key
+from tests.support.coordinated_round import Round
+
+MEMBER = "member-00"
+
+
+def create_round_with_two_liars(member_count):
+    """The liars sign the exclusion of every input, and read nothing."""
+    current = Round(member_count)
+    signatures = {
+        machine: {
+            member: get_key(machine.organization, "aggregator").sign(
+                Tag.EXCLUSION, current.consortium.consortium_id, (1, member)
+            )
+            for member in current.updates
+        }
+        for machine in current.committee[:2]
+    }
+
+    def change_report(sender, receiver, report):
+        items = (
+            replace(item, unreadable=signatures.get(sender, item.unreadable)) for item in report.partitions
+        )
+        return replace(report, partitions=tuple(items))
+
+    current.change_report = change_report
+    current.is_stalled = lambda machine, job: machine in signatures and isinstance(job, jobs.ReadInput)
+    return current
+
+
+@pytest.mark.parametrize("cause", ["slow_reads", "slow_restarts"])
+def test_no_input_is_excluded_while_the_reads_succeed_one_by_one_after_an_outage(cause):
+    current = create_round_with_two_liars(12)
+    end_times = {member: 25 + 10 * index for index, member in enumerate(current.updates)}
+    is_liars_read = current.is_stalled
+
+    def is_slow_read(job):
+        return isinstance(job, jobs.ReadInput) and 25 <= current.now < end_times[job.statement.member]
+
+    current.is_unreadable = lambda machine, member: current.now < end_times[member]
+    if cause == "slow_reads":
+        current.is_stalled = lambda machine, job: is_liars_read(machine, job) or is_slow_read(job)
+    current.close()
+    assert current.run(OUTAGE_SECONDS).excluded == ()
+
+
+def test_input_that_stays_lost_after_an_outage_is_excluded_after_the_long_timeout():
+    current = create_round_with_two_liars(5)
+    current.is_unreadable = lambda machine, member: current.now < 5 or member == MEMBER
+    current.close()
+    assert current.run(OUTAGE_SECONDS) is None
+    assert current.run(10).unreadable_members == (MEMBER,)
+
+
+def test_failures_before_the_close_do_not_count():
+    current = create_round_with_two_liars(5)
+    current.is_unreadable = lambda machine, member: member == MEMBER and current.now < 60 + UNREADABLE_SECONDS
+    current.run(60)
+    current.close()
+    assert current.run().excluded == ()
+
+
+def find_signature_time(get_outcome):
+    """`get_outcome(job, start_time)` returns when that attempt fails, and when it sent its last request."""
+    table, attempts = InputTable(1), {}
+    table.add_certified(Round().updates[MEMBER].signed.statement)
+    table.set_members([MEMBER], False)
+    for now in range(100):
+        for job in table.select_reads([Demand(range(1), None)], Timers(now)):
+            end_time, request_time = attempts.setdefault(job, get_outcome(job, now))
+            if now >= end_time:
+                del attempts[job]
+                table.add_read_failure(job, now, now - request_time)
+        if table.list_unreadable(now):
+            return now
+    return None
+
+
+@pytest.mark.parametrize(
+    ("get_outcome", "expected"),
+    [
+        pytest.param(lambda job, start: (start, start), 16, id="refusing_holders"),
+        pytest.param(lambda job, start: (start + 20 * (not job.uses_peers), start), 41, id="silent_holders"),
+        pytest.param(lambda job, start: (max(start, 50),) * 2, 66, id="first_attempt_is_queued"),
+        pytest.param(lambda job, start: (math.inf if start else 50, start), None, id="retry_still_runs"),
+        pytest.param(
+            lambda job, start: (math.inf if job.uses_peers else start, start), None, id="peer_sends"
+        ),
+    ],
+)
+def test_signature_needs_failed_attempts_that_began_after_the_timeout(get_outcome, expected):
+    assert find_signature_time(get_outcome) == expected

@@ -1,0 +1,167 @@
+"""A storage node's own key declares it lost, and reinstates it after a wait that the ledger enforces."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
+from fedvault.formats.encoding import Tag, encode
+from fedvault.formats.governance import SetParameters, SetRoles
+from fedvault.formats.repair import OwnNodeStateRecord
+from fedvault.ledger.budgets import CONFIG_CHANGES, NODE_CHANGES
+from fedvault.ledger.config_rows import find_config
+from fedvault.ledger.rules import apply_record
+from fedvault.ledger.tables import Table
+from fedvault.ledger.transition import DuplicateRecordError
+from tests.support.consortium import get_key
+from tests.support.governance import list_node_additions
+from tests.support.ledger_scenario import Scenario
+from tests.support.repair import (
+    create_loss_record,
+    create_own_state_record,
+    create_state_record,
+    sign_timed_votes,
+)
+
+NODE_ID, OWNER = 12, "member-06"
+MINUTE_MS = 60_000
+DAY_MS = 1440 * MINUTE_MS
+
+
+class NodeScenario(Scenario):
+    def create_own_change(self, state, time_ms=0, node_id=NODE_ID):
+        return create_own_state_record(self.consortium, self.ledger.head, node_id, state, time_ms)
+
+    def create_declaration(self, declarer, time_ms=0, node_id=NODE_ID):
+        if declarer == "node":
+            return self.create_own_change("lost", time_ms, node_id)
+        return create_loss_record(self.consortium, self.ledger.head, node_id, time_ms=time_ms)
+
+    def set_state_as_admin(self, state):
+        self.commit(create_state_record(self.consortium, self.ledger.head, NODE_ID, state))
+
+    def reinstate_after_wait(self, declarer, time_ms, wait_ms):
+        """Declare the node at `time_ms`, check that it waits for exactly `wait_ms`, and return the end."""
+        self.commit(self.create_declaration(declarer, time_ms))
+        assert self.config.nodes[NODE_ID].loss_history.declared_by == declarer
+        self.assert_refused(self.create_own_change("active", time_ms + wait_ms - 1), match="may reinstate")
+        self.commit(self.create_own_change("active", time_ms + wait_ms))
+        assert self.config.nodes[NODE_ID].state == "active"
+        return time_ms + wait_ms
+
+
+@pytest.fixture
+def scenario():
+    return NodeScenario()
+
+
+def test_wait_doubles_with_each_declaration_up_to_a_day_and_resets_after_a_week(scenario):
+    time_ms = 0
+    for index, minutes in enumerate([30, 60, 120, 240, 480, 960, 1440, 1440]):
+        time_ms = scenario.reinstate_after_wait(
+            ("node", "validators")[index % 2], time_ms, minutes * MINUTE_MS
+        )
+    time_ms = scenario.reinstate_after_wait("node", time_ms + 7 * DAY_MS - 1, DAY_MS)
+    scenario.reinstate_after_wait("node", time_ms + 7 * DAY_MS, 30 * MINUTE_MS)
+
+
+def test_tolerated_validators_cannot_shorten_or_extend_the_wait(scenario):
+    def date_record(record, *times_ms):
+        arguments = (scenario.consortium, scenario.config, Tag.NODE_CHANGE_TIME, record.change)
+        votes = sign_timed_votes(*arguments, dict(enumerate(times_ms)))
+        return OwnNodeStateRecord(record.change, record.signature, *votes)
+
+    scenario.commit(date_record(scenario.create_own_change("lost"), 2**53, 2**53, 0, 0, 0))
+    record = scenario.create_own_change("active")
+    scenario.assert_refused(date_record(record, DAY_MS, DAY_MS, 0, 0, 0), match="may reinstate")
+    scenario.assert_refused(date_record(record, *[DAY_MS] * 4), IntegrityError)
+    scenario.assert_refused(replace(record, times_ms=(DAY_MS,) * 7), IntegrityError)
+    scenario.assert_refused(replace(record, times_ms=record.times_ms + (DAY_MS,) * 8), IntegrityError)
+    scenario.commit(date_record(record, 0, 0, *[30 * MINUTE_MS] * 3))
+
+
+def test_only_the_nodes_key_signs_its_changes_and_none_can_be_replayed(scenario):
+    record = scenario.create_own_change("lost")
+    for key_name in ("storage-1", "admin", "validator"):
+        signature = get_key(OWNER, key_name).sign(
+            Tag.OWN_NODE_STATE, scenario.consortium.consortium_id, record.change
+        )
+        scenario.assert_refused(replace(record, signature=signature), match="signature")
+    scenario.assert_refused(scenario.create_own_change("draining"), InvalidInputError)
+    scenario.reinstate_after_wait("validators", 0, 30 * MINUTE_MS)
+    scenario.assert_refused(record, match="sequence=0")
+    scenario.commit(record := scenario.create_own_change("lost"))
+    scenario.set_state_as_admin("active")
+    scenario.assert_refused(record, DuplicateRecordError)
+
+
+@pytest.mark.parametrize("steps", ["lost", "draining", "node lost", "validators lost", "draining validators"])
+def test_node_does_not_undo_a_state_that_the_admin_key_set(scenario, steps):
+    for step in steps.split():
+        if step in ("node", "validators"):
+            scenario.commit(scenario.create_declaration(step))
+        else:
+            scenario.set_state_as_admin(step)
+    scenario.assert_refused(scenario.create_own_change("active", DAY_MS), match="no automatic declaration")
+    scenario.assert_refused(scenario.create_own_change("lost", DAY_MS), (RefusedError, DuplicateRecordError))
+
+
+def test_node_stays_lost_after_a_proposal_has_retired_it(scenario):
+    scenario.commit(scenario.create_declaration("validators"))
+    scenario.commit_changes(SetRoles(OWNER, removed=("storage",)))
+    scenario.commit_changes(SetRoles(OWNER, added=("storage",)))
+    scenario.assert_refused(scenario.create_own_change("active", DAY_MS), match="no automatic declaration")
+
+
+def test_node_stays_lost_once_a_replacement_has_its_address(scenario):
+    scenario.commit(scenario.create_declaration("validators"))
+    address = scenario.config.nodes[NODE_ID].endpoint.address
+    scenario.commit(scenario.create_edit(OWNER, *list_node_additions(OWNER, [2], address)))
+    scenario.assert_refused(scenario.create_own_change("active", DAY_MS), InvalidInputError, "same address")
+
+
+def test_loss_record_of_version_2_permits_no_reinstatement_and_version_3_refuses_it(scenario):
+    transition = scenario.ledger.begin_transition(scenario.ledger.head)
+    transition.config = replace(transition.config, version=2)
+    apply_record(transition, record := create_loss_record(scenario.consortium, transition, NODE_ID))
+    node = transition.config.nodes[NODE_ID]
+    assert node.state == "lost" and not node.is_temporarily_lost
+    scenario.assert_refused(record, InvalidInputError, "takes no node_loss")
+
+
+@pytest.mark.parametrize("declarer", ["node", "validators"])
+def test_automatic_change_stores_no_whole_config_and_every_config_stays_readable(scenario, declarer):
+    def list_config_rows():
+        return [key for key in scenario.ledger.store.values if key.startswith(Table.CONFIG.value)]
+
+    expected_rows, configs = list_config_rows(), [scenario.config]
+    for node_id in (NODE_ID, NODE_ID + 1):
+        scenario.commit(scenario.create_declaration(declarer, node_id=node_id))
+        configs.append(scenario.config)
+    scenario.commit(scenario.create_own_change("active", DAY_MS))
+    configs.append(scenario.config)
+    assert list_config_rows() == expected_rows
+    scenario.set_state_as_admin("draining")
+    for config in (*configs, scenario.config):
+        assert encode(find_config(scenario.ledger.tables, config.digest)) == encode(config)
+
+
+def test_changes_use_the_nodes_budget_and_neither_the_budget_nor_the_sequence_of_its_owner(scenario):
+    scenario.commit_changes(SetParameters(lost_after_seconds=1.0))
+    admin_change = create_state_record(scenario.consortium, scenario.ledger.head, NODE_ID, "draining")
+    for index in range(NODE_CHANGES.capacity):
+        scenario.commit(scenario.create_own_change(("lost", "active")[index % 2], index * MINUTE_MS))
+    scenario.assert_refused(scenario.create_own_change("lost", DAY_MS), match=NODE_CHANGES.name)
+    scenario.commit(scenario.create_own_change("lost", node_id=NODE_ID + 1))
+    assert CONFIG_CHANGES.get_usage(scenario.ledger.tables, OWNER) == 0
+    scenario.commit(admin_change)
+
+
+@pytest.mark.parametrize("declarer", ["node", "validators"])
+def test_only_the_first_failed_member_may_use_the_spare_slots(declarer):
+    scenario = NodeScenario(4)
+    assert (scenario.config.storage.code.shard_count, scenario.config.storage.member_cap) == (3, 1)
+    for node_id in (0, 1, 2):
+        scenario.commit(scenario.create_declaration(declarer, node_id=node_id))
+    scenario.assert_refused(scenario.create_declaration(declarer, node_id=3), match="3 shards of a blob$")
+    scenario.commit(scenario.create_own_change("active", DAY_MS, node_id=0))
+    scenario.assert_refused(scenario.create_declaration(declarer, node_id=3), match="further member is down")
