@@ -10,7 +10,7 @@ import termios
 import pytest
 
 from fedvault.home.directory import Home
-from fedvault.home.key_files import PASSPHRASE_FILE_VARIABLE
+from fedvault.home.key_files import PASSPHRASE_FILE_VARIABLE, write_key_file
 from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until
 
 PASSPHRASE = "längere Wortfolge "
@@ -122,6 +122,17 @@ def test_new_home_has_an_encrypted_key_that_openssh_opens(tmp_path):
     subprocess.run(command, check=True, capture_output=True)
     run_unattended(home, "keys", "decrypt", env=create_environment(tmp_path, "second"))
     assert Home(home).list_public_keys("admin") == public_keys
+
+
+def test_passphrase_from_a_pipe_opens_every_secret_of_a_key(tmp_path):
+    home, environment = tmp_path / "home", create_environment(tmp_path)
+    run_unattended(home, "found", "auditor", "--name", "a", "--encrypt", env=environment)
+    path = home / "keys" / "admin.key"
+    secrets = [bytes([index]) * 32 for index in (1, 2)]
+    write_key_file(path, secrets, PASSPHRASE.encode())
+    environment[PASSPHRASE_FILE_VARIABLE] = "/dev/stdin"
+    run_cli("keys", "decrypt", "--home", home, env=environment, input=f"{PASSPHRASE}\n", encoding="utf-8")
+    assert path.read_text().split() == [secret.hex() for secret in secrets]
 
 
 def test_damaged_key_file_is_named(tmp_path):

@@ -4,6 +4,7 @@ import base64
 import os
 import re
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
@@ -31,12 +32,14 @@ class PassphraseState:
 passphrase_state = PassphraseState()
 # Secrets are cached by block and passphrase, so that each block costs a process one key derivation.
 _known_secrets: dict[tuple[str, bytes], bytes] = {}
+# A pipe, such as /dev/stdin, gives its contents only once.
+_read_pipe = cache(read_text_file)
 
 
 def read_passphrase_file(path: Path) -> bytes:
     """Return the first line of the file."""
     try:
-        passphrase = read_text_file(path).partition("\n")[0]
+        passphrase = (read_text_file if path.is_file() else _read_pipe)(path).partition("\n")[0]
     except OSError as error:
         raise InvalidInputError(f"cannot read the passphrase file {path}: {error.strerror}") from error
     except UnicodeDecodeError:
