@@ -1,12 +1,19 @@
 """No exception of a task is lost."""
 
 import asyncio
+import errno
 
 import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.runtime.loop import run_event_loop
-from fedvault.runtime.tasks import gather_all, start_background_task, start_tasks
+from fedvault.runtime.tasks import (
+    gather_all,
+    run_with_timeout,
+    start_background_task,
+    start_tasks,
+    wait_at_most,
+)
 
 
 async def raise_error(error):
@@ -39,3 +46,11 @@ def test_failure_that_reaches_the_caller_is_not_logged(caplog):
     with pytest.raises(KeyError):
         run_event_loop(gather_all(raise_error(KeyError()) for _ in range(2)))
     assert not caplog.records
+
+
+@pytest.mark.parametrize("timeout", [600, None])
+@pytest.mark.parametrize("run_operation", [run_with_timeout, wait_at_most])
+def test_etimedout_of_a_system_call_is_not_the_callers_timeout(run_operation, timeout):
+    operation = raise_error(OSError(errno.ETIMEDOUT, "Connection timed out", "/mnt/home"))
+    with pytest.raises(UnavailableError, match="Connection timed out: '/mnt/home'"):
+        run_event_loop(run_operation(operation, timeout))

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -40,6 +40,12 @@ def set_timeout_cause(cause: str) -> None:
         stage.cause = f"; {cause}"
 
 
+def _check_not_system_timeout(error: TimeoutError) -> None:
+    """ETIMEDOUT of a system call, as on a soft NFS mount, is a TimeoutError too. asyncio's has no errno."""
+    if error.errno is not None:
+        raise UnavailableError(str(error)) from error
+
+
 async def run_with_timeout(
     operation: Awaitable[T], timeout: float | None, listener: Callable[[str], None] | None = None
 ) -> T:
@@ -49,7 +55,8 @@ async def run_with_timeout(
     try:
         async with asyncio.timeout(timeout):
             return await operation
-    except TimeoutError:
+    except TimeoutError as error:
+        _check_not_system_timeout(error)
         message = f"timeout after {timeout:g} s while {stage.description}{stage.cause}"
         raise UnavailableError(message, stage.code) from None
     finally:
@@ -58,9 +65,11 @@ async def run_with_timeout(
 
 async def wait_at_most(operation: Awaitable[object], timeout: float | None) -> None:
     """Cancel `operation` after `timeout` seconds. Python 3.11's `wait_for` can lose a cancellation."""
-    with suppress(TimeoutError):
+    try:
         async with asyncio.timeout(timeout):
             await operation
+    except TimeoutError as error:
+        _check_not_system_timeout(error)
 
 
 class ConditionWaiters:
