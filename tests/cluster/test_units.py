@@ -15,6 +15,7 @@ from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
+from fedvault.cli.main import INTERRUPTED_EXIT_STATUS
 from tests.cluster.harness import TIMEOUT, wait_until
 
 UNIT_DIRECTORY = Path(__file__).parents[2] / "deploy" / "systemd"
@@ -89,6 +90,11 @@ def test_each_role_has_its_own_user_and_no_other_roles_key():
         "fedvault-monitor": {"monitor"},
         "fedvault-auditor": {"client", "decryption"},
     }
+
+
+@pytest.mark.parametrize("name", ["fedvault-audit.service", "fedvault-key-sync.service"])
+def test_stopping_a_watch_is_no_failure_of_its_unit(name):
+    assert read_unit(name)["SuccessExitStatus"] == [str(INTERRUPTED_EXIT_STATUS)]
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd-analyze is not installed")
