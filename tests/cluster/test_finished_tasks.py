@@ -157,3 +157,17 @@ def test_reinstated_auditor_replays_the_last_round_of_its_suspension(create_clus
     execute_as_members(cluster, "--reinstate", AUDITOR)
     assert cluster.run_cli("keys", "sync", home=cluster.genesis.config.aggregators[0])["actions"]
     assert cluster.run_cli("audit", "replay", "--round", 1)["matches"]
+
+
+def test_conflict_in_a_round_of_a_finished_task_becomes_evidence(cluster):
+    create_task(cluster, "private", *PARTICIPANT_OPTIONS)
+    client = cluster.get_client(SENDER, "private")
+    parent = client.get_model(timeout=TIMEOUT)
+    first, second = (cluster.create_update(SENDER, number, parent) for number in (1, 2))
+    client.submit_update(first, parent=parent, timeout=TIMEOUT)
+    execute_proposal(cluster, "--finish-task", "private")
+    assert client.get_model(timeout=TIMEOUT).is_final
+    with pytest.raises(RefusedError) as refusal:
+        client.submit_update(second, round_number=1, skip_checks=True, timeout=TIMEOUT)
+    assert refusal.value.code == "conflict"
+    assert [(item.member, item.round_number) for item in client.list_evidence()] == [(SENDER, 1)]

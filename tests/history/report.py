@@ -1,6 +1,7 @@
 """What a history covered, and its violations, as text."""
 
 from collections import Counter
+from operator import itemgetter
 
 from tests.history.reference import Reference
 
@@ -64,9 +65,12 @@ def format_report(events, violations):
     for operation in ("await_progress", "await_restoration", "await_active_nodes", "await_repair"):
         durations = [f"{event.end - event.start:.1f}" for event in reference.select(operation)]
         lines.append(f"{operation} seconds: {' '.join(durations)}")
+    failures = []
     for name, texts in violations.items():
         is_exercised = name not in REQUIRED_OPERATIONS or reference.select(REQUIRED_OPERATIONS[name])
         verdict = "passed" if is_exercised else "not exercised"
         lines.append(f"{name}: {f'FAILED, {len(texts)} violations' if texts else verdict}")
-        lines += [f"  {text}" for text in texts[:MAX_EXAMPLE_COUNT]]
-    return "\n".join(lines)
+        failures += [(rank, f"{name}: {text}") for rank, text in enumerate(texts[:MAX_EXAMPLE_COUNT])]
+    # A log that is cut short still has the seed, and the first violation of each check.
+    seeds = [f"seed: {event.arguments['seed']}" for event in reference.select("scenario")]
+    return "\n".join([*seeds, *(text for _, text in sorted(failures, key=itemgetter(0))), *lines])

@@ -187,6 +187,7 @@ def run_scenario(directory, scenario, report_progress=lambda text: None):
         scenario.create_system(cluster, proxies, history_directory, power_supply=power_supply) as system,
     ):
         try:
+            system.writer.record_event("scenario", {"seed": scenario.seed})
             system.start_servers()
             layout = write_layout(directory / "second.json", scenario.update_megabytes / 2)
             for task in ["second"] * scenario.has_second_task + [FINISHING_TASK] * scenario.has_lifecycle:

@@ -33,11 +33,15 @@ class _UncheckedSubmission(Submission):
 
 async def _send_conflicting_update(submission: Submission, entry: UpdateEntry) -> None:
     """Send the update although the member's `entry` is certified, and commit both requests as evidence."""
-    ledger = submission.ledger
+    ledger, head = submission.ledger, submission.head
     if (signed := submission.signed) is None:
+        # A finished task's head has no public key to encrypt with, but the round's own config does.
+        round_state = await get_round_state(ledger, head, submission.state.round_number)
+        round_config = (await ledger.get_config(round_state.config_digest)).for_task(ledger.task)
+        submission.head = replace(head, round_configs={**head.round_configs, ledger.task: round_config})
         signed = await submission.sign_update()
         # No node takes shards for a closed round, but evidence needs only the signed statement.
-        if submission.head.state.round.round_id == submission.round_id:
+        if head.state.round.round_id == submission.round_id:
             with suppress(FedvaultError):
                 await signed.certify()
     certified = (await ledger.get_record(entry.ledger_index)).record
