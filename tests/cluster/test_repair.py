@@ -12,6 +12,8 @@ from fedvault.services.storage.repairer_election import select_first_shard
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
+from tests.support.faulty_servers import spawn_faulty
+from tests.support.faulty_storage import never_declare_own_state
 from tests.support.storage import (
     SMALL_CODE,
     get_gauge,
@@ -29,9 +31,14 @@ REGIONS = ["a", "a", "b", "b", "c", "c", "d", "d"]
 
 @pytest.fixture
 def create_store(create_cluster):
-    def create(round_count=2, storage_nodes=1, **storage):
+    def create(round_count=2, storage_nodes=1, node_behavior=None, **storage):
         members = [{"name": f"member-{index:02}", "region": region} for index, region in enumerate(REGIONS)]
-        cluster = create_cluster(members, storage_nodes=storage_nodes, storage=SMALL_CODE | storage)
+        cluster = create_cluster(
+            members, storage_nodes=storage_nodes, storage=SMALL_CODE | storage, start=False
+        )
+        if node_behavior:
+            spawn_faulty(cluster, node_behavior, cluster.list_names("storage"), ())
+        cluster.start()
         for _ in range(round_count):
             cluster.run_round()
         return cluster
@@ -144,10 +151,8 @@ def test_only_a_long_silence_is_declared_lost(create_store):
     assert locate_shards(cluster, 1)[1] == restarted
 
 
-def test_node_that_discards_its_shards_is_caught_by_challenges(create_store):
-    cluster = create_store(round_count=1, lost_after_seconds=2)
-    name = locate_shards(cluster, 1)[0]
-    # The node stays ready and signs receipts, but no shard can be stored or read under a regular file.
+def discard_shards_until_lost(cluster, name):
+    """The node stays ready and signs receipts, but no shard can be stored or read under a regular file."""
     bucket = cluster.get_data_directory(name) / "shards" / "0"
     bucket.rename(bucket.with_name("discarded"))
     bucket.touch()
@@ -156,9 +161,21 @@ def test_node_that_discards_its_shards_is_caught_by_challenges(create_store):
         interval=0.2,
     )
     assert cluster.get_status(name).state == "ready"
+
+
+def test_node_that_discards_its_shards_is_caught_by_challenges(create_store):
+    cluster = create_store(round_count=1, node_behavior=never_declare_own_state, lost_after_seconds=2)
+    discard_shards_until_lost(cluster, locate_shards(cluster, 1)[0])
     assert (
         sum(get_gauge(cluster, other, "failed_probes_total") for other in cluster.list_names("storage")) > 0
     )
+    wait_for_full_redundancy(cluster)
+
+
+def test_correct_node_that_cannot_store_its_shards_is_replaced(create_store):
+    """Its own declaration can precede the first failed challenge."""
+    cluster = create_store(round_count=1, lost_after_seconds=2)
+    discard_shards_until_lost(cluster, locate_shards(cluster, 1)[0])
     wait_for_full_redundancy(cluster)
 
 

@@ -11,6 +11,7 @@ from fedvault.network.server import Reply, Server
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import uploads as uploads_module
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.relay import Relay
 from fedvault.services.storage.repairer_election import RepairerElection
@@ -113,6 +114,13 @@ def discard_shards(member=None):
         record_fault()
         uploads.end_upload(body)
         return uploads_arguments["node"].sign_receipt(claim)
+
+
+def never_declare_own_state():
+    async def update_state(controller):
+        await asyncio.Future()
+
+    OwnStateController.update_state = update_state
 
 
 def sign_invalid_receipts():
