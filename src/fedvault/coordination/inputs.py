@@ -34,14 +34,10 @@ OUTAGE_SECONDS = 300.0
 
 
 class Demand(NamedTuple):
-    """A partition whose measurements are still needed. `standby_rank` is None on an active machine.
-
-    The first reads of at most `start_count` inputs start in one poll.
-    """
+    """A partition whose measurements are still needed. `standby_rank` is None on an active machine."""
 
     slices: range
     standby_rank: int | None
-    start_count: float = math.inf
 
 
 # The member, the slices, and whether the sources are peers.
@@ -118,17 +114,6 @@ class InputTable:
     def list_unlocated(self) -> list[str]:
         """Return the next required inputs whose certified statement is unknown."""
         return list(islice(self._unlocated, MAX_READ_COUNT))
-
-    @property
-    def is_reading(self) -> bool:
-        return bool(self._running)
-
-    def has_work(self, slices: range) -> bool:
-        """Return whether an input of the partition is being read, or has yet to be."""
-        partition = self.get_partition(slices)
-        return bool(partition.missing or partition.announced_queue) or any(
-            key[1] == slices for key in self._running
-        )
 
     def _is_required(self, member: str) -> bool:
         return member in self._members or (self._is_open and member not in self._certified)
@@ -265,15 +250,15 @@ class InputTable:
         The partitions of one update start together, so that they can share requests.
         """
         queues = {}
-        for slices, rank, _ in (item for item in demands if item.start_count):
+        for slices, rank in demands:
             partition = self.get_partition(slices)
             if priority == (CERTIFIED_PRIORITY if rank is None else FIRST_STANDBY_PRIORITY + rank):
                 queues[slices] = partition.certified_queue
             elif priority == ANNOUNCED_PRIORITY and rank is None:
                 queues[slices] = partition.announced_queue
-        for slices, _, start_count in demands:
-            while queues.get(slices) and start_count:
-                member, start_count = next(iter(queues[slices])), start_count - 1
+        for first_queue in queues.values():
+            while first_queue:
+                member = next(iter(first_queue))
                 yield [(member, other, False) for other, queue in queues.items() if member in queue]
         yield from ([key] for key in retries)
 

@@ -1,8 +1,8 @@
-"""How much a machine reads of the partitions for which it is a standby, or too slow (journal/620).
+"""How much a machine reads of the partitions for which it is a standby, or too slow (journal/620, 696).
 
-In the pauses between updates, a standby reads what would take long to catch up with. Once all have
-arrived, it waits for the active machines until a timeout. Reports of progress only move work to another
-machine: after that timeout, every machine reads whatever lacks a proof.
+A standby reads whenever its link has room, so a decided input that the store loses has more copies. A slow
+machine waits for the others until a timeout. Reports of progress only move work to another machine: after
+that timeout, every machine reads whatever lacks a proof.
 """
 
 import math
@@ -14,10 +14,6 @@ from fedvault.coordination.inputs import Demand, InputTable
 from fedvault.coordination.timers import Timers
 from fedvault.coordination.view import RoundView
 
-# A standby reads nothing in advance if its declared link carries the whole partition in this time.
-CATCH_UP_SECONDS = 0.75
-# It reads a larger one an input at a time, once its active partitions have had no work for this long.
-IDLE_SECONDS = 1.0
 # The other machines may finish this much later, plus this fraction of the time that the own reads took.
 SLACK_SECONDS, SLACK_FRACTION = 0.5, 0.05
 # The timeout while the own reads are unfinished, from their latest progress.
@@ -54,7 +50,6 @@ class StandbyPolicy:
         self._start_times: dict[range, float] = {}
         self._final_time = self._progress_time = math.inf
         self._progress, self._progress_counts = (-1, False), dict[Machine, int]()
-        self._idle_time, self._is_idle = math.inf, False
         self.is_timed_out = False
 
     def get_count(self, machine: Machine) -> int:
@@ -120,9 +115,6 @@ class StandbyPolicy:
         counts = (len(inputs.get_partition(item.slices).measured) for item in view.active_partitions)
         self.add_count(view.machine, min(counts, default=0))
         self._compare_machines(view, timers)
-        is_busy = not view.has_begun or any(inputs.has_work(item.slices) for item in view.active_partitions)
-        self._idle_time = math.inf if is_busy else min(self._idle_time, timers.now + IDLE_SECONDS)
-        self._is_idle = timers.has_reached(self._idle_time) and not inputs.is_reading
         if view.is_final:
             self._detect_timeout(view, inputs, pending, timers)
 
@@ -148,10 +140,10 @@ class StandbyPolicy:
             return Demand(partition.slices, None)
         # A standby that replaces a machine precedes all others.
         rank = max(rank + 1, 0)
-        if not rank or is_urgent or (has_reports and self.is_timed_out):
-            return Demand(partition.slices, rank)
-        if view.machine in self._slow_machines:
+        if (
+            rank
+            and view.machine in self._slow_machines
+            and not (is_urgent or (has_reports and self.is_timed_out))
+        ):
             return None
-        megabits = len(view.round_config.trainers) * len(partition.slices) * view.slice_bytes * 8 / 10**6
-        is_small = megabits <= CATCH_UP_SECONDS * view.config.link_rates[view.machine.organization]
-        return Demand(partition.slices, rank, int(self._is_idle and not (view.is_final or is_small)))
+        return Demand(partition.slices, rank)

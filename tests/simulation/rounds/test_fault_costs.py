@@ -22,8 +22,8 @@ def healthy_burst(setting):
     return measure_costs(create_scenario(setting, "healthy", 0), 0)
 
 
-def test_standbys_read_almost_nothing_in_a_healthy_burst(healthy_burst):
-    assert 1 <= healthy_burst.read_ratio < 1.05
+def test_each_machine_of_a_committee_reads_at_most_once_in_a_healthy_burst(healthy_burst):
+    assert 1 <= healthy_burst.read_ratio <= 5 / 3
 
 
 @pytest.mark.parametrize(

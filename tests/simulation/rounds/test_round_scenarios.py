@@ -121,9 +121,8 @@ def test_withheld_input_is_excluded_only_if_no_correct_machine_can_read_it(reade
     assert list_excluded(manifest) == ([] if reader_count else ["member-07"])
 
 
-@pytest.mark.parametrize(("setting", "running_indexes"), [(ONE_SLICE, (0,)), (SMALL, (0, 2))])
+@pytest.mark.parametrize(("setting", "running_indexes"), [(SMALL, (0,)), (ONE_SLICE, (0,)), (SMALL, (0, 2))])
 def test_decided_round_ends_while_one_machine_has_the_lost_input(setting, running_indexes):
-    """The machines that keep running include an active one of each partition."""
     restarted = tuple(item for index, item in enumerate(list_ring(setting)) if index not in running_indexes)
     faults = LoseInput("decided", 0, 7), Crash("decided", 0, "aggregator", restarted, 1)
     assert len(certify_round(setting, *faults).inputs) == 8

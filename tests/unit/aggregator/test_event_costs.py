@@ -2,6 +2,7 @@
 
 import cProfile
 import math
+from collections import Counter
 
 from fedvault.coordination import inputs, jobs
 from tests.support.coordinated_round import Round
@@ -66,5 +67,7 @@ def test_healthy_round_sends_each_measurement_once():
     current = Round(40, slice_count=SEGMENTS_OF_60_MB)
     current.close()
     assert current.run(step_seconds=0.01)
-    items = [item for report in current.reports for item in report.partitions]
-    assert sum(bool(item.measurements) for item in items) == 5 * 3 * 4
+    items = [item for report in current.reports for item in report.partitions if item.measurements]
+    counts = Counter((item.first_slice, item.measurements.signature) for item in items)
+    # Each signer, of which a partition has at least 3, sends to the 4 other machines.
+    assert len(counts) >= 5 * 3 and set(counts.values()) == {4}

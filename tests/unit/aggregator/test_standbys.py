@@ -47,10 +47,12 @@ class PacedRound(Round):
 
 
 @pytest.mark.parametrize("rates", [(5, 5, 5, 5, 5), (5, 4.6, 5, 4.8, 5), (1.5,) * 5], ids=str)
-def test_machines_that_finish_together_cause_no_standby_read(rates):
+def test_standby_reads_follow_the_active_reads_of_their_machine(rates):
     current = PacedRound(*rates)
     current.finish()
-    assert current.count_standby_reads() == 0
+    for items in current.read_times.values():
+        kinds = [is_standby for _, is_standby in items]
+        assert kinds == sorted(kinds) and kinds.count(False) == 3 * MEMBER_COUNT
 
 
 def test_machine_with_half_the_rate_keeps_its_partitions():
