@@ -6,7 +6,7 @@ from fedvault.client.session import Session
 from fedvault.client.signing_keys import check_member_home, load_submit_key
 from fedvault.client.task_selection import check_task_named
 from fedvault.client.upgraded_updates import find_upgraded_copy
-from fedvault.errors import RefusedError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag, shorten_text
 from fedvault.formats.records import Record, get_record_subject
 from fedvault.formats.round_records import Revocation, RevocationRecord, UpdateRecord
@@ -21,8 +21,10 @@ MAX_REASON_BYTES = 1000
 def _load_revocation_key(session: Session, head: Head) -> SigningKey:
     try:
         return load_submit_key(session, head)
-    except RefusedError:
+    except (RefusedError, InvalidInputError) as error:
         admin_key = head.config.get_active_member(session.home.name).admin_key
+        if not session.home.get_key_path("admin").exists():
+            raise RefusedError(f"{error}; revoke the update where the admin key is") from error
         return session.home.load_signing_key("admin", admin_key)
 
 
@@ -66,7 +68,7 @@ async def _revoke_certificate(session: Session, round_number: int, reason: str) 
 
 
 async def revoke_update(session: Session, round_number: int, reason: str) -> results.Revocation:
-    """Revoke the member's certified update, with the admin key if the submit key is disabled."""
+    """Revoke the member's certified update, with the admin key if the home lacks the submit key in force."""
     check_member_home(session)
     await check_task_named(session)
     revocation = await _revoke_certificate(session, round_number, reason)

@@ -6,7 +6,7 @@ from functools import partial
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
-from fedvault.client.signing_keys import load_submit_key
+from fedvault.client.signing_keys import load_decryption_secret, load_submit_key
 from fedvault.client.updates import NewUpdate
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
@@ -46,7 +46,7 @@ def encode_update(session: Session, head: Head, update: NewUpdate, round_id: Rou
     assert parent is not None
     header = BlobHeader(round_id, session.home.name, update.shape, round_config.storage.code)
     geometry, group_key = Geometry(header), round_config.get_group_key("updates")
-    secret = session.home.load_secrets("decryption")[-1]
+    secret = load_decryption_secret(session, head)
     content_key = derive_content_key(secret, consortium_id, header, group_key.generation, update.fingerprint)
     size = geometry.shard_bytes
     buffer = session.buffers.allocate(geometry.shard_count * size)

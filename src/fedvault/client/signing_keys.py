@@ -1,8 +1,9 @@
-"""The checks before a home signs with its submit key."""
+"""The keys with which a home signs and encrypts an update. The ledger says which are in force."""
 
 from fedvault.client.session import Session
 from fedvault.errors import RefusedError
 from fedvault.formats.signatures import SigningKey
+from fedvault.home.directory import derive_public_key
 from fedvault.ledger.heads import Head
 
 
@@ -19,3 +20,15 @@ def load_submit_key(session: Session, head: Head) -> SigningKey:
     if key.public_key != public_key:
         raise RefusedError(f"the submit key in {session.home.directory} is disabled or has been replaced")
     return key
+
+
+def load_decryption_secret(session: Session, head: Head) -> bytes:
+    """Return the secret from which the member's new content keys derive. A replaced one may be stolen."""
+    home = session.home
+    public_key = head.config.get_trainer(home.name).decryption_key
+    for secret in home.load_secrets("decryption"):
+        if derive_public_key("decryption", secret) == public_key:
+            return secret
+    raise RefusedError(
+        f"{home.get_key_path('decryption')} lacks the decryption key in force, {public_key.hex()}"
+    )

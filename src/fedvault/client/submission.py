@@ -12,7 +12,7 @@ from fedvault.client.reservations import reserve_at_validators
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
 from fedvault.client.signed_updates import SignedUpdate, encode_update
-from fedvault.client.signing_keys import check_member_home, load_submit_key
+from fedvault.client.signing_keys import check_member_home, load_decryption_secret, load_submit_key
 from fedvault.client.submission_steps import (
     Step,
     SubmissionState,
@@ -38,6 +38,7 @@ def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
     try:
         load_submit_key(session, head)
         session.check_client_key()
+        load_decryption_secret(session, head)
     except (RefusedError, InvalidInputError) as error:
         return error
     return None
@@ -183,7 +184,9 @@ async def find_target_round(session: Session, update: NewUpdate) -> tuple[Head, 
             f"the payload has {len(update.payload)} bytes, more than twice the size of the adapter spec"
         )
     set_stage("waiting for a validator")
-    head = await _read_sufficient_head(ledger, origin)
+    # One validator's head may precede a rotation, and would then select the replaced secret.
+    has_several_secrets = len(session.home.load_secrets("decryption")) > 1
+    head = await (ledger.read_barrier() if has_several_secrets else _read_sufficient_head(ledger, origin))
     await check_task_named(session, head, origin.parent_task)
     if (number := origin.round_number) is None:
         number = await find_round_of_parent(session, head, update)

@@ -170,7 +170,7 @@ async def rotate_keys(session: Session, public_keys: Mapping[str, NewKey | None]
                 "this home has neither the new admin key nor the client key in force, so it could not "
                 "confirm the rotation: copy the client key file into it, or omit --public-key"
             )
-        if public_key is None and key_name in known and not home.get_key_path(key_name).exists():
+        if public_key is None and key_name != MONITOR_KEY_NAME and not home.get_key_path(key_name).exists():
             raise InvalidInputError(
                 f"this home has no {key_name} key: run `fedvault keys create {key_name}` on the machine that "
                 "uses the key, and pass its output as --public-key"

@@ -1,0 +1,57 @@
+"""The runbooks work while the admin key and a trainer's keys are in different homes."""
+
+import shutil
+
+import pytest
+
+from fedvault import Client, RefusedError
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli
+
+MEMBER = "member-03"
+TRAINER_KEYS = ("submit", "client", "decryption")
+
+
+def copy_keys(cluster, target, *key_names):
+    """Return a new home of MEMBER that has only `key_names`."""
+    home = copy_home(cluster.get_home(MEMBER), target, "*.key")
+    for name in key_names:
+        shutil.copy(cluster.get_home(MEMBER) / "keys" / f"{name}.key", home / "keys")
+    return home
+
+
+def test_replaced_decryption_key_opens_no_later_update(cluster, tmp_path):
+    admin_home = copy_keys(cluster, tmp_path / "admin", "admin")
+    stolen_home = copy_keys(cluster, tmp_path / "stolen", *TRAINER_KEYS)
+    update = cluster.create_update(MEMBER, 1)
+    public_key = cluster.run_cli("keys", "create", "decryption", home=MEMBER)["public_key"]
+    run_cli("keys", "rotate", "decryption", "--public-key", public_key, "--home", admin_home)
+    with Client(stolen_home) as stolen:
+        with pytest.raises(RefusedError, match="lacks the decryption key in force"):
+            stolen.submit_update(update, 1, timeout=TIMEOUT)
+        client = cluster.get_client(MEMBER)
+        certificate = client.submit_update(update, 1, timeout=TIMEOUT)
+        assert client.get_update(1, MEMBER, timeout=TIMEOUT).fingerprint == certificate.fingerprint
+        with pytest.raises(RefusedError, match="no secret in"):
+            stolen.get_update(1, MEMBER, timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize("is_disabled", [True, False])
+def test_home_with_only_the_admin_key_revokes(cluster, tmp_path, is_disabled):
+    admin_home = copy_keys(cluster, tmp_path / "admin", "admin")
+    trainer_home = copy_keys(cluster, tmp_path / "trainer", *TRAINER_KEYS)
+    cluster.get_client(MEMBER).submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
+    revocation = ("revoke", "--round", 1, "--reason", "test", "--json", "--home")
+    if is_disabled:
+        run_cli("keys", "disable-submit", "--home", admin_home)
+        assert "where the admin key is" in run_cli(*revocation, trainer_home, expected_status=3).stdout
+    run_cli(*revocation, admin_home)
+    others = [name for name in cluster.members if name != MEMBER]
+    assert [item.member for item in cluster.run_round(others).manifest.inputs] == others
+
+
+def test_home_without_the_monitor_key_replaces_it(cluster, tmp_path):
+    admin_home = copy_keys(cluster, tmp_path / "admin", "admin")
+    cluster.run_cli("keys", "rotate", "monitor", home=MEMBER)
+    run_cli("keys", "rotate", "monitor", "--home", admin_home)
+    keys = cluster.run_cli("keys", "list", home=MEMBER)
+    assert [key["name"] for key in keys if not key["is_in_home"]] == ["monitor"]
