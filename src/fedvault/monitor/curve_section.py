@@ -19,6 +19,11 @@ def _scale(value: float, low: float, high: float, start: float, end: float) -> s
     return f"{start + (end - start) * ((value / 2 - low / 2) / span if span else 0.5):.1f}"
 
 
+def _count_label_digits(low: float, high: float) -> int:
+    """Return the significant digits with which the two ends of an axis get different labels."""
+    return next((count for count in range(3, 18) if f"{low:.{count}g}" != f"{high:.{count}g}"), 3)
+
+
 def _render_curve(name: str, points: Sequence[CurvePoint]) -> Element:
     first, last = points[0], points[-1]
     low, high = min(item.lower_quartile for item in points), max(item.upper_quartile for item in points)
@@ -45,13 +50,14 @@ def _render_curve(name: str, points: Sequence[CurvePoint]) -> Element:
         )
         for item, (x, y) in zip(points, medians, strict=True)
     ]
+    digit_count = _count_label_digits(low, high)
     chart = create_element(
         "svg",
         create_element("polygon", points=" ".join(map(",".join, band))),
         create_element("polyline", points=" ".join(map(",".join, medians))),
         *markers,
-        create_label(f"{high:.3g}", LEFT - 8, TOP + 4, "end"),
-        create_label(f"{low:.3g}", LEFT - 8, BOTTOM + 4, "end"),
+        create_label(f"{high:.{digit_count}g}", LEFT - 8, TOP + 4, "end"),
+        create_label(f"{low:.{digit_count}g}", LEFT - 8, BOTTOM + 4, "end"),
         create_label(f"model {first.round_number}", LEFT, HEIGHT - 4, "start"),
         create_label(f"model {last.round_number}", RIGHT, HEIGHT - 4, "end"),
         viewBox=f"0 0 {WIDTH} {HEIGHT}",

@@ -147,7 +147,6 @@ class Pages:
         reasons = await self._fetch_reasons(
             [value.rolled_back_index, *(entry.revoked_index for entry in value.updates)]
         )
-        section = render_round(
-            head, summary, reasons, tags, audits, warnings if observation.has_quorum else None
-        )
+        warnings = warnings if observation.has_quorum else None
+        section = render_round(head, summary, reasons, tags, audits, warnings, observation.evidence)
         return self._create_page(observation, title, section)

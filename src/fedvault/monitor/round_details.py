@@ -3,8 +3,9 @@
 from collections.abc import Mapping, Sequence
 from xml.etree.ElementTree import Element
 
-from fedvault.client.results import Audit
+from fedvault.client.results import Audit, Evidence
 from fedvault.formats.plans import format_plan
+from fedvault.monitor.change_detectors import describe_evidence
 from fedvault.monitor.elements import (
     Content,
     create_badge,
@@ -57,6 +58,7 @@ def render_round(
     tags: Mapping[str, int] | None,
     audits: Sequence[Audit] | None,
     warnings: Sequence[str] | None,
+    evidence: Sequence[Evidence] | None,
 ) -> Element:
     """`warnings` are those of the model's ancestry, or None if they are unknown."""
     name, value = head.state.task, summary.round
@@ -92,6 +94,11 @@ def render_round(
             )
             for item in audits or ()
         ] or ["unknown" if audits is None else "none"]
+    entries = [item for item in evidence or () if (item.task, item.round_number) == (name, number)]
+    if entries or evidence is None:
+        facts["Evidence"] = [create_element("div", describe_evidence(item)) for item in entries] or [
+            "unknown"
+        ]
     terms = [
         element
         for term, content in facts.items()

@@ -101,7 +101,7 @@ def detect_missed_rounds(observation: Observation) -> Iterator[Finding]:
                 is_own = name == observation.viewer
                 condition = Condition.ROUNDS_MISSED if is_own else Condition.PEER_ROUNDS_MISSED
                 fix = (
-                    f"Check the trainer's log, and `fedvault round show {last}`"
+                    f"Check the trainer's log, and `fedvault round show {last} --task {task.name}`"
                     if is_own
                     else f"Tell the operator of {name}"
                 )

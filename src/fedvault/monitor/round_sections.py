@@ -28,7 +28,7 @@ from fedvault.runtime.text import format_duration
 
 PAGE_ROUND_COUNT = 10
 OUTCOMES = ("input", "clipped", "saved", "excluded", "revoked", "missing")
-UNKNOWN_TEXT = "Unknown: too few validators answer."
+UNKNOWN_TEXT = "Unknown: too few validators answer, or they refuse this home."
 
 
 def render_tasks(observation: Observation, heads: Sequence[Head], selected: str) -> Content:
@@ -161,7 +161,7 @@ def render_rounds(
         "Older": last_number - PAGE_ROUND_COUNT,
     }
     links = [
-        create_element("a", text, href=f"{build_task_path(name)}?last={number}")
+        create_element("a", text, href=build_task_path(name) + f"?last={number}" * (number != current_number))
         for text, number in pages.items()
         if number >= 0 and number != last_number
     ]

@@ -88,10 +88,14 @@ def _suggest_start(probe: Probe) -> str:
     server = probe.server
     if isinstance(probe.error, UnexpectedServerKeyError):
         return f"The ledger has another {server.short_name} key than that server. {REPLACED_KEY_FIX}"
-    return (
-        f"Start `fedvault serve {server.short_name}`, and check that {server.endpoint.address} reaches it. "
-        "If it exits, its log names the cause, such as another server's disk"
+    fix = (
+        f"Start `fedvault serve {server.short_name} --data-directory DIR`, and check that "
+        f"{server.endpoint.address} reaches it. If it exits, its log names the cause, such as another "
+        "server's disk"
     )
+    if server.role == "storage":
+        fix += f". If it cannot return, run `fedvault node declare-lost {server.name}`"
+    return fix
 
 
 def _describe_recovery(probe: Probe, lag: int) -> str:

@@ -90,7 +90,9 @@ def render_storage(observation: Observation) -> Element:
         repair = "A node has changed since this count"
     elif progress.pending_shard_count:
         repair = f"{progress.pending_shard_count:,} shards ({decimal(progress.pending_bytes)}) await repair"
-        if progress.remaining_seconds is None:
+        if progress.blocked_shard_count:
+            repair += f", of which {progress.blocked_shard_count:,} cannot move to any active node"
+        elif progress.remaining_seconds is None:
             repair += ", and none was restored in the last 30 s"
         else:
             repair += f" at {decimal(int(progress.bytes_per_second))}/s"
