@@ -13,9 +13,9 @@ from fedvault.adapters.config import check_config, check_initial_config, read_co
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory
 from fedvault.adapters.names import EXPERT_HINT, has_expert_tensor, normalize_names
 from fedvault.adapters.payload import Array, PayloadLayout
-from fedvault.adapters.sources import TensorSource, open_tensor_file, wrap_tensors
+from fedvault.adapters.sources import MAX_HEADER_BYTES, TensorSource, open_tensor_file, wrap_tensors
 from fedvault.errors import InvalidInputError
-from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
+from fedvault.formats.spec import HEADER_LENGTH_BYTES, AdapterSpec, Dtype, TensorSpec, build_payload_header
 from fedvault.runtime.arguments import Adapter, TorchModule
 
 _LISTED_NAME_COUNT = 3
@@ -199,6 +199,16 @@ def build_payload(
         return _build_from_sources(sources, spec, skip_checks, output)
 
 
+def check_header_length(spec: AdapterSpec) -> None:
+    """Raise InvalidInputError if `submit` could not read the models and updates of `spec` from a file."""
+    length = max(len(build_payload_header(spec, dtype)) for dtype in (spec.dtype, "float32"))
+    if (length := length - HEADER_LENGTH_BYTES) > MAX_HEADER_BYTES:
+        raise InvalidInputError(
+            f"{len(spec.tensors)} tensors need a safetensors header of {length} bytes, "
+            f"expected at most {MAX_HEADER_BYTES}"
+        )
+
+
 def create_spec(adapter_directory: str | os.PathLike[str]) -> tuple[AdapterSpec, memoryview]:
     """Return the spec that a LoRA adapter defines, and the adapter as model 0's float32 payload.
 
@@ -220,4 +230,5 @@ def create_spec(adapter_directory: str | os.PathLike[str]) -> tuple[AdapterSpec,
         # Only the fields are sorted: the order within rank_pattern and alpha_pattern has a meaning.
         config_text = json.dumps(dict(sorted(config.items())), indent=2)
         spec = AdapterSpec(dtype, _create_tensor_specs(sources), config_text)
+        check_header_length(spec)
         return spec, _fill_payload(sources, PayloadLayout(spec, "float32"), None, check_finite=True)

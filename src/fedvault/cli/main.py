@@ -123,6 +123,8 @@ def run_command(arguments: Sequence[str]) -> int:
         return _report_error(error, arguments)
     except DurabilityError as error:
         return _report_error(UnavailableError(str(error)), arguments)
+    except MemoryError:
+        return _report_error(UnavailableError("out of memory"), arguments)
     except OSError as error:
         error_type = UnavailableError if error.errno in _RETRYABLE_ERRNOS else InvalidInputError
         return _report_error(error_type(str(error)), arguments)

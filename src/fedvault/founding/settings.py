@@ -25,12 +25,12 @@ from fedvault.formats.config import (
 from fedvault.formats.encoding import Name, Text
 from fedvault.formats.plans import Plan
 from fedvault.ledger.config_rules import check_name, check_unique
+from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.runtime.files import read_text_file
 from fedvault.runtime.hyperparameters import parse_hyperparameter
 from fedvault.runtime.setting_values import normalize_setting
 
 MAX_SETTINGS_BYTES = 2**20
-MAX_STORAGE_NODE_COUNT = 256
 
 ROLE_NAMES = (*MEMBER_ROLES, "aggregator")
 
@@ -69,7 +69,7 @@ class MemberSettings(Document, frozen=True):
     name: Name
     region: Name | None = None
     weight: Positive | None = None
-    storage_nodes: Annotated[int, Meta(ge=0, le=MAX_STORAGE_NODE_COUNT)] | None = None
+    storage_nodes: Annotated[int, Meta(ge=0, le=MAX_NODES_PER_MEMBER)] | None = None
     link_mbit: Positive | None = None
     aggregator_machines: Annotated[int, Meta(ge=1, le=MAX_AGGREGATOR_MACHINES)] | None = None
     roles: tuple[Literal[MemberRole, "aggregator"], ...] | None = None
@@ -143,9 +143,7 @@ def _parse_toml(text: str) -> dict[str, Any]:
 def read_settings(path: Path) -> ConsortiumSettings:
     """Raise InvalidInputError, naming `path`, if it is unreadable or has a mistake."""
     try:
-        if path.stat().st_size > MAX_SETTINGS_BYTES:
-            raise InvalidInputError(f"expected a TOML file of at most {MAX_SETTINGS_BYTES} bytes")
-        return convert_settings(_parse_toml(read_text_file(path)))
+        return convert_settings(_parse_toml(read_text_file(path, MAX_SETTINGS_BYTES)))
     except UnicodeDecodeError as error:
         raise InvalidInputError(f"{path}: expected UTF-8 or UTF-16 text: {error}") from error
     except (OSError, ValueError, RecursionError, InvalidInputError) as error:

@@ -15,10 +15,11 @@ import numpy as np
 
 from fedvault.adapters.names import normalize_names
 from fedvault.adapters.payload import Array, PayloadLayout
-from fedvault.adapters.reader import prefix_errors
+from fedvault.adapters.reader import check_header_length, prefix_errors
 from fedvault.adapters.sources import MAX_DIMENSIONS
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
+from fedvault.runtime.files import read_text_file
 
 # The Cython modules of numpy.random discard an exception at one point of their import, so on the main thread
 # they could discard the KeyboardInterrupt of a signal.
@@ -26,6 +27,7 @@ with ThreadPoolExecutor(1) as _executor:
     _executor.submit(importlib.import_module, "numpy.random").result()
 
 MAX_LAYOUT_ELEMENTS = 1 << 30
+MAX_LAYOUT_BYTES = 64 << 20
 
 _UPDATE_STANDARD_DEVIATION = 1e-3
 _NOISE_ELEMENTS = 1 << 18
@@ -56,7 +58,7 @@ def _create_default_layout() -> _Layout:
 
 def _read_layout(path: Path) -> _Layout:
     try:
-        layout = msgspec.convert(json.loads(path.read_bytes()), _Layout)
+        layout = msgspec.convert(json.loads(read_text_file(path, MAX_LAYOUT_BYTES)), _Layout)
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise InvalidInputError(
             f'{error}; expected JSON like {{"dtype": "float32", "tensors": [[NAME, [ROWS, COLUMNS]], ...]}}'
@@ -104,6 +106,7 @@ def load_layout(path: str | os.PathLike[str] | None = None, scale: int = 1) -> t
     shapes = dict(layout.tensors)
     tensors = tuple(TensorSpec(name, _shrink_shape(shapes[key], scale)) for name, key in keys_by_name.items())
     spec = AdapterSpec(layout.dtype, tensors, _create_config(tensors))
+    check_header_length(spec)
     update_dtype = PayloadLayout(spec).dtype
     model_layout = PayloadLayout(spec, "float32")
     payload = model_layout.create_buffer()

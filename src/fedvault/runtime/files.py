@@ -29,9 +29,15 @@ RECOVERY_DIRECTORY_NAME = "lost+found"
 TEMPORARY_SUFFIX = ".fedvault.tmp"
 
 
-def read_text_file(path: Path) -> str:
-    """Return the text of a UTF-8 or UTF-16 file, with or without a byte order mark."""
-    data = path.read_bytes()
+def read_text_file(path: Path, max_bytes: int | None = None) -> str:
+    """Return the text of a UTF-8 or UTF-16 file, with or without a byte order mark.
+
+    Raise InvalidInputError for one of over `max_bytes`. A pipe or a device has no size to check first.
+    """
+    with path.open("rb") as file:
+        data = file.read(-1 if max_bytes is None else max_bytes + 1)
+    if max_bytes is not None and len(data) > max_bytes:
+        raise InvalidInputError(f"expected a file of at most {max_bytes} bytes")
     return io.TextIOWrapper(io.BytesIO(data), json.detect_encoding(data)).read()
 
 

@@ -89,7 +89,7 @@ def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
     show_default=True,
     help="The validator's port. The aggregator has the next, and the storage nodes those after it.",
 )
-@click.option("--storage-nodes", type=click.IntRange(0, 256), help=f"Default: {DEFAULT_STORAGE_NODE_COUNT}.")
+@click.option("--storage-nodes", type=click.IntRange(0, 64), help=f"Default: {DEFAULT_STORAGE_NODE_COUNT}.")
 @click.option("--aggregator-machines", type=click.IntRange(1, 16), default=1, show_default=True)
 @click.option(
     "--address",
