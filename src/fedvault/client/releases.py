@@ -7,11 +7,11 @@ from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_
 from fedvault.client.model_reads import fetch_confirmed_model
 from fedvault.client.results import Model, ModelSummary, convert_time
 from fedvault.client.session import Session
-from fedvault.errors import IntegrityError, RefusedError
+from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import MAX_QUERY_ROUNDS, TAG_PAGE_SIZE, ModelsQuery, TagsQuery
 from fedvault.formats.round_ids import describe_task
-from fedvault.formats.state import ModelEntry, TagEntry
+from fedvault.formats.state import BlobEntry, ModelEntry, TagEntry
 from fedvault.ledger.ancestry import Ancestry
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import locate_blob
@@ -76,6 +76,16 @@ async def list_models(
     ]
 
 
+def _has_equal_tensors(directory: Path, entry: BlobEntry) -> bool:
+    """`save_pretrained` writes a model's tensors with another header than the certified file has."""
+    from fedvault.adapters.reader import create_spec
+
+    try:
+        return compute_fingerprint(create_spec(directory)[1], entry.blob.header.size) == entry.fingerprint
+    except InvalidInputError:
+        return False
+
+
 async def verify_saved_model(
     session: Session, directory: Path, round_number: int
 ) -> tuple[ModelSummary, Ancestry]:
@@ -91,7 +101,10 @@ async def verify_saved_model(
         weights_path.stat().st_size != header.length
         or compute_fingerprint(weights_path.read_bytes(), header.size) != entry.fingerprint
     ):
-        raise IntegrityError(f"{weights_path} is not model {header.round_id}, {entry.fingerprint.hex()}")
+        model = f"model {header.round_id}, {entry.fingerprint.hex()}"
+        if _has_equal_tensors(directory, entry):
+            raise IntegrityError(f"{weights_path} has the tensors of {model}, but in another encoding")
+        raise IntegrityError(f"{weights_path} is not {model}")
     if not has_saved_config(directory, session.definition.spec):
         raise IntegrityError(f"{config_path} is missing, or differs from the adapter config of the task")
     (summary,) = await list_models(session, round_number, round_number)
