@@ -30,6 +30,8 @@ class Limits:
     lookup_timeout: float = 6.0
     # The wait for a name that has resolved before, after which its last addresses are used.
     repeated_lookup_timeout: float = 0.25
+    # A server looks up its own host name at this interval, because its IP address can change.
+    own_lookup_interval: float = 10.0
     # A SYN is retransmitted with exponential backoff, so a fresh attempt finds a healed link sooner.
     connect_timeout: float = 3.0
     # RFC 8305: the wait for one address of a host before its next address is also tried.

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import socket
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any
 
 from fedvault.errors import FedvaultError, UnavailableError
@@ -13,9 +14,10 @@ from fedvault.network.dispatch import Call, Reply, ServerConnection
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.quotas import ConnectionGroups, OrganizationUsage
 from fedvault.network.resolver import Resolver
-from fedvault.network.sockets import create_listeners, read_congestion_control
+from fedvault.network.sockets import create_listener, create_listeners, parse_address, read_congestion_control
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 from fedvault.network.turns import TurnQueue
+from fedvault.runtime.tasks import start_background_task
 
 __all__ = ["Call", "Reply", "Server"]
 
@@ -93,6 +95,7 @@ class Server:
         self.congestion_control: str | None = None
         self._resolver = resolver or Resolver(limits=limits)
         self._listeners: list[socket.socket] = []
+        self._lookup_task: asyncio.Task[None] | None = None
         # Each connection is in exactly one of these sets. The first two are grouped by source address, and
         # the third by organization.
         self._handshaking, self._refused = ConnectionGroups(), ConnectionGroups()
@@ -122,9 +125,30 @@ class Server:
         self.address = f"{address.rpartition(':')[0]}:{self._listeners[0].getsockname()[1]}"
         for listener in self._listeners:
             self._resume_accepting(listener)
+        host, port = parse_address(self.address)
+        if host != self._listeners[0].getsockname()[0]:
+            self._lookup_task = start_background_task(self._listen_on_new_addresses(host, port))
+
+    async def _listen_on_new_addresses(self, host: str, port: int) -> None:
+        """Run forever. Earlier listeners stay, because peers may still have those addresses of `host`."""
+        while True:
+            await asyncio.sleep(self.limits.own_lookup_interval)
+            bound = {listener.getsockname()[0] for listener in self._listeners}
+            try:
+                ip_addresses = await self._resolver.resolve_host(host)
+            except OSError:
+                continue
+            for ip_address in set(ip_addresses) - bound:
+                # The address can be another machine's, or not assigned yet.
+                with suppress(OSError):
+                    self._listeners.append(create_listener(ip_address, port, self.limits))
+                    self._resume_accepting(self._listeners[-1])
+                    logger.info("host=%s has the new address %s, which is now served", host, ip_address)
 
     async def close(self) -> None:
         """Close every connection, and wait for the cancelled handlers to end."""
+        if self._lookup_task:
+            self._lookup_task.cancel()
         while self._listeners:
             with self._listeners.pop() as listener:
                 asyncio.get_running_loop().remove_reader(listener.fileno())

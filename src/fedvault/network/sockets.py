@@ -140,7 +140,7 @@ def read_round_trip(stream: socket.socket) -> float:
     return float(_MIN_ROUND_TRIP.unpack(info)[0]) / 1e6
 
 
-def _create_listener(ip_address: str, port: int, limits: Limits) -> socket.socket:
+def create_listener(ip_address: str, port: int, limits: Limits) -> socket.socket:
     with ExitStack() as stack:
         listener = stack.enter_context(socket.socket(_get_family(ip_address)))
         configure_socket(listener, limits)
@@ -160,7 +160,7 @@ async def create_listeners(address: str, limits: Limits, resolver: Resolver) -> 
     with ExitStack() as stack:
         for ip_address in ip_addresses:
             try:
-                listeners.append(stack.enter_context(_create_listener(ip_address, port, limits)))
+                listeners.append(stack.enter_context(create_listener(ip_address, port, limits)))
                 port = listeners[0].getsockname()[1]
             except OSError as error:
                 if error.errno not in _FOREIGN_ADDRESS_ERRORS:

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import threading
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 
@@ -14,7 +15,9 @@ from tests.unit.network.support import (
     CLIENT_KEY,
     Echo,
     create_endpoint,
+    create_server,
     expect_error,
+    open_stream,
     run_async,
     run_script,
     start_pair,
@@ -114,3 +117,27 @@ async def main():
 run_event_loop(main())
 """
     run_script(script)
+
+
+@run_async
+async def test_server_listens_on_the_new_ip_address_of_its_host_name(dns):
+    """As after a new DHCP lease. A failed lookup in between changes nothing."""
+    dns.answers["north.test"] = ["127.0.0.2"]
+    server = create_server(resolver=Resolver(dns), limits=Limits(own_lookup_interval=0.01))
+    await server.start("north.test:0")
+
+    async def wait_for_listener(ip_address):
+        while True:
+            with suppress(ConnectionRefusedError):
+                _, writer = await open_stream(server.address.replace("north.test", ip_address))
+                return writer.close()
+            await asyncio.sleep(0.01)
+
+    try:
+        dns.answers["north.test"], count = [], dns.lookup_counts["north.test"]
+        await wait_until(lambda: dns.lookup_counts["north.test"] > count + 2)
+        await wait_for_listener("127.0.0.2")
+        dns.answers["north.test"] = ["127.0.0.3"]
+        await wait_for_listener("127.0.0.3")
+    finally:
+        await server.close()
