@@ -6,8 +6,7 @@ from fedvault.aggregation.rules import compute_clip_factors
 from fedvault.coordination import jobs
 from fedvault.coordination.inputs import OUTAGE_SECONDS, UNREADABLE_SECONDS
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.coordinated_round import Round
-from tests.unit.aggregator.test_exclusions import find_signature_time
+from tests.support.coordinated_round import Round, find_signature_time
 
 LOST_MEMBER = "member-00"
 

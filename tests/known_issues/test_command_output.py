@@ -14,6 +14,7 @@ from fedvault.formats.requests import Status
 from fedvault.runtime.files import write_file
 from tests.cluster.harness import SMALL_MODEL
 from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.consortium import Consortium
 
 
 @known_issue
@@ -43,9 +44,8 @@ def test_one_validator_does_not_choose_the_printed_deadline():
 
     endpoints, pool = ["liar", "north", "south", "west"], SimpleNamespace(call=get_status)
     validators = SimpleNamespace(endpoints=endpoints, honest_count=2, pool=pool)
-    deadline = asyncio.run(
-        ledger_reads._get_deadline(SimpleNamespace(validators=validators, task="default"), 1)
-    )
+    ledger, head = SimpleNamespace(validators=validators, task="default"), Consortium().create_ledger().head
+    deadline = asyncio.run(ledger_reads.get_round(ledger, 1, head)).deadline_at
     if deadline == 5:
         raise KnownIssueError("`round show` prints the first validator's claim")
     assert deadline == 600

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 from fedvault.client import blob_reads
+from fedvault.errors import UnavailableError
 from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.services.validator import bootstrap
 from tests.known_issues.support import KnownIssueError, known_issue
@@ -53,17 +54,20 @@ def test_certified_model_is_read_from_its_holders_while_the_early_download_stall
     consortium.commit(ledger, consortium.create_close(ledger.head))
     record, header = consortium.create_model(ledger.head), ledger.head.header
     proof = SimpleNamespace(record=record, header=header, anchor=SimpleNamespace(commit=ledger.head_commit))
-    session = SimpleNamespace(ledger=ledger, model_layout=SimpleNamespace(matches=bool))
+    session = mock.AsyncMock(genesis=consortium.genesis, model_layout=SimpleNamespace(matches=bool))
+    session.ledger.head = session.ledger.wait_for_head.return_value = ledger.head
 
-    async def stall_download(download, round_number):
-        download.model = record.attested.manifest.model
+    async def stall_download(*arguments):
         await asyncio.sleep(STALL_SECONDS)
+        raise UnavailableError("every aggregator and relay has timed out")
 
     async def find_certified(*arguments, **options):
         await asyncio.sleep(1)
         return SimpleNamespace(proof=proof, holders=())
 
-    monkeypatch.setattr(blob_reads._EarlyDownload, "run", stall_download)
+    table_reply = record.attested.manifest.model, None
+    monkeypatch.setattr(blob_reads, "fetch_model_table", mock.AsyncMock(return_value=table_reply))
+    monkeypatch.setattr(blob_reads, "download_model", stall_download)
     monkeypatch.setattr(blob_reads, "find_certified", find_certified)
     monkeypatch.setattr(blob_reads, "read_model_payload", mock.AsyncMock(return_value=b"from the holders"))
     model, seconds = run_in_virtual_time(blob_reads.read_new_model(session, 1))

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from fedvault.formats.state import UpdateEntry
 from fedvault.services.storage.pacer import HANDSHAKE_COST_BYTES, Pacer
 from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.node_faults import find_first_vote_minute
 from tests.support.storage_node import create_node
-from tests.unit.storage.test_storage_monitor import find_first_vote_minute
 
 
 @known_issue

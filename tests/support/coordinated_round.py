@@ -5,6 +5,8 @@ from collections import Counter
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
+from fedvault.coordination.inputs import Demand, InputTable
+from fedvault.coordination.timers import Timers
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.round_records import DecisionRecord
 from tests.support.consortium import Consortium, get_key
@@ -101,3 +103,19 @@ class Round:
 
     def list_machines(self, job_type):
         return tuple(machine for machine in self.committee if self.job_counts[machine, job_type])
+
+
+def find_signature_time(get_outcome):
+    """`get_outcome(job, start_time)` returns when that attempt fails, and when it sent its last request."""
+    table, attempts, member = InputTable(1), {}, "member-00"
+    table.add_certified(Round().updates[member].signed.statement)
+    table.set_members([member], False)
+    for now in range(100):
+        for job in table.select_reads([Demand(range(1), None)], Timers(now)):
+            end_time, request_time = attempts.setdefault(job, get_outcome(job, now))
+            if now >= end_time:
+                del attempts[job]
+                table.add_read_failure(job, now, now - request_time)
+        if table.list_unreadable(now):
+            return now
+    return None

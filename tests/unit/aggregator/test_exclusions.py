@@ -6,11 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.coordination import jobs
-from fedvault.coordination.inputs import OUTAGE_SECONDS, UNREADABLE_SECONDS, Demand, InputTable
-from fedvault.coordination.timers import Timers
+from fedvault.coordination.inputs import OUTAGE_SECONDS, UNREADABLE_SECONDS
 from fedvault.formats.encoding import Tag
 from tests.support.consortium import get_key
-from tests.support.coordinated_round import Round
+from tests.support.coordinated_round import Round, find_signature_time
 
 MEMBER = "member-00"
 
@@ -69,22 +68,6 @@ def test_failures_before_the_close_do_not_count():
     current.run(60)
     current.close()
     assert current.run().excluded == ()
-
-
-def find_signature_time(get_outcome):
-    """`get_outcome(job, start_time)` returns when that attempt fails, and when it sent its last request."""
-    table, attempts = InputTable(1), {}
-    table.add_certified(Round().updates[MEMBER].signed.statement)
-    table.set_members([MEMBER], False)
-    for now in range(100):
-        for job in table.select_reads([Demand(range(1), None)], Timers(now)):
-            end_time, request_time = attempts.setdefault(job, get_outcome(job, now))
-            if now >= end_time:
-                del attempts[job]
-                table.add_read_failure(job, now, now - request_time)
-        if table.list_unreadable(now):
-            return now
-    return None
 
 
 @pytest.mark.parametrize(

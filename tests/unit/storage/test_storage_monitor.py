@@ -1,22 +1,18 @@
 """A validator's votes against a storage node that answers no probe."""
 
 import asyncio
-from itertools import pairwise
-from unittest import mock
 
 import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.governance import SetParameters
-from fedvault.formats.storage_requests import BlobName, ReportNode
+from fedvault.formats.storage_requests import ReportNode
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote import missing_shards
-from fedvault.services.validator import node_check
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import commit_changes
-from tests.support.repair import create_state_record, create_update_on_nodes
-from tests.support.virtual_time import read_loop_time, run_in_virtual_time
+from tests.support.node_faults import find_first_vote_minute
+from tests.support.repair import create_state_record
 
 
 def test_probes_before_a_reinstatement_give_no_vote_against_the_reinstated_node(monkeypatch):
@@ -44,39 +40,6 @@ def test_probes_before_a_reinstatement_give_no_vote_against_the_reinstated_node(
         await monitor.close()
 
     asyncio.run(run_monitor())
-
-
-def find_first_vote_minute(monkeypatch, faults_by_minute):
-    """A fault of None is an outage, and a number is the round of a missing shard."""
-
-    def get_fault():
-        return faults_by_minute[min(int(read_loop_time() // 60), len(faults_by_minute) - 1)]
-
-    async def probe_node(pool, consortium_id, node, entry, includes_chunk):
-        if get_fault() in (None, entry and entry.blob.header.round_id):
-            raise UnavailableError("the probe failed")
-
-    consortium = Consortium(6)
-    ledger = consortium.create_ledger()
-    for _ in range(4):
-        head = ledger.head
-        updates = [create_update_on_nodes(consortium, head, name, [0, 2, 4]) for name in head.config.trainers]
-        consortium.commit(ledger, *updates, consortium.create_close(head))
-        consortium.run_round(ledger)
-
-    async def request_votes():
-        monitor = StorageMonitor(ledger, None, get_key("member-01", "validator"), None)
-        reporter, votes = get_key("member-02", "validator").public_key, []
-        for previous, fault in pairwise((0, *faults_by_minute)):
-            name = None if fault in (None, previous) else BlobName(fault, "member-00")
-            votes.append(await monitor.answer(reporter, ReportNode(0, name)))
-            await asyncio.sleep(60)
-        await monitor.close()
-        return votes
-
-    monkeypatch.setattr(node_check, "probe_node", probe_node)
-    monkeypatch.setattr(missing_shards, "find_confirming_holders", mock.AsyncMock(return_value=[2, 4, 6]))
-    return next((minute for minute, vote in enumerate(run_in_virtual_time(request_votes())[0]) if vote), None)
 
 
 @pytest.mark.parametrize(

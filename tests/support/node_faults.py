@@ -1,0 +1,47 @@
+"""A validator's checks of a storage node whose faults follow a schedule, in virtual time."""
+
+import asyncio
+from itertools import pairwise
+from unittest import mock
+
+from fedvault.errors import UnavailableError
+from fedvault.formats.storage_requests import BlobName, ReportNode
+from fedvault.remote import missing_shards
+from fedvault.services.validator import node_check
+from fedvault.services.validator.storage_monitor import StorageMonitor
+from tests.support.consortium import Consortium, get_key
+from tests.support.repair import create_update_on_nodes
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
+
+
+def find_first_vote_minute(monkeypatch, faults_by_minute):
+    """A fault of None is an outage, and a number is the round of a missing shard."""
+
+    def get_fault():
+        return faults_by_minute[min(int(read_loop_time() // 60), len(faults_by_minute) - 1)]
+
+    async def probe_node(pool, consortium_id, node, entry, includes_chunk):
+        if get_fault() in (None, entry and entry.blob.header.round_id):
+            raise UnavailableError("the probe failed")
+
+    consortium = Consortium(6)
+    ledger = consortium.create_ledger()
+    for _ in range(4):
+        head = ledger.head
+        updates = [create_update_on_nodes(consortium, head, name, [0, 2, 4]) for name in head.config.trainers]
+        consortium.commit(ledger, *updates, consortium.create_close(head))
+        consortium.run_round(ledger)
+
+    async def request_votes():
+        monitor = StorageMonitor(ledger, None, get_key("member-01", "validator"), None)
+        reporter, votes = get_key("member-02", "validator").public_key, []
+        for previous, fault in pairwise((0, *faults_by_minute)):
+            name = None if fault in (None, previous) else BlobName(fault, "member-00")
+            votes.append(await monitor.answer(reporter, ReportNode(0, name)))
+            await asyncio.sleep(60)
+        await monitor.close()
+        return votes
+
+    monkeypatch.setattr(node_check, "probe_node", probe_node)
+    monkeypatch.setattr(missing_shards, "find_confirming_holders", mock.AsyncMock(return_value=[2, 4, 6]))
+    return next((minute for minute, vote in enumerate(run_in_virtual_time(request_votes())[0]) if vote), None)
