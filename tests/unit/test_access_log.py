@@ -1,11 +1,13 @@
 """What a member can and cannot do to the access log."""
 
 import asyncio
+import logging
+import os
 
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.aggregator_requests import ReadRetainedStripe
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.model_requests import ReadModelSlice
@@ -13,6 +15,7 @@ from fedvault.formats.requests import ReadShard
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild, RebuildShard
 from fedvault.network.server import Call, Reply
+from fedvault.runtime import log_writer
 from fedvault.services import access_log
 from fedvault.services.validator.change_log import iterate_changes
 from tests.support.consortium import create_genesis, create_member
@@ -150,3 +153,29 @@ def test_changes_are_named_by_their_owner():
     ]
     assert ("members.member-04.admin_key", None, newcomer.admin_key.hex()) in changes
     assert all(path.startswith("members.member-04.") for path, _, _ in changes[2:])
+
+
+@pytest.fixture(params=["full backlog", "no reader"])
+def failing_handler(request, monkeypatch):
+    """A handler whose level keeps it from writing."""
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor) as reader, open(write_descriptor, "w"):
+        if request.param == "no reader":
+            reader.close()
+        else:
+            monkeypatch.setattr(log_writer, "MAX_BACKLOG_BYTES", 0)
+        handler = log_writer.NonBlockingHandler(write_descriptor)
+        handler.setLevel(logging.CRITICAL)
+        yield handler
+
+
+@run_async
+async def test_only_repairs_read_while_the_log_would_lose_their_line(server, monkeypatch, failing_handler):
+    monkeypatch.setattr(logging.root, "handlers", [*logging.root.handlers, failing_handler])
+    with pytest.raises(UnavailableError, match="access log"):
+        await server.read(FIRST.client_key, create_read(1))
+    assert server.released_count == 1
+    await server.read(FIRST.storage_nodes[0].endpoint.public_key, create_read(1))
+    logging.root.handlers.pop()
+    await server.read(FIRST.client_key, create_read(1))
+    assert [event.key for event in server.list_events("read")] == ["storage-0", "client"]

@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import sys
+import threading
 
 import pytest
 
@@ -56,3 +57,15 @@ for index in range({LINE_COUNT}):
 """
     with subprocess.Popen([sys.executable, "-c", script], stderr=subprocess.PIPE) as process:
         assert process.wait(60) == expected_status
+
+
+def test_line_that_a_full_disk_refuses_is_written_later(monkeypatch):
+    read_descriptor, write_descriptor = os.pipe()
+    has_failed = threading.Event()
+    monkeypatch.setattr(log_writer.time, "sleep", lambda seconds: has_failed.set())
+    with open("/dev/full", "wb") as disk, open(read_descriptor) as reader, open(write_descriptor, "w"):
+        handler = log_writer.NonBlockingHandler(disk.fileno())
+        handler.handle(logging.makeLogRecord({"msg": "kept"}))
+        assert has_failed.wait(60)
+        os.dup2(write_descriptor, disk.fileno())
+        assert reader.readline() == "kept\n"

@@ -469,8 +469,26 @@ class Config(Document, frozen=True, dict=True):
         return {node.node_id: member for member in self.members for node in member.storage_nodes}
 
     @cached_property
+    def retired_node_ids(self) -> dict[bytes, int]:
+        """The lost nodes of removed members, by key. They only serve and move the shards that they hold."""
+        nodes = (
+            node for member in self.members if member.state == "removed" for node in member.storage_nodes
+        )
+        return {node.endpoint.public_key: node.node_id for node in nodes if node.state == "lost"}
+
+    def _identify_node(self, node_id: int) -> Identity:
+        return Identity("storage", self.nodes[node_id].name, self.node_owners[node_id].name)
+
+    @cached_property
+    def all_identities(self) -> dict[bytes, Identity]:
+        """`identities`, and those of the retired nodes."""
+        return self.identities | {
+            key: self._identify_node(item) for key, item in self.retired_node_ids.items()
+        }
+
+    @cached_property
     def identities(self) -> dict[bytes, Identity]:
-        """Every TLS key that may connect to a server.
+        """Every TLS key that may connect to a server, apart from those of `retired_node_ids`.
 
         An admin or monitor reads the ledger, but no blob. So does an operator: a member that does not train.
         """
@@ -484,9 +502,8 @@ class Config(Document, frozen=True, dict=True):
         for name, aggregator in self.all_aggregators.items():
             identities[aggregator.endpoint.public_key] = Identity("aggregator", f"{name}-aggregator", name)
         for node in self.nodes.values():
-            owner = self.node_owners[node.node_id]
-            if owner.state != "removed" or node.state != "lost":
-                identities[node.endpoint.public_key] = Identity("storage", node.name, owner.name)
+            if node.endpoint.public_key not in self.retired_node_ids:
+                identities[node.endpoint.public_key] = self._identify_node(node.node_id)
         for auditor in self.auditors:
             if auditor.state == "active":
                 identities[auditor.client_key] = Identity("auditor", auditor.name, auditor.name)

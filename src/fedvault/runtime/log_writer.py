@@ -5,11 +5,13 @@ import os
 import select
 import stat
 import threading
+import time
 from collections import deque
 from contextlib import suppress
 
 MAX_BACKLOG_BYTES = 16 * 2**20
 FLUSH_TIMEOUT_SECONDS = 1.0
+WRITE_RETRY_SECONDS = 0.2
 # The value is from linux/fs.h. A Python that was built against old headers lacks the name.
 _RWF_NOWAIT = 8
 
@@ -30,6 +32,18 @@ class NonBlockingHandler(logging.Handler):
         self._backlog_bytes = self._dropped_count = 0
         self._changed = threading.Condition()
         self._thread = threading.Thread(target=self._write_backlog, name="fedvault-log", daemon=True)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether the next line would be dropped."""
+        return self._backlog_bytes >= MAX_BACKLOG_BYTES
+
+    @property
+    def is_losing_lines(self) -> bool:
+        """Whether the backlog is full, or the pipe or socket has no reader."""
+        poller = select.poll()
+        poller.register(self._descriptor, 0)
+        return self.is_full or bool(poller.poll(0))
 
     def _encode_line(self, record: logging.LogRecord) -> bytes:
         return f"{self.format(record)}\n".encode(errors="backslashreplace")
@@ -53,7 +67,7 @@ class NonBlockingHandler(logging.Handler):
         try:
             line = self._encode_line(record)
             with self._changed:
-                if self._backlog_bytes >= MAX_BACKLOG_BYTES:
+                if self.is_full:
                     self._dropped_count += 1
                 elif line := line[0 if self._backlog else self._write_at_once(line) :]:
                     self._append_line(line)
@@ -61,13 +75,14 @@ class NonBlockingHandler(logging.Handler):
             self.handleError(record)
 
     def _write_blocking(self, line: bytes) -> None:
-        # The line is lost if the pipe is closed or the disk is full.
-        with suppress(OSError):
-            while line:
-                try:
-                    line = line[os.write(self._descriptor, line) :]
-                except BlockingIOError:
-                    select.select([], [self._descriptor], [])
+        while line:
+            try:
+                line = line[os.write(self._descriptor, line) :]
+            except BlockingIOError:
+                select.select([], [self._descriptor], [])
+            except OSError:
+                # The disk is full, or the pipe has no reader.
+                time.sleep(WRITE_RETRY_SECONDS)
 
     def _write_backlog(self) -> None:
         while True:
@@ -76,7 +91,7 @@ class NonBlockingHandler(logging.Handler):
             self._write_blocking(self._backlog[0])
             with self._changed:
                 self._backlog_bytes -= len(self._backlog.popleft())
-                if self._dropped_count and self._backlog_bytes < MAX_BACKLOG_BYTES:
+                if self._dropped_count and not self.is_full:
                     record = logging.LogRecord(__name__, logging.ERROR, "", 0, "lines_dropped", None, None)
                     vars(record)["count"], self._dropped_count = self._dropped_count, 0
                     self._append_line(self._encode_line(record))
@@ -86,3 +101,11 @@ class NonBlockingHandler(logging.Handler):
         """Wait at most FLUSH_TIMEOUT_SECONDS for the backlog. `logging` calls this at exit."""
         with self._changed:
             self._changed.wait_for(lambda: not self._backlog, FLUSH_TIMEOUT_SECONDS)
+
+
+def is_log_failing() -> bool:
+    """Return whether this process's log would lose its next line."""
+    return any(
+        isinstance(handler, NonBlockingHandler) and handler.is_losing_lines
+        for handler in logging.root.handlers
+    )

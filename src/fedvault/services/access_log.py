@@ -1,7 +1,7 @@
 """The access log: who read which blob from a server, and whom it refused (journal/280).
 
-While the log is being read, a read is never left out. Its line precedes its first byte, and a reader that
-needs too many lines waits.
+A read's line precedes its first byte, and a reader that needs too many lines waits. While the log would lose
+the line, reads are refused. Only those of a repair continue, so that a failed log costs no redundancy.
 """
 
 import asyncio
@@ -14,11 +14,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.config import Config, Identity
+from fedvault.formats.requests import ReadShard
+from fedvault.formats.storage_requests import ReadForRebuild, RebuildShard
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.network.callbacks import run_callback
 from fedvault.network.server import Call, Reply, Server
+from fedvault.runtime.log_writer import is_log_failing
 
 # Within a period, a repeated read or refusal gets no further line.
 PERIOD_SECONDS = 60.0
@@ -31,6 +34,7 @@ MAX_TEXT_CHARACTERS = 1000
 MAX_REMEMBERED_KEYS = 50_000
 # The other codes report a server's state or load, and no decision about the caller.
 _REFUSAL_CODES = ("unauthorized", "conflict", "replay", "round_closed", "invalid_input")
+_REPAIR_REQUESTS = (ReadShard, ReadForRebuild, RebuildShard)
 
 logger = logging.getLogger("fedvault.access")
 # --log-level sets the level of the root logger, and so does not disable this one.
@@ -120,7 +124,7 @@ class AccessLog:
     def _handle_call(self, handler: Callable[[Call], Any], call: Call) -> object:
         result = handler(call)
         if isinstance(result, Reply) or hasattr(result, "__await__"):
-            return self._log_reply(call, self._get_config().identities[call.peer_key], result)
+            return self._log_reply(call, self._get_config().all_identities[call.peer_key], result)
         return result
 
     async def _log_reply(self, call: Call, reader: Identity, pending: Reply | Awaitable[object]) -> object:
@@ -143,6 +147,9 @@ class AccessLog:
             if event in self._logged_events:
                 return
             await budget.take_line(self._read_clock)
+        is_repair = reader.role == "storage" and isinstance(call.request, _REPAIR_REQUESTS)
+        if is_log_failing() and not is_repair:
+            raise UnavailableError("the server cannot write its access log, so it sends no blob")
         self._logged_events.add(event)
         task, round_number, member, shard_root = blob
         log_event(
