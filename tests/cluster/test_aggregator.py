@@ -14,6 +14,7 @@ from fedvault.local_cluster.bench.usage import list_process_tree, read_peak_memo
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support.faulty_aggregators import (
+    corrupt_first_spilled_slice,
     count_finished_jobs,
     exclude_at_once,
     hold_jobs,
@@ -180,6 +181,18 @@ def test_slices_beyond_the_memory_limit_wait_for_disk_space_and_are_encrypted(sh
         current.check_model()
         # An erasure relies on this: it takes effect only in a round that has ended.
         wait_until(lambda: len(read_contents()) < SLICE_BYTES)
+
+
+def test_aggregators_read_a_round_again_after_a_bit_error_in_their_spill_files(shared_cluster):
+    cluster, current = shared_cluster, ControlledRound(shared_cluster)
+    names = cluster.list_names("aggregator")
+    with run_faulty(cluster, corrupt_first_spilled_slice, names):
+        pids = list(map(cluster.get_pid, names))
+        current.submit_updates()
+        current.close()
+        current.check_model()
+        assert any("is corrupt or unreadable" in cluster.read_log(name) for name in names)
+        assert list(map(cluster.get_pid, names)) == pids
 
 
 def test_several_workers_compute_the_same_models_as_one(shared_cluster):

@@ -293,6 +293,16 @@ def limit_slice_memory(byte_count, trigger_path):
         return original(*arguments)
 
 
+def corrupt_first_spilled_slice():
+    """Spill every slice. Each worker's first write to its file has a flipped bit."""
+    slice_store.MAX_MEMORY_BYTES, masks = 0, [1]
+
+    @wrap_method(os, "pwrite")
+    def pwrite(original, descriptor, data, offset):
+        record_fault()
+        return original(descriptor, bytes([data[0] ^ (masks.pop() if masks else 0)]) + data[1:], offset)
+
+
 def hold_jobs(directory):
     """Log each finished job. A job starts only while `directory` has no file with the name of its class."""
 

@@ -8,6 +8,7 @@ from collections.abc import Hashable
 from pathlib import Path
 from typing import IO
 
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from fedvault.runtime.host_resources import read_memory_limit
@@ -15,6 +16,13 @@ from fedvault.shards.cipher import NONCE_BYTES
 
 MAX_MEMORY_BYTES = 16 * 10**9
 MAX_MEMORY_FRACTION = 0.25
+
+
+class LostSliceError(Exception):
+    """The error for a slice that the file does not return intact.
+
+    It is not a FedvaultError, so that no job repeats the read or takes it for a fault of the update.
+    """
 
 
 def compute_slice_memory_limit(process_count: int) -> int:
@@ -93,8 +101,13 @@ class SliceStore:
         if isinstance(entry := self._slices[key], memoryview):
             return entry
         assert self._file
-        stored = memoryview(os.pread(self._file.fileno(), len(entry), entry.start))
-        return memoryview(self._cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None))
+        try:
+            stored = memoryview(os.pread(self._file.fileno(), len(entry), entry.start))
+            return memoryview(self._cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None))
+        except (InvalidTag, OSError, ValueError) as error:
+            raise LostSliceError(
+                f"a slice in {self._directory} is corrupt or unreadable: {error!r}"
+            ) from None
 
     def close(self) -> None:
         self._budget.add_usage(

@@ -18,6 +18,7 @@ from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.retained_stripes import StripeServer
 from fedvault.services.aggregator.round_runner import RoundRunner
+from fedvault.services.aggregator.slice_store import LostSliceError
 
 RETRY_SECONDS = 1.0
 
@@ -76,6 +77,18 @@ class TaskService:
         for number in sorted(self.runners, reverse=True)[kept_count:]:
             self.runners.pop(number).release_slices()
 
+    async def _run_until_round_end(self, runner: RoundRunner, head: Head) -> Head:
+        """Return the first head after the round of `head`."""
+        round_number = head.state.round.number
+        async with open_task_group() as tasks:
+            task = tasks.create_task(runner.run())
+            while head.state.round.number == round_number:
+                runner.set_head(head)
+                await self.wait_for_change(head)
+                head = self.context.ledger.head
+            task.cancel()
+        return head
+
     async def run_round(self) -> RoundRunner | None:
         """Work on the current round, and return its runner when it has ended. None ends the task."""
         ledger = self.context.ledger
@@ -86,14 +99,15 @@ class TaskService:
         round_number = head.state.round.number
         self.drop_rounds(kept_count=1)
         known_slices = next((runner.list_published_slices() for runner in self.runners.values()), {})
-        runner = self.runners[round_number] = RoundRunner(self.context, head, known_slices, self._progress)
-        async with open_task_group() as tasks:
-            task = tasks.create_task(runner.run())
-            while head.state.round.number == round_number:
-                runner.set_head(head)
-                await self.wait_for_change(head)
-                head = ledger.head
-            task.cancel()
+        while head.state.round.number == round_number:
+            runner = self.runners[round_number] = RoundRunner(
+                self.context, head, known_slices, self._progress
+            )
+            try:
+                head = await self._run_until_round_end(runner, head)
+            except* LostSliceError as group:
+                logger.error("starting round %s again: %r", head.state.round.round_id, group.exceptions)
+                await asyncio.sleep(RETRY_SECONDS)
         logger.info("round %s has ended", ledger.get_round_id(round_number))
         return runner
 
