@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from fedvault.errors import UnavailableError
+from fedvault.services.storage.shard_files import ShardKey
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.storage import (
@@ -95,7 +96,14 @@ def test_empty_old_and_corrupt_disks_are_restored(store, tmp_path):
         for path in directory.glob("assignments.sqlite*"):
             path.write_bytes(b"\xff" * 8192)
 
-    for change_disk in (lambda: store.wipe(NODE), restore_old_disk, corrupt_database):
+    def flip_bit_in_a_row():
+        store.start(NODE)
+        # A clean stop moves the log's pages to the file.
+        store.stop(NODE)
+        path, root = directory / "assignments.sqlite", ShardKey.from_file_name(min(expected).name).shard_root
+        path.write_bytes(path.read_bytes().replace(root, bytes([root[0] ^ 1]) + root[1:]))
+
+    for change_disk in (lambda: store.wipe(NODE), restore_old_disk, flip_bit_in_a_row, corrupt_database):
         store.kill(NODE)
         change_disk()
         store.start(NODE)

@@ -57,9 +57,10 @@ class NodeStatus(msgspec.Struct, frozen=True):
 class RepairStatus(msgspec.Struct, frozen=True):
     """The progress of repair on all nodes.
 
-    Pending shards are damaged, or on a lost or draining node. A node that is only down causes none.
+    Pending shards are damaged, on a lost or draining node, or beyond the caps. A node that is only down
+    causes none.
 
-    `blocked_shard_count` of them have no active node to move to within the caps.
+    `blocked_shard_count` of them have no active node that may take them.
     """
 
     pending_shard_count: int

@@ -225,8 +225,9 @@ class HealthPage(Struct, frozen=True):
     """The counts of one page of a scan of the blobs.
 
     `degraded_count` includes `unreadable_count`. Pending shards are those that repair restores or moves:
-    the damaged ones, and those on lost or draining nodes. Blocked shards are pending, but the caps leave
-    them no active node, so their blobs count as degraded. `next` is None on the last page.
+    the damaged ones, and those on lost or draining nodes or beyond the caps. Blocked shards are pending,
+    but no active node may take them. Their blobs count as degraded, as do those that exceed the caps. `next`
+    is None on the last page.
     """
 
     blob_count: Unsigned

@@ -8,6 +8,11 @@ from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import BlobName, HealthPage, ScanBlobs
 from fedvault.ledger.config_rules import count_slots
 from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.repair import (
+    MAX_FORCED_DEPARTURES_PER_SLOT,
+    find_exhausted_members,
+    select_staying_holders,
+)
 from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.shards.geometry import Geometry
@@ -16,16 +21,17 @@ from fedvault.shards.geometry import Geometry
 PAGE_SIZE = 2000
 
 
-def _count_blocked_shards(config: Config, entry: BlobEntry, active: set[int]) -> int:
-    holders = active.intersection(entry.holders)
-    pending_count = len(entry.holders) - len(holders)
-    return pending_count - len(select_nodes(config, config.storage, holders, active, pending_count))
+def _count_blocked_shards(config: Config, entry: BlobEntry, staying: list[int], active: set[int]) -> int:
+    """Return how many pending shards have no node within the caps and the limit of departures."""
+    if exhausted := find_exhausted_members(config, entry):
+        active = {node_id for node_id in active if config.node_owners[node_id].name not in exhausted}
+    pending_count = len(entry.holders) - len(staying)
+    return pending_count - len(select_nodes(config, config.storage, staying, active, pending_count))
 
 
 def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> HealthPage:
     lost = {node.node_id for node in config.nodes.values() if node.state == "lost"}
-    inactive = {node.node_id for node in config.nodes.values() if node.state != "active"}
-    active = config.nodes.keys() - inactive
+    active = {node.node_id for node in config.nodes.values() if node.state == "active"}
     slot_count = count_slots(config.members, config.storage.member_cap, config.storage.region_cap)
     unavailable = lost.union(request.unavailable_nodes)
     damaged = defaultdict(set)
@@ -39,14 +45,19 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
     stored = [entry for entry in entries[:PAGE_SIZE] if not entry.is_erased]
     for entry in stored:
         header = entry.blob.header
-        missing, pending = unavailable.intersection(entry.holders), inactive.intersection(entry.holders)
+        staying = select_staying_holders(config, entry)
+        missing, pending = unavailable.intersection(entry.holders), set(entry.holders).difference(staying)
+        exceeds_caps = not active.isdisjoint(pending)
         if damaged_nodes := damaged.get((header.round_id, header.member)):
             missing |= damaged_nodes.intersection(entry.holders)
             pending |= damaged_nodes.intersection(entry.holders)
-        is_short = header.code.shard_count > slot_count
-        blocked_count = _count_blocked_shards(config, entry, active) if is_short else 0
+        may_be_blocked = (
+            header.code.shard_count > slot_count
+            or len(entry.former_holders) >= MAX_FORCED_DEPARTURES_PER_SLOT
+        )
+        blocked_count = _count_blocked_shards(config, entry, staying, active) if may_be_blocked else 0
         blocked_shard_count += blocked_count
-        degraded_count += bool(missing or blocked_count)
+        degraded_count += bool(missing or blocked_count or exceeds_caps)
         unreadable_count += len(missing) > header.code.parity_shards
         missing_shard_count += len(missing)
         if pending:

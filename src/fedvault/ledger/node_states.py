@@ -96,16 +96,19 @@ def _count_surviving_slots(config: Config) -> int:
 def check_declaration(config: Config, node_id: int) -> None:
     """Raise RefusedError unless the node may be declared lost automatically.
 
-    After an outage of much of the store, enough active nodes must remain for a new blob, also while one
+    After an outage of much of the store, enough active nodes must remain for a blob, also while one
     further member is down. Only the first member that fails may use those spare slots, because a small store
-    could otherwise never repair a dead node.
+    could otherwise never repair a dead node. From version 3, the blob has the narrowest stored code: its
+    repair must not wait because a wider code does not fit.
     """
     owner, node = get_node_owner(config, node_id), config.nodes[node_id]
     if node.state == "lost":
         raise RefusedError(f"{node.name} is already lost", "replay")
-    changed, shard_count = _replace_node_state(config, node_id, "lost"), config.storage.code.shard_count
+    codes = (config.storage.code, *(config.earlier_codes if config.version > 2 else ()))
+    code = min(codes, key=lambda item: item.shard_count)
+    changed, shard_count = _replace_node_state(config, node_id, "lost"), code.shard_count
     message = f"without {node.name}, the active nodes cannot hold {shard_count} shards of a blob"
-    if count_missing_slots(changed, config.storage):
+    if count_missing_slots(changed, config.storage, code):
         raise RefusedError(message)
     has_other_loss = any(
         item.is_temporarily_lost and config.node_owners[item.node_id] is not owner

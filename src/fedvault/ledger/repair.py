@@ -31,9 +31,16 @@ MAX_DEPARTURES_PER_SLOT = 4
 MAX_FORCED_DEPARTURES_PER_SLOT = 32
 
 
+def select_staying_holders(config: Config, entry: BlobEntry) -> list[int]:
+    """Return the holders that keep their shards. A move adds one of them, and displaces none."""
+    active = [node_id for node_id in entry.holders if config.nodes[node_id].state == "active"]
+    return select_nodes(config, config.storage, (), active, len(active)) if config.version > 2 else active
+
+
 def find_movable_shards(config: Config, entry: BlobEntry) -> list[int]:
-    """Return the indexes of the shards on lost or draining nodes."""
-    return [index for index, node_id in enumerate(entry.holders) if config.nodes[node_id].state != "active"]
+    """Return the indexes of the shards on lost or draining nodes and, from version 3, beyond the caps."""
+    staying = select_staying_holders(config, entry)
+    return [index for index, node_id in enumerate(entry.holders) if node_id not in staying]
 
 
 def select_new_holder(
@@ -120,7 +127,7 @@ def check_relocation(consortium_id: bytes, config: Config, relocation: Relocatio
     entry = relocation.entry
     for move in relocation.moves:
         if move.shard_index not in find_movable_shards(config, entry):
-            raise RefusedError(f"shard {move.shard_index} is not on a lost or draining node", "replay")
+            raise RefusedError(f"shard {move.shard_index} does not have to move", "replay")
         claim = create_move_claim(config, entry, move.shard_index)
         try:
             check_receipt(consortium_id, config, claim, move.receipt)

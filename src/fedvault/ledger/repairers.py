@@ -32,13 +32,16 @@ def select_repairers(
     their nodes are added, a former reader's last, only while the blob would survive the failure of every
     repairer before them. A blob that can be rebuilt then always has a correct repairer.
 
-    Suspended and removed members repair only a blob of which they hold every remaining shard.
+    Suspended and removed members repair only a blob of which they hold every remaining shard. From version 3,
+    lost holders repair a blob that has no other: they may run again with their disks.
     """
     affected_members = {config.node_owners[entry.holders[index]].name for index in shard_indexes}
     if not affected_members:
         return []
     holders = entry.holders[first_shard:] + entry.holders[:first_shard]
     sources = [node_id for node_id in holders if config.nodes[node_id].state != "lost"]
+    if not sources and config.version > 2:
+        sources = list(holders)
     ranks = {
         node_id: (is_former_reader(config, owner.name, entry.blob.header), affected_members == {owner.name})
         for node_id in sources

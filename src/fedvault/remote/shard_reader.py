@@ -3,12 +3,13 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, get_parts
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
+from fedvault.formats.state import BlobEntry
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.cipher import BlobCipher
@@ -33,12 +34,20 @@ def get_endpoints(config: Config, holders: Sequence[int | None]) -> tuple[Endpoi
     return tuple(config.nodes[node_id].endpoint if node_id in config.nodes else None for node_id in holders)
 
 
+def list_spare_sources(config: Config, entry: BlobEntry) -> list[Source]:
+    """Return where copies of the moved shards may remain. The entry lacks each former holder's index."""
+    former_holders = get_endpoints(config, list(dict.fromkeys(reversed(entry.former_holders))))
+    moved_indexes = [index for index, generation in enumerate(entry.generations) if generation]
+    return [Source(index, peer) for peer in former_holders if peer for index in moved_indexes]
+
+
 @dataclass(slots=True)
 class BlobSource:
     """A blob and its `holders`, in shard order. Shards are preferred from `first_shard` on, cyclically.
 
     While it `is_uploading`, the caller adds holders, and reads wait for them. `table` is kept once read.
-    `failed_shards` has the indexes whose errors have made a read fail.
+    `failed_shards` has the indexes whose errors have made a read fail. `spare_sources` are asked only once
+    the holders that have not failed are too few.
     """
 
     blob: Blob
@@ -48,6 +57,10 @@ class BlobSource:
     table: VerifiedTable | None = None
     table_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     failed_shards: set[int] = field(default_factory=set)
+    spare_sources: Sequence[Source] = ()
+
+    def is_holder(self, source: Source) -> bool:
+        return source not in self.spare_sources or source.peer == self.holders[source.part]
 
 
 class ShardReader:
@@ -56,7 +69,10 @@ class ShardReader:
     Reads any `data_shards` shards of a blob, as jobs of `transfers` with the current `priority`.
 
     A read raises IntegrityError if wrong bytes alone make the blob unreadable, and else UnavailableError.
+    With `fails_early`, it does so once too few sources remain, without waiting for their answers.
     """
+
+    fails_early = False
 
     def __init__(self, transfers: Transfers, consortium_id: bytes) -> None:
         self._transfers, self._consortium_id = transfers, consortium_id
@@ -101,12 +117,36 @@ class ShardReader:
     ) -> dict[int, T]:
         def is_withdrawn(source: Source) -> bool:
             """Only the final holders withdraw a source, so announcements cannot multiply the transfers."""
-            return not blob_source.is_uploading and source not in self.list_sources(blob_source)
+            is_listed = source in self.list_sources(blob_source) or source in blob_source.spare_sources
+            return not blob_source.is_uploading and not is_listed
 
+        def list_candidates(_: Job) -> list[Source]:
+            sources = self.list_sources(blob_source)
+            if not blob_source.spare_sources:
+                return sources
+            parts = {source.part for source in sources if source not in errors}
+            spares = (source for source in blob_source.spare_sources if source.part not in parts)
+            return sources if len(parts) >= required_count else list(dict.fromkeys((*sources, *spares)))
+
+        def raise_failure(shard_count: int) -> NoReturn:
+            # A former holder usually has no copy, so its error is no cause of the failure.
+            causes = {source: error for source, error in errors.items() if blob_source.is_holder(source)}
+            blob_source.failed_shards.update(source.part for source in causes)
+            raise _create_read_error(blob_source.blob, shard_count, list(causes.values()))
+
+        def record_error(source: Source, error: FedvaultError) -> None:
+            errors[source] = error
+            if self.fails_early:
+                sources = (*self.list_sources(blob_source), *blob_source.spare_sources)
+                shard_count = len({item.part for item in sources if item not in errors})
+                if shard_count < blob_source.blob.header.code.data_shards:
+                    raise_failure(shard_count)
+
+        errors: dict[Source, FedvaultError] = {}
         job = Job(
             required_count,
             size,
-            lambda _: self.list_sources(blob_source),
+            list_candidates,
             TABLE_HEDGE_SECONDS,
             lambda: self.priority,
             lambda: blob_source.is_uploading,
@@ -114,11 +154,9 @@ class ShardReader:
             is_withdrawn=is_withdrawn,
             admit=lambda source: self.admit_read(source, size),
         )
-        errors: list[tuple[Source, FedvaultError]] = []
-        results = await self._transfers.run_job(job, read, lambda *item: errors.append(item))
+        results = await self._transfers.run_job(job, read, record_error)
         if len(results) < required_count:
-            blob_source.failed_shards.update(source.part for source, _ in errors)
-            raise _create_read_error(blob_source.blob, len(results), [error for _, error in errors])
+            raise_failure(len(results))
         return results
 
     async def fetch_table(self, blob_source: BlobSource) -> VerifiedTable:

@@ -1,28 +1,17 @@
 """A node's database continues in memory while its file cannot be written, and loses no statement."""
 
-import resource
 import shutil
 import sqlite3
-from contextlib import closing, contextmanager
+from contextlib import closing
 
 import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.services.storage import database_file
 from fedvault.services.storage.database_file import DatabaseFile, is_corruption
+from tests.support.write_failures import refuse_writes
 
 SCHEMA = "BEGIN; CREATE TABLE items (key INTEGER PRIMARY KEY, value BLOB); PRAGMA user_version = 1; COMMIT;"
-
-
-@contextmanager
-def refuse_writes():
-    """The kernel fails every write above a file size limit of 0."""
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 def open_database(directory):

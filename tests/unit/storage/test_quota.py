@@ -3,20 +3,25 @@
 import asyncio
 import random
 from collections import Counter
+from itertools import combinations
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fedvault.formats.blobs import MODEL_MEMBER, ReceiptClaim
-from fedvault.formats.config import Identity
+from fedvault.formats.blobs import MODEL_MEMBER, Code, ReceiptClaim
+from fedvault.formats.config import Identity, StorageParameters
 from fedvault.formats.governance import SetTaskState
 from fedvault.formats.spec import TensorSpec
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.ledger.proofs import AcceptedBlock
-from fedvault.services.storage.quota import REPAIR_RESERVE_FRACTION, compute_reserve_fraction
+from fedvault.services.storage.quota import (
+    REPAIR_RESERVE_FRACTION,
+    compute_reserve_fraction,
+    count_capped_nodes,
+)
 from fedvault.services.storage.uploads import Uploads
 from fedvault.shards.geometry import Geometry
 from tests.support.consortium import create_member
@@ -68,11 +73,63 @@ def test_reserve_is_minimal_with_no_or_many_spare_nodes(node_count):
     assert compute_reserve_fraction(node_count, 14) == REPAIR_RESERVE_FRACTION
 
 
+@pytest.mark.parametrize(
+    ("regions", "member_cap", "region_cap"),
+    [
+        (((2, 2), (2, 2, 2)), 2, 2),
+        (((4, 1), (3,), (2,)), 1, 2),
+        (((4, 3, 1), (2,)), 2, 3),
+        (((2,),) * 4, 2, 4),
+    ],
+)
+def test_count_of_capped_nodes_is_that_of_the_worst_placement(regions, member_cap, region_cap):
+    storage = StorageParameters(Code(3, 1), member_cap, region_cap, 1)
+    members = [(index, count) for index, counts in enumerate(regions) for count in counts]
+    owners = [(member, region) for member, (region, count) in enumerate(members) for _ in range(count)]
+
+    def is_within_caps(nodes):
+        counts = (Counter(owners[node][part] for node in nodes) for part in (0, 1))
+        return all(
+            max(item.values()) <= cap for item, cap in zip(counts, (member_cap, region_cap), strict=True)
+        )
+
+    placements = filter(is_within_caps, combinations(range(len(owners)), 3))
+    expected = max(
+        sum(node not in holders and not is_within_caps((*holders, node)) for node in range(len(owners)))
+        for holders in placements
+    )
+    assert count_capped_nodes(regions, storage) == expected
+
+
+def compute_update_limit(directory, members, **storage):
+    """Return the percentage of a node's capacity that updates may fill."""
+    node = create_node(directory)
+    storage = replace(node.replica.config.storage, node_capacity_bytes=10**8, **storage)
+    node.replica.config = replace(node.replica.config, members=tuple(members), storage=storage)
+    return max(percent for percent in range(100) if node.quota.has_capacity(percent * 10**6, "update"))
+
+
+def test_reserve_counts_only_the_nodes_that_the_region_cap_leaves(tmp_path):
+    """A shard of the small region can move only to the 2 of its 6 nodes that lack the blob."""
+    members = [replace(create_member(index, 2), region=str(index < 3)) for index in range(10)]
+    assert compute_update_limit(tmp_path, members, code=Code(4, 4), member_cap=2, region_cap=4) == 66
+
+
+def test_nodes_that_two_members_add_do_not_lower_the_reserve(tmp_path):
+    for node_count in (1, 20):
+        members = [create_member(index, 1 if index < 5 else node_count) for index in range(7)]
+        limit = compute_update_limit(tmp_path, members, code=Code(3, 2), member_cap=2, region_cap=5)
+        assert limit <= 71
+
+
 def test_nodes_that_one_member_adds_do_not_lower_the_reserve(tmp_path):
     node = create_node(tmp_path)
     config, capacity = node.replica.config, 10**9
     config = replace(config, storage=replace(config.storage, node_capacity_bytes=capacity))
-    size = int(capacity * (1 - compute_reserve_fraction(len(config.nodes), config.storage.code.shard_count)))
+    # With a member_cap of 1, each of a blob's 2 other shards excludes its member's second node.
+    size = int(
+        capacity * (1 - compute_reserve_fraction(len(config.nodes), config.storage.code.shard_count, 2))
+    )
     for last_member in (config.members[-1], create_member(3, MAX_NODES_PER_MEMBER)):
         node.replica.config = replace(config, members=(*config.members[:-1], last_member))
         assert node.quota.has_capacity(size - 10**7, "update") and not node.quota.has_capacity(size, "update")

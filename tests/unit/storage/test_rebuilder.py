@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from blake3 import blake3
 
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.state import BlobEntry
 from fedvault.remote.transfers import Transfers
@@ -58,6 +58,20 @@ def test_too_many_wrong_sources_do_not_mark_the_blob_invalid(tmp_path, size, wro
     with pytest.raises(FedvaultError) as caught:
         rebuild_own_shard(tmp_path, size, {0, 1}, wrong_stripe)
     assert not isinstance(caught.value, InvalidBlobError)
+
+
+def test_rebuild_fails_without_waiting_for_a_source_that_cannot_suffice(tmp_path):
+    header = BlobHeader(1, "member-00", 30_000, Code(2, 2, 4096))
+    blob, node = encode_blob(GENESIS.consortium_id, header, bytes(header.length))[0], create_node(tmp_path)
+
+    async def call(endpoint, request, response_type, into, timeout):
+        await asyncio.sleep(timeout if request.shard_index == 0 else 0)
+        raise UnavailableError("no answer" if request.shard_index == 0 else "the shard is missing")
+
+    node.pool.call = call
+    assignment = Assignment(BlobEntry(0, bytes(32), blob, (2, 4, 6, 0), (0,) * 4), 3, True, 1)
+    with pytest.raises(UnavailableError, match="last failure: the shard is missing"):
+        run_in_virtual_time(Rebuilder(node).obtain_shards(assignment, [3]))
 
 
 def test_slow_repair_reads_do_not_block_the_round(tmp_path):

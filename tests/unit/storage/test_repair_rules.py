@@ -2,7 +2,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
+from fedvault.formats.blobs import Code
 from fedvault.formats.encoding import Tag
+from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger import health
@@ -10,6 +12,7 @@ from fedvault.ledger.budgets import CONFIG_CHANGES
 from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT, MAX_FORCED_DEPARTURES_PER_SLOT
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium, get_key
+from tests.support.governance import commit_changes
 from tests.support.repair import (
     create_loss_record,
     create_move,
@@ -25,17 +28,17 @@ MEMBER = "member-00"
 class Store:
     """A ledger with one stored update.
 
-    Member i has nodes 2i and 2i + 1, in region i % 6. The update of MEMBER is on nodes 0, 2 and 4.
+    Member i has nodes 2i and 2i + 1, in region i % 6. The update of MEMBER is on `holders`.
     """
 
-    def __init__(self, **storage):
+    def __init__(self, holders=(0, 2, 4), **storage):
         self.consortium = consortium = Consortium(8)
         config = consortium.genesis.config
         config = replace(config, storage=replace(config.storage, **storage))
         consortium.genesis = replace(consortium.genesis, config=config)
         consortium.consortium_id = consortium.genesis.consortium_id
         self.ledger = ledger = consortium.create_ledger()
-        self.commit(create_update_on_nodes(consortium, ledger.head, MEMBER, [0, 2, 4]))
+        self.commit(create_update_on_nodes(consortium, ledger.head, MEMBER, holders))
 
     @property
     def entry(self):
@@ -47,6 +50,16 @@ class Store:
 
     def set_state(self, node_id, state):
         return self.commit(create_state_record(self.consortium, self.ledger.head, node_id, state))
+
+    def change_parameters(self, **parameters):
+        commit_changes(self.consortium, self.ledger, SetParameters(**parameters))
+
+    def scan_health(self):
+        """Return the update's counts of degraded blobs, of pending shards and of blocked shards."""
+        page = health.scan_blobs(
+            self.ledger.store, self.ledger.head.config, ScanBlobs(BlobName(1, ""), 0, (), ())
+        )
+        return page.degraded_count, page.pending_shard_count, page.blocked_shard_count
 
     def create_relocation(self, *targets, entry=None, repairer_id=None):
         arguments = (self.consortium, self.ledger.head, entry or self.entry)
@@ -197,6 +210,7 @@ def test_member_that_has_replaced_many_disks_takes_a_shard_for_which_no_other_ha
             store.commit(store.create_relocation((0, 1 - holder)))
             store.set_state(holder, "active")
     assert len(store.entry.former_holders) == MAX_FORCED_DEPARTURES_PER_SLOT
+    assert store.scan_health() == (1, 1, 1)
 
 
 def test_holder_moves_a_shard_to_its_own_member_if_the_repair_would_depend_on_one_other():
@@ -284,3 +298,32 @@ def test_health_counts_each_missing_shard_once(store, monkeypatch):
     )
     last = health.scan_blobs(store.ledger.store, store.ledger.head.config, ScanBlobs(first.next, 0, (), ()))
     assert (first.blob_count, first.next, last.blob_count, last.next) == (1, BlobName(1, MEMBER), 1, None)
+
+
+@pytest.mark.parametrize("holders", [(0, 1, 4), (0, 12, 4)], ids=["member", "region"])
+def test_shard_beyond_lowered_caps_is_reported_until_it_has_moved(holders):
+    store = Store(holders, member_cap=2, region_cap=2)
+    assert store.scan_health() == (0, 0, 0)
+    store.change_parameters(member_cap=1, region_cap=1)
+    assert store.scan_health() == (1, 1, 0)
+    for target in ((0, 6), (2, 6), (1, 13)):
+        with pytest.raises(FedvaultError, match=r"does not have to move|exceeds a cap"):
+            store.ledger.check_record(store.create_relocation(target))
+    store.commit(store.create_relocation((1, 6)))
+    assert store.scan_health() == (0, 0, 0)
+
+
+def test_lost_holder_repairs_only_a_blob_without_another_holder(store):
+    for node_id in (0, 2):
+        store.set_state(node_id, "lost")
+    with pytest.raises(RefusedError, match="not a repairer"):
+        store.ledger.check_record(store.create_relocation((0, 6), repairer_id=2))
+    store.set_state(4, "lost")
+    store.commit(store.create_relocation((0, 6), repairer_id=2))
+
+
+def test_dead_node_is_declared_lost_while_only_an_earlier_code_fits(store):
+    store.change_parameters(code=Code(4, 2))
+    for node_id in (6, 7, 8):
+        store.set_state(node_id, "lost")
+    store.commit(create_loss_record(store.consortium, store.ledger.head, 9))

@@ -146,7 +146,7 @@ class Store:
                 asyncio.create_task,
             )
             node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time, health=node.health)
-            repairer = Repairer(node, read_loop_time, lambda: 1e9 + read_loop_time())
+            repairer = Repairer(node, read_loop_time)
             repairer.election.is_elected = lambda entry: bool(repair.find_movable_shards(self.config, entry))
             repairer.jobs.relocator.queue_relocation = self.commit_relocation
             async with start_tasks(repeat_step(repairer.run_pass)):

@@ -1,8 +1,9 @@
 """After a transient failure, a degraded blob is due again soon."""
 
 import asyncio
-import time
+from contextlib import suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -34,9 +35,7 @@ def setup(tmp_path):
     replica = LedgerReplica(GENESIS, GENESIS.config.nodes[0].name, database, files.get_size)
     node = NodeContext("member-00", SigningKey(bytes(32)), replica, files, asyncio.create_task)
     state = SimpleNamespace(node=node, is_elected=True, offset=0.0)
-    repairer = state.repairer = repairer_module.Repairer(
-        node, lambda: time.monotonic() + state.offset, lambda: 1e9 + state.offset
-    )
+    repairer = state.repairer = repairer_module.Repairer(node, lambda: 1e9 + state.offset)
 
     async def obtain_shards(assignment, indexes):
         raise UnavailableError("too few sources")
@@ -65,6 +64,17 @@ def run_job(setup, job=None):
     """Attempt the repair, and return the seconds until the next attempt."""
     setup.runner.run(job or create_job(setup))
     return max(0.0, setup.node.database.find_assignment(ASSIGNMENT.position).retry_at - 1e9 - setup.offset)
+
+
+@pytest.mark.parametrize("error", [UnavailableError("too few sources"), asyncio.CancelledError()])
+def test_blob_whose_attempt_failed_or_was_interrupted_is_deferred_after_a_restart(setup, error):
+    setup.repairer.jobs.rebuilder.obtain_shards = mock.AsyncMock(side_effect=error)
+    with suppress(asyncio.CancelledError):
+        run_job(setup)
+    jobs = repairer_module.Repairer(setup.node).jobs
+    assert jobs.is_likely_to_fail(ASSIGNMENT)
+    jobs.clear_failures()
+    assert not repairer_module.Repairer(setup.node).jobs.is_likely_to_fail(ASSIGNMENT)
 
 
 def test_term_that_ends_before_the_job_starts_causes_no_backoff(setup):

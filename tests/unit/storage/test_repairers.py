@@ -77,7 +77,7 @@ def test_former_reader_repairs_only_if_the_blob_would_otherwise_depend_on_faulty
             for expected in ("current", "former", "lost")
         )
         repairers = set(select_repairers(create_config(former, lost={0, *lost}), ENTRY, [0]))
-        assert repairers == (current | former if len(former) >= 3 or not current else current)
+        assert repairers == ((current | former if len(former) >= 3 or not current else current) or lost)
         assert all(repairers.intersection(correct) for correct in combinations(current | former, 3))
 
 

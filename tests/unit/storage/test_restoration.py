@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -14,6 +15,7 @@ from fedvault.services.storage.restoration import Restorer
 from fedvault.shards.errors import InvalidBlobError
 from tests.support.consortium import Consortium, get_key
 from tests.support.repair import create_state_record
+from tests.support.storage_node import create_node
 
 BLOB = Blob(BlobHeader(1, "member-00", 192, Code(2, 1)), bytes(32))
 ASSIGNMENT = Assignment(BlobEntry(0, bytes(32), BLOB, (0, 2, 4), (0,) * 3), 0, True, 0)
@@ -33,8 +35,18 @@ def test_one_members_claim_of_an_invalid_encoding_is_retried(lost_nodes, expecte
         consortium_id=consortium.consortium_id,
         replica=ledger.head,
         files=SimpleNamespace(buffers=BufferPool(0)),
-        pool=SimpleNamespace(call=claim_invalid_encoding),
+        pool=SimpleNamespace(call=claim_invalid_encoding, is_down=lambda endpoint: False),
         pacer=SimpleNamespace(compute_peer_timeout=lambda *arguments: 0.0),
     )
     with pytest.raises(expected):
         asyncio.run(Restorer(node, None).obtain_own_shard(ASSIGNMENT))
+
+
+def test_repairer_that_is_down_is_skipped_once_another_has_answered(tmp_path):
+    node = create_node(tmp_path)
+    down, running = (node.replica.config.nodes[node_id].endpoint for node_id in (2, 4))
+    node.pool.is_down = lambda endpoint: endpoint == down
+    node.pool.call = mock.AsyncMock(side_effect=UnavailableError("too few sources"))
+    with pytest.raises(UnavailableError, match="too few sources"):
+        asyncio.run(Restorer(node, None).obtain_own_shard(ASSIGNMENT))
+    assert [call.args[0] for call in node.pool.call.call_args_list] == [running]

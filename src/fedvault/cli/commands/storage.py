@@ -54,7 +54,7 @@ def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
             yield f"{pending} at {format_bytes(repair.bytes_per_second)}/s, {remaining} remaining"
     if repair.blocked_shard_count:
         yield (
-            f"{repair.blocked_shard_count} shards cannot move: the caps leave them no active node. Keep "
+            f"{repair.blocked_shard_count} shards cannot move: no active node may take them. Keep "
             "draining nodes running, and add or reinstate nodes, or raise member_cap or region_cap."
         )
     for blob in status.invalid_blobs:

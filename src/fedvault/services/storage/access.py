@@ -17,34 +17,31 @@ from fedvault.shards.errors import describe_blob
 STATE_WAIT_SECONDS = 2.0
 
 
-def _find_due_repair(
-    node: NodeContext, repairer_name: str, blob: Blob, report: DamageReport | None
-) -> Assignment | None:
-    """Return this node's assignment of `blob` if the node `repairer_name` may rebuild the shard of `report`
-    or, without a report, the shards that have to move.
+def _is_repair_due(node: NodeContext, repairer_name: str, blob: Blob, report: DamageReport | None) -> bool:
+    """Return whether the node `repairer_name` may rebuild the shard of `report` or, without a report, the
+    shards that have to move.
     """
-    config, assignment = node.replica.config, node.database.find_assignment(get_position(blob.header))
-    if assignment is None or assignment.entry.blob != blob:
-        return None
-    entry = assignment.entry
+    config, entry = node.replica.config, node.database.find_entry(blob)
+    if entry is None:
+        return False
     repairer_id = next((item for item in entry.holders if config.nodes[item].name == repairer_name), None)
     shard_indexes = find_movable_shards(config, entry)
     if report is not None:
         if report.shard_index >= len(entry.holders):
-            return None
+            return False
         holder = config.nodes[entry.holders[report.shard_index]]
         claim = (blob, report.shard_index, repairer_id)
-        if not (holder.state == "active" or holder.is_temporarily_lost) or not is_signature_valid(
+        if not (holder.state != "lost" or holder.is_temporarily_lost) or not is_signature_valid(
             holder.endpoint.public_key, Tag.DAMAGE, node.consortium_id, claim, report.signature
         ):
-            return None
+            return False
         shard_indexes = [report.shard_index]
-    return assignment if repairer_id in select_repairers(config, entry, shard_indexes) else None
+    return repairer_id in select_repairers(config, entry, shard_indexes)
 
 
 def _may_read(node: NodeContext, peer: Identity, blob: Blob, report: DamageReport | None) -> bool:
     if peer.role == "storage":
-        return _find_due_repair(node, peer.name, blob, report) is not None
+        return _is_repair_due(node, peer.name, blob, report)
     header, name = blob.header, peer.organization
     if peer.role == "auditor" or (peer.role, name) == ("member", header.member):
         return True
@@ -75,7 +72,9 @@ async def authorize_rebuild(node: NodeContext, peer: Identity, request: RebuildS
 
     def find_assignment() -> Assignment | None:
         nodes = node.replica.config.nodes
-        assignment = _find_due_repair(node, nodes[node.node_id].name, request.blob, request.report)
+        if not _is_repair_due(node, nodes[node.node_id].name, request.blob, request.report):
+            return None
+        assignment = node.database.find_assignment(get_position(request.blob.header))
         is_holder = (
             assignment and nodes[assignment.entry.holders[request.report.shard_index]].name == peer.name
         )

@@ -6,7 +6,7 @@ version 3.24.
 """
 
 import sqlite3
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Blob, BlobHeader
-from fedvault.formats.encoding import decode, encode
+from fedvault.formats.encoding import decode, decode_typed, encode
 from fedvault.formats.round_ids import RoundId, TaskRound, format_round_id, parse_round_id
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.database_file import DatabaseFile
@@ -71,7 +71,7 @@ class Assignment:
     """A shard that the ledger assigns to this node.
 
     `redundancy` is the number of further losses that the blob survives, and None if it needs no repair.
-    `retry_at` is the Unix time of the next repair attempt, and NEVER for an invalid blob.
+    `retry_at` is the monotonic time of the next repair attempt, and NEVER for an invalid blob.
     """
 
     entry: BlobEntry
@@ -105,6 +105,10 @@ class Totals(NamedTuple):
 
 def get_position(header: BlobHeader) -> Position:
     return header.round_id, header.member
+
+
+def format_property_name(prefix: str, position: Position) -> str:
+    return f"{prefix}/{format_round_id(position[0])}/{position[1]}"
 
 
 def _decode_round(column: int | str) -> RoundId:
@@ -143,6 +147,21 @@ class AssignmentDatabase(DatabaseFile):
 
     def put_property(self, name: str, value: object) -> None:
         self.execute("INSERT OR REPLACE INTO properties VALUES (?, ?)", (name, encode(value)))
+
+    def record_attempt(self, position: Position, unix_time: float) -> None:
+        """Note the start of a repair, until `delete_attempts`. The time only orders the attempts."""
+        self.put_property(format_property_name("attempt", position), (unix_time, position))
+
+    def list_attempts(self) -> list[Position]:
+        """Return the blobs of `record_attempt`, the oldest attempt first."""
+        attempts = [decode_typed(row, tuple[float, Position]) for row in self.list_properties("attempt/")]
+        return [position for _, position in sorted(attempts, key=lambda attempt: attempt[0])]
+
+    def delete_attempts(self, positions: Iterable[Position]) -> None:
+        for position in positions:
+            self.execute(
+                "DELETE FROM properties WHERE name = ?", (format_property_name("attempt", position),)
+            )
 
     def get_totals(self) -> Totals:
         return Totals(*self.execute("SELECT * FROM totals").fetchone())
@@ -232,6 +251,16 @@ class AssignmentDatabase(DatabaseFile):
         clause = "round = ? AND root = ? AND shard_index = ? ORDER BY generation DESC LIMIT 1"
         return next(iter(self._select_unassigned(clause, round_id, shard_root, index)), None)
 
+    def find_entry(self, blob: Blob) -> BlobEntry | None:
+        """Return the latest entry of a blob of which this node has an assigned shard or a spare copy."""
+        if assignment := self.find_assignment(get_position(blob.header)):
+            entry: BlobEntry | None = assignment.entry
+        else:
+            clause = "round = ? AND root = ? AND entry IS NOT NULL LIMIT 1"
+            shards = self._select_unassigned(clause, blob.header.round_id, blob.shard_root)
+            entry = shards[0].entry if shards else None
+        return entry if entry and entry.blob == blob else None
+
     def list_collection_queue(self, now: float, current_rounds: Collection[RoundId]) -> list[UnassignedShard]:
         """Return the files that are due for a check, except those of `current_rounds`."""
         placeholders = ", ".join("?" * len(current_rounds))
@@ -264,6 +293,10 @@ class AssignmentDatabase(DatabaseFile):
         """Make the blob's files due for a check."""
         query = "UPDATE unassigned SET check_at = 0 WHERE round = ? AND root = ?"
         self.execute(query, (blob.header.round_id, blob.shard_root))
+
+    def reset_check_times(self) -> None:
+        """Make the postponed files due. Their times are those of another process's monotonic clock."""
+        self.execute(f"UPDATE unassigned SET check_at = 0 WHERE check_at > 0 AND check_at < {NEVER}")
 
     def postpone_unassigned(self, key: ShardKey, check_at: float) -> None:
         self.execute(f"UPDATE unassigned SET check_at = ? WHERE {_KEY}", (check_at, *key))

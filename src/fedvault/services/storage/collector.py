@@ -3,8 +3,8 @@
 A receipt is only a claim, so a copy of a certified shard stays until its holder has proved that it has it.
 
 A file of an ended round is deleted once the validators confirm that its blob was never certified, or once the
-holder answers a challenge of the whole shard. Readers do not use spare copies. A shard of another consortium
-is never deleted.
+holder answers a challenge of the whole shard. Until then, reads and repairs can use a former holder's copy. A
+shard of another consortium is never deleted.
 """
 
 import asyncio
@@ -70,6 +70,7 @@ def decide_collection(
 class Collector:
     def __init__(self, node: NodeContext) -> None:
         self._node, self._database = node, node.database
+        self._database.reset_check_times()
         self._logged_holders: set[int] = set()
         self._purged_erasure_count, self._purge_retry_time = 0, 0.0
 
@@ -109,7 +110,7 @@ class Collector:
     def _postpone_shard(self, key: ShardKey) -> None:
         """The delay grows with the queue, which bounds the rate of repeated challenges."""
         queue_factor = max(1, self._database.get_totals().unassigned_count / MAX_RETAINED_SHARDS_PER_SENDER)
-        self._database.postpone_unassigned(key, time.time() + RETRY_SECONDS * queue_factor)
+        self._database.postpone_unassigned(key, time.monotonic() + RETRY_SECONDS * queue_factor)
 
     async def _delete_shard(self, key: ShardKey) -> None:
         node = self._node
@@ -150,7 +151,7 @@ class Collector:
 
     async def _apply_verdict(self, key: ShardKey, entry: BlobEntry | None, verdict: Verdict) -> None:
         if verdict is Verdict.KEEP:
-            self._database.postpone_unassigned(key, time.time() + PENDING_RETRY_SECONDS)
+            self._database.postpone_unassigned(key, time.monotonic() + PENDING_RETRY_SECONDS)
         elif entry is None or verdict is Verdict.DELETE or await self._is_redundant(key, entry):
             await self._delete_shard(key)
         else:
@@ -195,7 +196,9 @@ class Collector:
         await self._purge_erased_copies()
         # The loop awaits, and a later config would be newer than the entries in `queue`.
         config, current_rounds = node.replica.config, node.replica.state.current_rounds.values()
-        queue = self._database.list_collection_queue(time.time(), [item.round_id for item in current_rounds])
+        queue = self._database.list_collection_queue(
+            time.monotonic(), [item.round_id for item in current_rounds]
+        )
         round_numbers = {key.task: node.replica.get_round_number(key.task) for key, _ in queue}
         shards = [shard for shard in queue if shard.key not in node.incoming]
         unknown = []

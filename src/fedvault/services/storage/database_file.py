@@ -1,22 +1,26 @@
 """A SQLite database of derived data that continues in memory while its file cannot be written."""
 
+import asyncio
 import logging
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.runtime.files import create_empty_file
+from fedvault.services.storage.database_checksum import add_checksum, maintain_checksum, verify_database
+
+T = TypeVar("T")
 
 _ACCESS_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
 
 logger = logging.getLogger(__name__)
 
 
-def _is_access_error(error: sqlite3.Error) -> bool:
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF in _ACCESS_CODES
+def _get_error_code(error: BaseException) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
 
 
 def is_corruption(error: BaseException) -> bool:
@@ -51,7 +55,12 @@ def _open_read_only(path: Path) -> sqlite3.Connection:
 
 
 def _open_memory() -> sqlite3.Connection:
-    return sqlite3.connect(":memory:", isolation_level=None)
+    return sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
+
+
+def _verify_copy(copy: sqlite3.Connection) -> None:
+    with closing(copy):
+        verify_database(copy)
 
 
 class DatabaseFile:
@@ -59,6 +68,7 @@ class DatabaseFile:
 
     Commits are atomic but not synchronous. No statement fails for a full or read-only disk: the file then
     keeps an earlier commit until `check_writes` succeeds. `is_corruption` identifies a damaged file's errors.
+    The constructor verifies the whole file.
     """
 
     def __init__(self, path: Path | None, schema: str, expected_version: int) -> None:
@@ -66,10 +76,14 @@ class DatabaseFile:
         self._connection = _open_memory()
         # The statements of the open transaction, which a move to memory rolls back.
         self._statements: list[tuple[str, Sequence[Any]]] = []
+        self._is_initialized = False
         try:
             self._initialize(schema)
-        except BaseException:
+        except BaseException as error:
             self.close()
+            # A damaged schema can also cause SQLITE_ERROR, or a message that is not UTF-8.
+            if isinstance(error, UnicodeDecodeError) or _get_error_code(error) == sqlite3.SQLITE_ERROR:
+                raise sqlite3.DatabaseError(f"the schema is corrupt: {error}") from error
             raise
 
     def _initialize(self, schema: str) -> None:
@@ -83,6 +97,18 @@ class DatabaseFile:
             raise InvalidInputError(f"{self._path} has format version {version}, expected {self._version}")
         if version == 0:
             self._run_with_fallback(lambda: self._connection.executescript(schema))
+        verify_database(self._connection)
+        self._run_with_fallback(lambda: add_checksum(self._connection))
+        maintain_checksum(self._connection)
+        self._is_initialized = True
+
+    async def verify_contents(self) -> None:
+        """Raise sqlite3.DatabaseError for a damaged database. A thread checks a copy, so writes continue."""
+        try:
+            self._connection.backup(copy := _open_memory())
+        except sqlite3.OperationalError as error:
+            raise sqlite3.DatabaseError(f"the file is unreadable: {error}") from error
+        await asyncio.to_thread(_verify_copy, copy)
 
     def close(self) -> None:
         self._connection.close()
@@ -93,7 +119,7 @@ class DatabaseFile:
 
     def _move_to_memory(self, error: sqlite3.OperationalError, unopened_path: Path | None = None) -> None:
         """Copy the last commit of the connection or of `unopened_path`, if the disk caused `error`."""
-        if self.is_in_memory or not _is_access_error(error):
+        if self.is_in_memory or _get_error_code(error) not in _ACCESS_CODES:
             raise error
         logger.error("continuing in memory until %s can be written: %s", self._path, error)
         try:
@@ -104,11 +130,13 @@ class DatabaseFile:
         except sqlite3.OperationalError as read_error:
             raise sqlite3.DatabaseError(f"the file is unreadable: {read_error}") from read_error
         self._replace_connection(memory)
+        if self._is_initialized:
+            maintain_checksum(memory)
         self.is_in_memory = True
         for statement in self._statements:
             self._connection.execute(*statement)
 
-    def _run_with_fallback(self, run: Callable[[], sqlite3.Cursor]) -> sqlite3.Cursor:
+    def _run_with_fallback(self, run: Callable[[], T]) -> T:
         try:
             return run()
         except sqlite3.OperationalError as error:
@@ -151,6 +179,7 @@ class DatabaseFile:
             with ExitStack() as stack:
                 file = stack.enter_context(closing(_open_file(self._path)))
                 self._connection.backup(file)
+                maintain_checksum(file)
                 stack.pop_all()
         except sqlite3.DatabaseError as error:
             raise UnavailableError(f"cannot write {self._path.name}: {error}") from error

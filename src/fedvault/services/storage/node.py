@@ -99,7 +99,7 @@ class NodeContext:
     @property
     def can_repair_in_place(self) -> bool:
         """A lost node leaves its shards to the moves, until only those shards delay its reinstatement."""
-        return self.replica.config.nodes[self.node_id].state == "active" or self.is_reinstatement_due
+        return self.replica.config.nodes[self.node_id].state != "lost" or self.is_reinstatement_due
 
     @property
     def is_reinstatement_due(self) -> bool:
@@ -115,10 +115,14 @@ class NodeContext:
         return max(time.time(), now + self._min_clock_offset)
 
     def has_enough_sources(self, entry: BlobEntry) -> bool:
-        """Return False if too many holders are known to be down to rebuild a shard, or to copy one."""
-        holders = (self.replica.config.nodes[node_id] for node_id in entry.holders)
-        states = [holder.state for holder in holders if not self.pool.is_down(holder.endpoint)]
-        return len(states) >= entry.blob.header.code.data_shards or "draining" in states
+        """Return False if too many holders are known to be down to rebuild a shard, or to copy one.
+
+        A former holder may have kept its copy.
+        """
+        nodes, pool = self.replica.config.nodes, self.pool
+        states = [nodes[item].state for item in entry.holders if not pool.is_down(nodes[item].endpoint)]
+        spare_count = sum(not pool.is_down(nodes[item].endpoint) for item in set(entry.former_holders))
+        return len(states) + spare_count >= entry.blob.header.code.data_shards or "draining" in states
 
     @asynccontextmanager
     async def open_temporary_pool(self) -> AsyncIterator[ConnectionPool]:

@@ -2,10 +2,15 @@
 
 import asyncio
 import os
+from collections import defaultdict
+from functools import lru_cache
+from statistics import median_high
 from typing import Literal, TypeAlias
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, PayloadShape
+from fedvault.formats.config import StorageParameters
+from fedvault.ledger.placement import count_by_owner
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles, compute_file_size
 
@@ -19,16 +24,41 @@ DATABASE_RESERVE_BYTES = 16 * 2**20
 UNKNOWN_FREE_BYTES = 2**50
 
 
-def compute_reserve_fraction(node_count: int, shard_count: int) -> float:
+@lru_cache(maxsize=4)
+def count_capped_nodes(regions: tuple[tuple[int, ...], ...], storage: StorageParameters) -> int:
+    """Return the most nodes, other than holders, that the caps can deny the last shard of a blob.
+
+    `regions` has each member's node count, by region and in descending order.
+    """
+    # By the number of shards placed in the regions so far.
+    capped_counts = [0] * storage.code.shard_count
+    for node_counts in regions:
+        # The same for this region alone. Its largest members reach their cap first.
+        options = [0]
+        for node_count in node_counts:
+            options += [options[-1]] * min(node_count, storage.member_cap)
+            options[-1] += max(node_count - storage.member_cap, 0)
+        if len(options) > storage.region_cap:
+            options[storage.region_cap :] = [sum(node_counts) - storage.region_cap]
+        capped_counts = [
+            max(capped_counts[total - count] + option for count, option in enumerate(options[: total + 1]))
+            for total in range(len(capped_counts))
+        ]
+    return capped_counts[-1]
+
+
+def compute_reserve_fraction(node_count: int, shard_count: int, capped_count: int = 0) -> float:
     """Return the fraction of each node's capacity that holds one lost node's shards in any order of repair.
 
-    A shard can move only to the `spare_count` nodes that lack its blob. It suffices that their reserves
-    together hold a whole node's shards, or that each of them can hold a shard of every blob (journal/211).
+    A shard can move only to the `spare_count` nodes that lack its blob, of which the caps can exclude
+    `capped_count`. It suffices that the others' reserves together hold a whole node's shards, or that each
+    node can hold a shard of every blob (journal/211).
     """
     spare_count = node_count - shard_count
     if spare_count <= 0:
         return REPAIR_RESERVE_FRACTION
-    return max(REPAIR_RESERVE_FRACTION, min(1 / (spare_count + 1), spare_count / node_count))
+    target_count = max(spare_count - capped_count, 1)
+    return max(REPAIR_RESERVE_FRACTION, min(1 / (target_count + 1), spare_count / node_count))
 
 
 class DiskQuota:
@@ -64,13 +94,17 @@ class DiskQuota:
     def _get_reserve_fraction(self) -> float:
         """Inactive nodes may also count, so that a loss never releases to updates what its repair needs.
 
-        A member can register nodes without disks, so those by which it exceeds every other may not count.
+        A member can register nodes without disks, so those beyond the median member's count may not count.
         """
         config = self._replica.config
-        counts = sorted(sum(node.state == "active" for node in item.storage_nodes) for item in config.members)
-        active_count = sum(counts[:-1]) + counts[-2]
+        counts = count_by_owner(config, (key for key, node in config.nodes.items() if node.state == "active"))
+        limit, regions = median_high(counts.values() or [0]), defaultdict(list)
+        for name, count in counts.most_common():
+            regions[config.members_by_name[name].region].append(min(count, limit))
+        active_count = sum(map(sum, regions.values()))
+        capped_count = count_capped_nodes(tuple(map(tuple, regions.values())), config.storage)
         return max(
-            compute_reserve_fraction(node_count, config.storage.code.shard_count)
+            compute_reserve_fraction(node_count, config.storage.code.shard_count, capped_count)
             for node_count in range(active_count, len(config.nodes) + 1)
         )
 

@@ -14,7 +14,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
-from fedvault.remote.shard_reader import BlobSource, ShardReader
+from fedvault.remote.shard_reader import BlobSource, ShardReader, list_spare_sources
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.buffers import HUGE_PAGE_BYTES
 from fedvault.services.storage.assignments import Assignment, get_position
@@ -33,6 +33,8 @@ MAX_READ_BYTES = HUGE_PAGE_BYTES - 2 * BLOCK_BYTES
 
 class _SourceReader(ShardReader):
     """The reads of one repair. `report` authorizes them if no shard has to move."""
+
+    fails_early = True
 
     def __init__(self, node: NodeContext, entry: BlobEntry, report: DamageReport | None) -> None:
         super().__init__(node.repair_downloads, node.consortium_id)
@@ -65,7 +67,8 @@ class _SourceReader(ShardReader):
         node, blob = self._node, request.blob
         request = replace(request, include_table=request.include_table or self.is_source_wrong)
         is_local = source.peer.public_key == node.key.public_key
-        if is_local and (assignment := node.database.find_assignment(get_position(blob.header))):
+        assignment = node.database.find_assignment(get_position(blob.header)) if is_local else None
+        if assignment and assignment.shard_index == source.part:
             stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
             if not request.include_table:
                 return b"", await node.read_unverified_shard(blob, assignment.key, stripes)
@@ -115,7 +118,8 @@ class Rebuilder:
         holders: list[Endpoint | None] = [nodes[node_id].endpoint for node_id in assignment.entry.holders]
         if assignment.is_damaged:
             holders[assignment.shard_index] = None
-        return BlobSource(assignment.entry.blob, holders, first_shard=assignment.shard_index)
+        spares = list_spare_sources(self._node.replica.config, assignment.entry)
+        return BlobSource(assignment.entry.blob, holders, assignment.shard_index, spare_sources=spares)
 
     async def _rebuild_shards(
         self, entry: BlobEntry, source: BlobSource, indexes: Collection[int], report: DamageReport | None
@@ -150,8 +154,11 @@ class Rebuilder:
         """
         entry, nodes, health = assignment.entry, self._node.replica.config.nodes, self._node.health
         holders = {index: nodes[entry.holders[index]] for index in indexes}
-        if all(holder.state == "draining" for holder in holders.values()) and not any(
-            health.is_suspect(holder.endpoint, self._read_clock()) for holder in holders.values()
+        is_intact = report is None and not (assignment.is_damaged and assignment.shard_index in indexes)
+        if (
+            is_intact
+            and all(holder.state == "draining" for holder in holders.values())
+            and not any(health.is_suspect(holder.endpoint, self._read_clock()) for holder in holders.values())
         ):
             images = {}
             for index, holder in holders.items():

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
@@ -37,7 +38,7 @@ logger = logging.getLogger(__name__)
 class RepairJobs:
     """A node's running repairs, and the outcomes of earlier ones.
 
-    Retry times outlive the process, so they use `read_wall_clock`.
+    Retry times use the monotonic `read_clock`. The first scan of a new process resets the stored ones.
     """
 
     def __init__(
@@ -46,9 +47,8 @@ class RepairJobs:
         election: RepairerElection,
         node_states: NodeStateTracker,
         read_clock: Callable[[], float],
-        read_wall_clock: Callable[[], float],
     ) -> None:
-        self._read_clock, self._read_wall_clock = read_clock, read_wall_clock
+        self._read_clock = read_clock
         self._node, self._database = node, node.database
         self._election, self._node_states = election, node_states
         self.rebuilder = Rebuilder(node, read_clock)
@@ -59,7 +59,9 @@ class RepairJobs:
         self._job_ended = asyncio.Event()
         self._failing_since: float | None = None
         # By blob whose last repair has failed: when. Unlike `retry_at`, a new config does not reset it.
-        self._failure_times: dict[Position, float] = {}
+        # The attempts that an earlier process failed or did not finish precede those of this one.
+        attempts = self._database.list_attempts()
+        self._failure_times = {item: float(index - len(attempts)) for index, item in enumerate(attempts)}
         # (end time, start time, shard bytes) of recent repairs.
         self._completions: deque[tuple[float, float, int]] = deque(maxlen=1024)
 
@@ -74,6 +76,7 @@ class RepairJobs:
 
     def clear_failures(self) -> None:
         self.reset_backoff()
+        self._database.delete_attempts(self._failure_times)
         self._failure_times.clear()
 
     def get_rate(self) -> float:
@@ -88,7 +91,7 @@ class RepairJobs:
 
     def _get_retry_time(self) -> float:
         """The backoff is half the time for which every repair has failed."""
-        now = self._read_wall_clock()
+        now = self._read_clock()
         self._failing_since = self._failing_since or now
         return now + min(max(MIN_RETRY_SECONDS, (now - self._failing_since) / 2), MAX_RETRY_SECONDS)
 
@@ -100,7 +103,7 @@ class RepairJobs:
         if (
             position in self._running
             or position in self.relocator.pending
-            or assignment.retry_at > self._read_wall_clock()
+            or assignment.retry_at > self._read_clock()
         ):
             return False
         is_responsible = self._is_repairable_in_place(assignment) or (
@@ -130,7 +133,7 @@ class RepairJobs:
             # A node whose term ended while the job was queued can be elected again, so it has no backoff.
             if is_elected:
                 # No node can take the shard within the caps. A new config ends this backoff.
-                self._postpone(assignment.position, self._read_wall_clock() + UNPLACEABLE_RETRY_SECONDS)
+                self._postpone(assignment.position, self._read_clock() + UNPLACEABLE_RETRY_SECONDS)
             return
         if movable:
             images = await self.rebuilder.obtain_shards(assignment, movable + in_place)
@@ -152,6 +155,7 @@ class RepairJobs:
         try:
             assignment = self._database.find_assignment(position)
             if assignment and assignment.redundancy is not None:
+                self._database.record_attempt(position, time.time())
                 await self._repair_blob(assignment)
         except InvalidBlobError as error:
             logger.error("%s, so they cannot be repaired", error)
@@ -164,6 +168,8 @@ class RepairJobs:
             del self._running[position]
             self.relocator.has_more_work = bool(self._running)
             self._job_ended.set()
+        if position not in self._failure_times:
+            self._database.delete_attempts([position])
 
     def _compute_job_cost(self, entry: BlobEntry) -> Fraction:
         """A move reads `data_shards` shards, and a restoration receives only one (journal/315)."""

@@ -1,4 +1,4 @@
-"""The order of the repair queue: blobs with a shard on a lost or draining node, or a damaged shard here."""
+"""The order of the repair queue: blobs with a shard that has to move, or a damaged shard here."""
 
 import asyncio
 import heapq
@@ -27,17 +27,13 @@ _RetryHeap: TypeAlias = list[tuple[float, int, Position]]
 class Repairer:
     """The scheduler of a node's repairs."""
 
-    def __init__(
-        self,
-        node: NodeContext,
-        read_clock: Callable[[], float] = time.monotonic,
-        read_wall_clock: Callable[[], float] = time.time,
-    ) -> None:
+    def __init__(self, node: NodeContext, read_clock: Callable[[], float] = time.monotonic) -> None:
         self._node, self._database, self._read_clock = node, node.database, read_clock
         self.election = RepairerElection(node, read_clock)
         self._node_states = NodeStateTracker(node, self.election, read_clock)
-        self.jobs = RepairJobs(node, self.election, self._node_states, read_clock, read_wall_clock)
+        self.jobs = RepairJobs(node, self.election, self._node_states, read_clock)
         self._planned_digest = b""
+        self._planned_caps: tuple[int, int, int] | None = None
         self._config_changed = asyncio.Event()
         self._pass_outdated = asyncio.Event()
         # The blob that `_start_retry` has started last.
@@ -61,7 +57,13 @@ class Repairer:
         self._planned_digest, position = node.replica.state.config_digest, FIRST_POSITION
         self.jobs.reset_backoff()
         has_inactive_node = any(item.state != "active" for item in node.replica.config.nodes.values())
-        if has_inactive_node or self._database.list_repair_queue(None, 1):
+        # The caps apply to stored blobs only from version 3.
+        config = node.replica.config
+        caps = config.storage.member_cap, config.storage.region_cap, config.version
+        has_new_caps = caps != self._planned_caps
+        if has_new_caps and self._planned_caps:
+            self.election.restart()
+        if has_inactive_node or has_new_caps or self._database.list_repair_queue(None, 1):
             # A new config does not end the scan: frequent changes would keep the last blobs out of the queue.
             while page := self._database.list_assignments(position):
                 with self._database.open_transaction():
@@ -72,6 +74,7 @@ class Repairer:
                 await asyncio.sleep(0)
                 await node.pacer.wait_for_budget("repair", 0)
             self._pass_outdated.set()
+        self._planned_caps = caps
         node.repair_needed.set()
         await self._config_changed.wait()
 

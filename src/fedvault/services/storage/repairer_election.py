@@ -53,8 +53,8 @@ class RepairerElection:
     def __init__(self, node: NodeContext, read_clock: Callable[[], float] = time.monotonic) -> None:
         self._node, self._read_clock = node, read_clock
         self._start_time = self._term_start_time = self._read_clock()
-        # By node id and reinstatement count: when a blob first had to leave that node.
-        self._due_times: dict[tuple[int, int], float] = {}
+        # By node id, reinstatement count and whether it is active: when a blob first had to leave that node.
+        self._due_times: dict[tuple[int, int, bool], float] = {}
         self._progress_times: dict[int, float] = {}
         self._next_probe_times: dict[int, float] = {}
         node.follower.listeners.append(self._record_progress)
@@ -75,9 +75,8 @@ class RepairerElection:
         """Return the time since the blob's repair became due, or since a later restart of the terms."""
         config = self._node.replica.config
         holders = (config.nodes[entry.holders[index]] for index in repair.find_movable_shards(config, entry))
-        due_times = [
-            self._due_times.setdefault((item.node_id, item.reinstatement_count), now) for item in holders
-        ]
+        keys = ((item.node_id, item.reinstatement_count, item.state == "active") for item in holders)
+        due_times = [self._due_times.setdefault(key, now) for key in keys]
         return now - max(min(due_times), self._term_start_time)
 
     def _record_progress(self, blocks: Sequence[Block]) -> None:

@@ -11,13 +11,14 @@ from fedvault.formats.config import Config
 from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.round_ids import DEFAULT_TASK, format_round_id
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, FinishedTask, State
 from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
 from fedvault.ledger.executor import apply_block
 from fedvault.ledger.heads import ChainHead, create_head
+from fedvault.ledger.repair import find_movable_shards
 from fedvault.ledger.tables import PartialTables, Table
 from fedvault.remote.ledger_client import Head
 from fedvault.services.storage.assignments import (
@@ -25,6 +26,7 @@ from fedvault.services.storage.assignments import (
     Assignment,
     AssignmentDatabase,
     Position,
+    format_property_name,
     get_position,
 )
 from fedvault.services.storage.shard_files import ShardKey, compute_file_size
@@ -36,14 +38,10 @@ class ForeignDatabaseError(InvalidInputError):
 
 def compute_redundancy(config: Config, entry: BlobEntry, is_damaged: bool) -> int | None:
     """Return the further losses that the blob survives, or None if none of its shards needs repair."""
-    states = [config.nodes[node_id].state for node_id in entry.holders]
-    if not is_damaged and states.count("active") == len(states):
+    if not is_damaged and not find_movable_shards(config, entry):
         return None
+    states = [config.nodes[node_id].state for node_id in entry.holders]
     return entry.blob.header.code.parity_shards - states.count("lost") - is_damaged
-
-
-def _format_property_name(prefix: str, position: Position) -> str:
-    return f"{prefix}/{format_round_id(position[0])}/{position[1]}"
 
 
 class LedgerReplica(ChainHead):
@@ -190,16 +188,16 @@ class LedgerReplica(ChainHead):
     def _record_exclusions(self, manifest: Manifest) -> None:
         for position in ((manifest.round_id, item.member) for item in manifest.excluded):
             if self.database.find_assignment(position):
-                self.database.put_property(_format_property_name("excluded", position), True)
+                self.database.put_property(format_property_name("excluded", position), True)
 
     def is_excluded(self, position: Position) -> bool:
         """Return whether the aggregators excluded that update while this node held a shard of it."""
-        return self.database.get_property(_format_property_name("excluded", position)) is not None
+        return self.database.get_property(format_property_name("excluded", position)) is not None
 
     def _record_erasure(self, blob: Blob) -> None:
         """Give the blob's files to the collector. The blob is kept, because a backup may bring them back."""
         database, header = self.database, blob.header
-        database.put_property(_format_property_name("erased", get_position(header)), blob)
+        database.put_property(format_property_name("erased", get_position(header)), blob)
         if assignment := database.find_assignment(get_position(header)):
             database.delete_assignment(assignment.position)
             database.add_unassigned(assignment.key, compute_file_size(header), None, 0)

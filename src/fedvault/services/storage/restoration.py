@@ -76,9 +76,12 @@ class Restorer:
         """
         config, header = self._node.replica.config, assignment.entry.blob.header
 
-        def rank_repairer(node_id: int) -> tuple[bool, float]:
+        def is_down(node_id: int) -> bool:
+            return self._node.pool.is_down(config.nodes[node_id].endpoint)
+
+        def rank_repairer(node_id: int) -> tuple[bool, bool, float]:
             member = config.node_owners[node_id].name
-            return is_former_reader(config, member, header), self._waited_seconds[member]
+            return is_former_reader(config, member, header), is_down(node_id), self._waited_seconds[member]
 
         repairers = sorted(
             select_repairers(config, assignment.entry, [assignment.shard_index]), key=rank_repairer
@@ -86,6 +89,10 @@ class Restorer:
         description = describe_blob(header)
         errors: list[FedvaultError] = []
         for repairer_id in repairers:
+            # Each blob that nobody can rebuild would otherwise cost the timeout of that connection.
+            if errors and is_down(repairer_id):
+                errors.insert(0, UnavailableError(f"{config.nodes[repairer_id].name} is down"))
+                continue
             try:
                 image = await self._request_shard(assignment, repairer_id)
             except FedvaultError as error:

@@ -66,6 +66,7 @@ class Scrubber:
     async def run_inventory(self) -> None:
         start_time = time.process_time()
         await self._check_inventory()
+        await self._database.verify_contents()
         duration = time.process_time() - start_time
         await asyncio.sleep(
             MIN_INVENTORY_INTERVAL_SECONDS + min(duration / MAX_INVENTORY_TIME_FRACTION, 3600)
@@ -88,29 +89,41 @@ class Scrubber:
         node.counters["scrubbed_shards"] += 1
         return True
 
-    async def scrub_next_shard(self) -> None:
-        """One step of the continuous scrub, whose position survives restarts."""
+    def _compute_pause_seconds(self) -> float:
         totals = self._database.get_totals()
         shard_count = max(totals.assigned_count, 1)
         interval = max(
             totals.assigned_bytes / shard_count / MIN_SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS
         )
-        await asyncio.sleep(min(interval, SCRUB_PERIOD_SECONDS / shard_count))
-        stored = self._database.get_property("scrub_position")
-        position = decode_typed(stored, Position) if stored else FIRST_POSITION
-        page = self._database.list_assignments(position, 1) or self._database.list_assignments(
-            FIRST_POSITION, 1
+        return min(interval, SCRUB_PERIOD_SECONDS / shard_count)
+
+    async def scrub_next_shard(self) -> None:
+        """One step of the continuous scrub, whose position survives restarts.
+
+        A blob that was certified during the pass gets no pause, so that new blobs cannot prolong the pass.
+        """
+        database = self._database
+        stored, start_index = (
+            database.get_property("scrub_position"),
+            database.get_property("scrub_start_index"),
         )
-        for assignment in page:
-            self._database.put_property("scrub_position", assignment.position)
-            await self._verify_shard(assignment)
+        page = database.list_assignments(decode_typed(stored, Position), 1) if stored else []
+        if not page or not start_index:
+            database.put_property("scrub_start_index", self._node.replica.state.record_count)
+        if not (page and start_index and page[0].entry.ledger_index >= decode_typed(start_index, int)):
+            await asyncio.sleep(self._compute_pause_seconds())
+        for assignment in page or database.list_assignments(FIRST_POSITION, 1):
+            database.put_property("scrub_position", assignment.position)
+            if self._node.replica.is_assigned(assignment.position, assignment.key):
+                await self._verify_shard(assignment)
 
     def _is_repair_expected(self, assignment: Assignment) -> bool:
         """Return whether an attempt at a restoration is pending, or the shard is about to move."""
         node = self._node
-        if self._own_state.is_move_expected():
-            return self._own_state.is_replaceable(assignment)
-        return assignment.retry_at <= time.time() and node.has_enough_sources(assignment.entry)
+        if self._own_state.is_move_expected() and self._own_state.is_replaceable(assignment):
+            return True
+        is_due = node.can_repair_in_place and assignment.retry_at <= time.monotonic()
+        return is_due and node.has_enough_sources(assignment.entry)
 
     async def _wait_for_repairs(self, positions: list[Position]) -> AsyncIterator[bool]:
         """Yield, for each shard, whether it was restored or has moved."""
@@ -136,6 +149,7 @@ class Scrubber:
         assert self._report is not None
         report, position, start_time = ScrubReport(self._report.scrub_id), FIRST_POSITION, time.monotonic()
         damaged: list[Position] = []
+        await self._database.verify_contents()
         while page := self._database.list_assignments(position, 1):
             assignment, position = page[0], page[0].position
             if not await self._verify_shard(assignment):

@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+import sqlite3
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import storage_requests as storage
@@ -17,6 +18,7 @@ from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
+from fedvault.services.storage.database_file import is_corruption
 from fedvault.services.storage.model_duties import ModelDuties
 from fedvault.services.storage.model_pulls import ModelPulls
 from fedvault.services.storage.node import NodeContext
@@ -46,6 +48,10 @@ async def repeat_step(step: Callable[[], Awaitable[None]]) -> None:
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
+async def _raise_error(error: Exception) -> None:
+    raise error
+
+
 class StorageServer:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
@@ -60,7 +66,7 @@ class StorageServer:
             node.key,
             self._handle_call,
             storage.StorageRequest,
-            find_identity=lambda peer_key: node.replica.config.identities.get(peer_key),
+            find_identity=lambda peer_key: node.replica.config.all_identities.get(peer_key),
             allocate_body=self._allocate_body,
             on_body_abandoned=lambda peer_key, request, body: self._uploads.end_upload(body),
         )
@@ -94,31 +100,52 @@ class StorageServer:
         if (counters["read_bytes"], counters["repaired_shards"]) == previous:
             self._node.window_buffers.trim_idle_buffers(0)
 
-    async def _identify_peer(self, peer_key: bytes) -> Identity:
+    async def _identify_peer(self, peer_key: bytes, request: object) -> Identity:
+        """A retired node may send only the requests of a move, which are checked against the blob's entry."""
         if not self._is_ready.is_set():
             await wait_at_most(self._is_ready.wait(), READY_WAIT_SECONDS)
             if not self._is_ready.is_set():
                 raise UnavailableError("the storage node is recovering")
-        if (peer := self._node.replica.config.identities.get(peer_key)) is None:
+        config, is_move = (
+            self._node.replica.config,
+            isinstance(request, ReadShard | storage.StoreRepairedShard),
+        )
+        if (peer := (config.all_identities if is_move else config.identities).get(peer_key)) is None:
             raise RefusedError(f"public_key={peer_key.hex()} is not authorized")
         return peer
+
+    @contextmanager
+    def _forward_corruption(self) -> Iterator[None]:
+        """Only the exception of a background task makes the node derive its database again."""
+        try:
+            yield
+        except sqlite3.DatabaseError as error:
+            if not is_corruption(error):
+                raise
+            self._node.start_task(_raise_error(error))
+            raise UnavailableError("the storage node's database is corrupt") from error
 
     async def _allocate_body(self, peer_key: bytes, request: object, length: int) -> memoryview:
         if not isinstance(request, StoreShard | storage.StoreRepairedShard):
             raise InvalidInputError(f"{type(request).__name__} takes no body")
-        peer = await self._identify_peer(peer_key)
+        peer = await self._identify_peer(peer_key, request)
         if isinstance(request, StoreShard):
             # The barrier ends during the upload, so the aggregators' reads do not wait for it.
             self._reads.freshness.start_barrier()
-        return await self._uploads.admit(peer, request, length)
+        with self._forward_corruption():
+            return await self._uploads.admit(peer, request, length)
 
     async def _handle_call(self, call: Call) -> object:
+        with self._forward_corruption():
+            return await self._answer_call(call)
+
+    async def _answer_call(self, call: Call) -> object:
         request: storage.StorageRequest = call.request
         if isinstance(request, GetStatus):
             return self._get_status()
         if isinstance(request, StoreShard | storage.StoreRepairedShard):
             return await self._uploads.store(call.body)
-        peer = await self._identify_peer(call.peer_key)
+        peer = await self._identify_peer(call.peer_key, request)
         match request:
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
@@ -175,11 +202,13 @@ class StorageServer:
         if node.replica.header.height < request.min_height:
             raise UnavailableError("the storage node is recovering")
         used_bytes, free_bytes = node.quota.get_usage()
+        # An upload empties the trash if it needs that space.
+        required_bytes = node.quota.compute_max_file_bytes("update") - node.quota.trash_bytes
         return storage.NodeReport(
             shard_count=database.get_totals().assigned_count,
             used_bytes=used_bytes,
             free_bytes=free_bytes,
-            is_full=not node.quota.has_capacity(node.quota.compute_max_file_bytes("update"), "update"),
+            is_full=not node.quota.has_capacity(required_bytes, "update"),
             damaged_count=database.count_damaged(),
             damaged=tuple(
                 storage.BlobName(*item) for item in database.list_damaged(storage.MAX_LISTED_SHARDS)

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import sqlite3
-from contextlib import closing, suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -131,6 +132,17 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
     raise _NodeStoppedError
 
 
+@asynccontextmanager
+async def _verify_after_failure(database: AssignmentDatabase) -> AsyncIterator[None]:
+    """A damaged row that still decodes can cause any exception, which is then replaced by the corruption."""
+    try:
+        yield
+    except ExceptionGroup as group:
+        if group.split(_NodeStoppedError)[1]:
+            await database.verify_contents()
+        raise
+
+
 async def _run_once(options: ServiceOptions, database_path: Path | str) -> None:
     home, genesis, files = options.home, options.home.genesis, _open_files(options)
     with closing(AssignmentDatabase(database_path)) as database:
@@ -141,7 +153,7 @@ async def _run_once(options: ServiceOptions, database_path: Path | str) -> None:
                 options.data_directory, f"{error}, according to {DATABASE_FILE_NAME}"
             ) from None
         identity = ServerIdentity(options, partial(_get_endpoint, replica))
-        async with open_task_group() as group:
+        async with _verify_after_failure(database), open_task_group() as group:
             node = NodeContext(
                 home.name,
                 identity.key,

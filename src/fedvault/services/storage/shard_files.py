@@ -175,6 +175,8 @@ class ShardFiles:
         self._temporary_suffix = f".{secrets.token_hex(8)}.tmp"
         self._durable_directories: set[Path] = set()
         self._failed_write_bytes = 0
+        # By name and modification time: the monotonic time at which `purge_trash` first found the file.
+        self._trash_times: dict[tuple[str, int], float] = {}
         for directory in (self.directory, self.trash_directory):
             with _log_failure("write in", directory):
                 self._create_directory(directory)
@@ -435,14 +437,20 @@ class ShardFiles:
         if remaining := list_copies():
             raise OSError(f"{self.trash_directory} still has {len(remaining)} files of erased updates")
 
-    def purge_trash(self, min_age_seconds: float) -> int:
-        """Delete the files that have been in the trash for `min_age_seconds`; return the remaining bytes."""
-        cutoff, remaining_bytes = time.time() - min_age_seconds, 0
+    def purge_trash(self, min_age_seconds: float, read_clock: Callable[[], float] = time.monotonic) -> int:
+        """Delete the files that a call found `min_age_seconds` ago; return the remaining bytes.
+
+        A file's own time would be wrong after a step of the system's clock.
+        """
+        now, remaining_bytes, found_times = read_clock(), 0, {}
         for path in _list_directory(self.trash_directory):
             with _log_failure("delete", path):
                 status = path.stat()
                 remaining_bytes += status.st_size
-                if status.st_mtime <= cutoff:
+                identity = path.name, status.st_mtime_ns
+                found_times[identity] = self._trash_times.get(identity, now)
+                if max(now - found_times[identity], 0) >= min_age_seconds:
                     path.unlink()
                     remaining_bytes -= status.st_size
+        self._trash_times = found_times
         return remaining_bytes

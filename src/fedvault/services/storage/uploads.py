@@ -188,7 +188,7 @@ class Uploads:
         image = node.files.create_image(table, claim.shard_index)
         if not self._replica.is_assigned(get_position(blob.header), key):
             delay = RELOCATION_CHECK_SECONDS if purpose == "repair" else COLLECTION_DELAY_SECONDS
-            node.database.add_unassigned(key, size, account, time.time() + delay)
+            node.database.add_unassigned(key, size, account, time.monotonic() + delay)
         if purpose == "model" and key not in node.incoming:
             # Readers are waiting for this round to end, so the node must learn of it at once.
             node.start_task(node.follower.wait_for_round_end(key.round_id, MODEL_WAIT_SECONDS))

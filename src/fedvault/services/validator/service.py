@@ -49,6 +49,7 @@ from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.queries import LedgerQueries
 from fedvault.services.validator.reachability import ReachabilityProber
 from fedvault.services.validator.reservations import Reservations
+from fedvault.services.validator.retired_nodes import RetiredNodeAccess
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from fedvault.services.validator.vote_log import VoteLog
 
@@ -166,7 +167,7 @@ class Validator:
             self.identity.key,
             self._handle_call,
             Envelope | requests.GetStatus | ClientRequest,
-            find_identity=lambda key: ledger.head.config.identities.get(key),
+            find_identity=RetiredNodeAccess(ledger).find_identity,
             explain_refusal=lambda key: explain_refusal(ledger.head.config, key),
         )
 
@@ -208,7 +209,7 @@ class Validator:
 
     def _handle_call(self, call: Call) -> requests.Status | Header | Awaitable[object] | None:
         request, sender, turns = call.request, call.peer_key, self._server.turns
-        organization = self._ledger.head.config.identities[sender].organization
+        organization = self._ledger.head.config.all_identities[sender].organization
         turns.charge_time(organization, CHECK_SECONDS_PER_BYTE * call.request_bytes / DECODED_SIZE_FACTOR)
         if isinstance(request, Envelope):
             if sender not in self._replica.validators.indexes:
