@@ -1,21 +1,24 @@
 """The runbooks work while the admin key and a trainer's keys are in different homes."""
 
+import json
 import shutil
 
 import pytest
 
 from fedvault import Client, RefusedError
+from tests.cluster.governance_support import approve_proposal, create_newcomer, execute_proposal
 from tests.cluster.harness import TIMEOUT, copy_home, run_cli
+from tests.cluster.task_support import OTHER_MODEL
 
 MEMBER = "member-03"
 TRAINER_KEYS = ("submit", "client", "decryption")
 
 
-def copy_keys(cluster, target, *key_names):
-    """Return a new home of MEMBER that has only `key_names`."""
-    home = copy_home(cluster.get_home(MEMBER), target, "*.key")
+def copy_keys(cluster, target, *key_names, member=MEMBER):
+    """Return a new home of `member` that has only `key_names`."""
+    home = copy_home(cluster.get_home(member), target, "*.key")
     for name in key_names:
-        shutil.copy(cluster.get_home(MEMBER) / "keys" / f"{name}.key", home / "keys")
+        shutil.copy(cluster.get_home(member) / "keys" / f"{name}.key", home / "keys")
     return home
 
 
@@ -55,3 +58,23 @@ def test_home_without_the_monitor_key_replaces_it(cluster, tmp_path):
     run_cli("keys", "rotate", "monitor", "--home", admin_home)
     keys = cluster.run_cli("keys", "list", home=MEMBER)
     assert [key["name"] for key in keys if not key["is_in_home"]] == ["monitor"]
+
+
+def test_home_with_only_the_admin_key_creates_a_task(cluster, tmp_path):
+    admin_home = copy_keys(cluster, tmp_path / "admin", "admin")
+    options = ("--create-task", "second", "--model", OTHER_MODEL, "--reason", "test", "--json")
+    approve_proposal(
+        cluster, json.loads(run_cli("governance", "propose", *options, "--home", admin_home).stdout)
+    )
+    assert cluster.get_client(task="second").get_model(timeout=TIMEOUT).round_number == 0
+
+
+def test_home_of_an_aggregator_gives_a_new_auditor_the_earlier_keys(cluster, tmp_path):
+    member = cluster.genesis.config.aggregators[0]
+    home = copy_keys(cluster, tmp_path / "aggregator", "aggregator", "aggregator-decryption", member=member)
+    model = cluster.run_round()
+    cluster.stop(*cluster.list_names("aggregator"))
+    execute_proposal(cluster, "--add", create_newcomer(cluster, "auditor-1"))
+    assert json.loads(run_cli("keys", "sync", "--json", "--home", home).stdout)["actions"]
+    update = cluster.get_client("auditor-1").get_update(1, "member-00", timeout=TIMEOUT)
+    assert update.fingerprint == model.manifest.inputs[0].fingerprint

@@ -45,9 +45,14 @@ MIN_PRECONNECTED_BYTES = 2**22
 
 
 def list_connection_key_names(home: Home) -> list[str]:
-    """The admin key is the fallback, with which a home replaces a client key that it lacks."""
-    names = ("admin", "monitor", "client")
-    return [name for name in names if os.access(home.get_key_path(name), os.R_OK)] or ["client"]
+    """The admin key is the fallback, with which a home replaces a client key that it lacks.
+
+    A home with none of these, such as an aggregator's for `keys sync`, uses its aggregator key.
+    """
+    for names in (("admin", "monitor", "client"), ("aggregator",)):
+        if readable := [name for name in names if os.access(home.get_key_path(name), os.R_OK)]:
+            return readable
+    return ["client"]
 
 
 def _load_connection_keys(home: Home) -> list[SigningKey]:
@@ -65,8 +70,9 @@ class Session:
 
     With `task=None`, the user has named none, and the session selects `default`.
 
-    Only `query_pool`, for the ledger and for status requests, falls back to the admin key. A pool keeps the
-    key that a server has accepted, so one refusal by a lagging node would otherwise end its access to blobs.
+    Only `query_pool`, for the ledger, status requests and a proposed model 0, falls back to the admin key. A
+    pool keeps the key that a server has accepted, so one refusal by a lagging node would otherwise end its
+    access to blobs.
     """
 
     def __init__(self, home: Home, task: str | None = DEFAULT_TASK) -> None:

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
+from collections import deque
 
-from fedvault.aggregation.partitions import Machine, plan_partitions
+from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Config
@@ -21,35 +22,46 @@ async def upload_initial_model(
 ) -> list[str]:
     """Send it to a committee of the task that `config` selects, and return the members that have it.
 
-    Raise UnavailableError unless they are the threshold, which includes a correct one. The others ask them.
+    Another aggregator replaces one that fails. Raise UnavailableError unless the holders are the threshold,
+    which includes a correct one. The others ask them.
     """
     fingerprint = session.genesis.get_definition(config).model_fingerprint
     threshold = config.aggregator_threshold
     holders, errors = list[str](), list[str]()
     has_threshold = asyncio.Event()
 
-    async def send_model(machine: Machine) -> None:
+    async def send_model(name: str) -> bool:
         try:
             for index, start in enumerate(range(0, len(payload), INITIAL_MODEL_PART_BYTES)):
                 data = payload[start : start + INITIAL_MODEL_PART_BYTES]
                 request = StoreInitialModel(proposal_digest, fingerprint, index)
-                endpoint = config.active_aggregators[machine.organization].endpoint
-                await session.pool.call(
+                endpoint = config.active_aggregators[name].endpoint
+                await session.query_pool.call(
                     endpoint,
                     request,
                     None,
                     body=data,
                     timeout=compute_transfer_timeout(len(committee) * len(data)),
                 )
-            holders.append(machine.organization)
         except FedvaultError as error:
-            errors.append(f"{machine.organization}: {error}")
-        if len(holders) >= threshold or len(holders) + len(errors) == len(committee):
+            errors.append(f"{name}: {error}")
+            return False
+        holders.append(name)
+        return True
+
+    async def send_with_substitutes(first_name: str) -> None:
+        name = first_name
+        while not await send_model(name) and substitutes:
+            name = substitutes.popleft()
+        unfinished.remove(first_name)
+        if len(holders) >= threshold or not unfinished:
             has_threshold.set()
 
     set_stage("sending model 0 to the aggregators")
-    committee, start_time = plan_partitions(session.genesis, config)[0].committee, time.monotonic()
-    async with start_tasks(*map(send_model, committee)) as uploads:
+    committee = [item.organization for item in plan_partitions(session.genesis, config)[0].committee]
+    substitutes = deque(name for name in config.active_aggregators if name not in committee)
+    unfinished, start_time = [*committee], time.monotonic()
+    async with start_tasks(*map(send_with_substitutes, committee)) as uploads:
         await has_threshold.wait()
         await asyncio.wait(uploads, timeout=max(time.monotonic() - start_time, MIN_GRACE_SECONDS))
     if len(holders) < threshold:

@@ -153,10 +153,15 @@ def sync(watch: bool, home: Path, timeout: float) -> None:
             for name in ("decryption", "aggregator-decryption")
             if session.home.get_key_path(name).exists()
         ]
+        # The client key comes first, because the aggregator's budget for shares also serves its rounds.
+        has_client_key = session.home.get_key_path("client").exists()
+        signer_name = (
+            "aggregator" if "aggregator-decryption" in key_names and not has_client_key else "client"
+        )
         sharer = KeySharer(
             session.ledger,
             Keyring(session.home, *key_names),
-            lambda: session.home.load_signing_keys("client"),
+            lambda: session.home.load_signing_keys(signer_name),
             report,
         )
         if watch:

@@ -131,7 +131,7 @@ class InitialModels:
     def allocate_part(self, peer: Identity, length: int) -> memoryview:
         """Return the buffer for the body of a StoreInitialModel, until `store_part` or `release_part`."""
         member = peer.organization
-        if peer.role not in ("member", "operator") or member not in self._ledger.head.config.voters:
+        if peer.role not in ("member", "operator", "admin") or member not in self._ledger.head.config.voters:
             raise RefusedError(f"{peer.name} may not propose a task")
         if length > INITIAL_MODEL_PART_BYTES:
             raise InvalidInputError(
