@@ -259,3 +259,19 @@ def test_members_read_only_the_rounds_that_opened_with_them_as_readers(cluster):
     with pytest.raises(RefusedError, match="may not read"):
         reader.get_update(2, "member-00", timeout=30)
     assert reader.get_update(4, "member-03").member == "member-03"
+
+
+@pytest.mark.parametrize(("sender_count", "expected_round"), [(0, 2), (2, 3)])
+def test_rounds_continue_without_an_auditor_after_every_aggregator_is_replaced(
+    create_cluster, sender_count, expected_round
+):
+    cluster = create_cluster(aggregation={"aggregators": ["member-00"], "threshold": 1})
+    parent = cluster.run_round()
+    cluster.kill("member-00-aggregator")
+    submit_updates(cluster, cluster.members[:sender_count], 2)
+    execute_proposal(cluster, "--aggregators", "member-01")
+    cluster.start("member-01-aggregator")
+    model = cluster.run_round()
+    assert (model.round_number, model.manifest.parent) == (expected_round, parent.fingerprint)
+    assert len(model.manifest.inputs) == 4
+    assert list_update_generations(cluster, "member-01") == [1]

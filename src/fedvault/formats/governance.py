@@ -39,6 +39,7 @@ from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 
 MAX_CHANGE_COUNT = 128
+DRAFT_INDEX_BYTES = 8
 
 
 class SetKey(Document, frozen=True, tag="set_key"):
@@ -424,6 +425,14 @@ class Proposal(Struct, frozen=True):
     changes: Annotated[tuple[Change, ...], Meta(min_length=1, max_length=MAX_CHANGE_COUNT)]
 
     @property
+    def draft_index(self) -> int:
+        """The ledger's record count when the draft began, with which `nonce` starts from version 3.
+
+        A value above the proposal's own ledger index, as in a random nonce, counts as that index.
+        """
+        return int.from_bytes(self.nonce[:DRAFT_INDEX_BYTES])
+
+    @property
     def spec_bytes(self) -> int:
         """The size of the new tasks' specs once they are decompressed."""
         definitions = (item.config.task.definition for item in self.changes if isinstance(item, CreateTask))
@@ -431,6 +440,12 @@ class Proposal(Struct, frozen=True):
 
     def compute_digest(self) -> bytes:
         return compute_digest(Tag.PROPOSAL, self)
+
+
+class ConflictQuery(Struct, frozen=True, tag="conflict"):
+    """A query about the open proposal at `ledger_index`. Answer: why it is outdated, or None."""
+
+    ledger_index: Unsigned
 
 
 class ProposalRecord(Struct, frozen=True, tag="proposal"):

@@ -13,7 +13,7 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId, Seconds
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
-from fedvault.formats.governance import ErasureQuery
+from fedvault.formats.governance import ConflictQuery, ErasureQuery
 from fedvault.formats.key_records import AuditorAccessQuery
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
@@ -384,6 +384,7 @@ Query: TypeAlias = (
     | InputRoundsQuery
     | ModelRoundsQuery
     | ProposalQuery
+    | ConflictQuery
     | ModelsQuery
     | EvaluationsQuery
     | ClosesQuery

@@ -61,20 +61,6 @@ def _suggest_storage_settings(config: Config) -> str:
     return f"{text}, or new blobs fit with `{options}`" if is_sufficient else text
 
 
-def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequence[Risk]) -> list[Redundancy]:
-    """Return the redundancy of new blobs if it is lower than under `previous`.
-
-    It is omitted if `stored_risks` state as large a decrease for the previous code.
-    The ledger does not require this risk, because no stored blob has it.
-    """
-    old, new = (compute_redundancy(item, item.storage.code) for item in (previous, config))
-    bounds = (old, *(risk for risk in stored_risks if isinstance(risk, Redundancy) and risk.code == old.code))
-    is_lower = all(
-        new.member_losses < bound.member_losses or new.region_losses < bound.region_losses for bound in bounds
-    )
-    return [new] if is_lower else []
-
-
 def add_accepted_risks(
     previous: Config,
     round_config: Config,
@@ -95,7 +81,7 @@ def add_accepted_risks(
         check_config(config, previous)
     except InvalidInputError as error:
         raise InvalidInputError("; ".join([str(error), *hints])) from error
-    risks = [*history_risks, *_list_new_code_risks(previous, config, risks), *risks]
+    risks = [*history_risks, *risks]
     if risks and not accepts_risks:
         if isinstance(exposure := risks[-1], Exposure):
             hints.insert(0, suggest_private_settings(config.for_task(exposure.task)))

@@ -23,6 +23,7 @@ from fedvault.governance.task_drafts import NewTask, draft_task, list_participan
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.task_changes import list_trainer_weights
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.setting_values import fold_word, match_key, normalize_setting
@@ -97,7 +98,7 @@ def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> 
 
 def _get_common_weight(config: Config, newcomer: str) -> int:
     """The weight in a public file is the newcomer's own claim, so it is never used."""
-    weights = {member.weight for member in config.all_trainers.values()}
+    weights = list_trainer_weights(config)
     if len(weights) > 1:
         raise InvalidInputError(
             f"the members have weights from {min(weights)} to {max(weights)}, expected --weight {newcomer} N"
@@ -117,6 +118,13 @@ def _list_role_changes(draft: Draft) -> Iterator[formats.SetRoles]:
 
 def _merge_aggregators(names: Sequence[str], roles: Sequence[tuple[str, str]]) -> tuple[str, ...]:
     return *names, *(name for name, role in roles if role == "aggregator")
+
+
+def _list_aggregator_exits(config: Config, draft: Draft) -> Iterator[formats.SetAggregators]:
+    """Show the approvers that a suspended or removed member stops being a named aggregator."""
+    names = tuple(name for name in config.aggregators if name in (*draft.suspended, *draft.removed))
+    if names and not config.members_aggregate:
+        yield formats.SetAggregators(removed=names)
 
 
 def _list_link_changes(draft: Draft) -> Iterator[formats.Change]:
@@ -183,6 +191,7 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
     removed = _merge_aggregators(draft.removed_aggregators, draft.removed_roles)
     if added or removed:
         changes.append(formats.SetAggregators(added, removed))
+    changes += _list_aggregator_exits(apply_changes(config, config, changes), draft)
     changes += [formats.SetState(name, "suspended") for name in draft.suspended]
     changes += [formats.SetState(name, "removed") for name in draft.removed]
     changes += _list_participant_changes(apply_changes(config, config, changes), draft, task, weights)

@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Literal
@@ -19,13 +19,6 @@ from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.records import Record
 from fedvault.formats.requests import ProposalQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.thresholds import (
-    compute_default_min_updates,
-    compute_majority,
-    compute_min_threshold,
-    compute_quorum,
-    scale_parameter,
-)
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.initial_models import upload_initial_model
 from fedvault.governance.key_history import list_withheld_tasks
@@ -35,6 +28,7 @@ from fedvault.ledger.approvals import Approvals, Tally, count_approvals
 from fedvault.ledger.auditor_access import list_key_losses
 from fedvault.ledger.config_rules import has_committee
 from fedvault.ledger.descriptions import describe_change
+from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.ledger.risks import list_restorations
@@ -61,6 +55,7 @@ class ProposalStatus:
 
     `due_groups` are the group keys that await rotation, once the proposal is executed.
     `withheld_tasks` are the finished tasks that an open proposal leaves closed to an auditor that it admits.
+    `conflict` says why an open proposal is outdated.
     """
 
     number: int
@@ -70,6 +65,7 @@ class ProposalStatus:
     executed_index: int | None = None
     due_groups: tuple[str, ...] = ()
     withheld_tasks: Sequence[str] = ()
+    conflict: str | None = None
 
     @property
     def approvers(self) -> list[str]:
@@ -97,29 +93,9 @@ class ProposalStatus:
                 task: tally._asdict() for task, tally in self.approvals.participants.items()
             },
             "withheld_tasks": list(self.withheld_tasks),
+            "conflict": self.conflict,
             "executed_index": self.executed_index,
         }
-
-
-def _scale_parameter(
-    value: int, old_count: int, new_count: int, compute_default: Callable[[int], int], minimum: int
-) -> int | None:
-    """Return None if `value` stays."""
-    scaled = scale_parameter(value, old_count, new_count, compute_default, minimum)
-    return None if scaled == value else scaled
-
-
-def _scale_aggregator_threshold(config: Config, result: Config) -> int | None:
-    """A default follows the count and the setting. Among named aggregators, a majority stays a majority."""
-    threshold, count = config.aggregator_threshold, len(result.aggregators)
-    old_default, default = (
-        (compute_min_threshold if item.members_aggregate else compute_majority)(len(item.aggregators))
-        for item in (config, result)
-    )
-    was_majority = threshold >= compute_majority(len(config.aggregators))
-    minimum = default if was_majority else compute_min_threshold(count)
-    scaled = default if threshold == old_default else max(min(threshold, count), minimum)
-    return None if scaled == threshold else scaled
 
 
 def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> list[formats.Change]:
@@ -129,17 +105,11 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
     aggregators' threshold is paused, so that no participant of a small task can prevent its own suspension.
     """
     result = apply_changes(config, config, changes)
-    voter_counts = len(config.voters), len(result.voters)
-    trainer_counts = len(config.trainers), len(result.trainers)
-    parameters = formats.SetParameters(
-        aggregator_threshold=_scale_aggregator_threshold(config, result),
-        governance_threshold=_scale_parameter(
-            config.governance_threshold, *voter_counts, compute_quorum, compute_majority(voter_counts[1])
-        ),
-        min_updates=_scale_parameter(
-            config.rounds.min_updates, *trainer_counts, compute_default_min_updates, 1
-        ),
-    )
+    current = map_thresholds(config)
+    values = {
+        name: value for name, value in fit_thresholds(config, result).items() if value != current[name].value
+    }
+    parameters = replace(formats.SetParameters(), **values)
     for change in changes:
         if isinstance(change, formats.SetParameters):
             overridden = [field for field in change.__struct_fields__ if getattr(change, field) is not None]
@@ -162,7 +132,10 @@ async def _get_status(ledger: LedgerClient, head: Head, number: int) -> Proposal
         if entry.ledger_index == number:
             approvals = count_approvals(head.config, proposal.changes, entry.approvers)
             withheld_tasks = await list_withheld_tasks(ledger, head, proposal.changes)
-            return ProposalStatus(number, proposal, "open", approvals, withheld_tasks=withheld_tasks)
+            conflict = await ledger.run_query(formats.ConflictQuery(number), str | None, head)
+            return ProposalStatus(
+                number, proposal, "open", approvals, withheld_tasks=withheld_tasks, conflict=conflict
+            )
     index = await ledger.run_query(ProposalQuery(proposal.compute_digest()), int | None, head)
     if index is None:
         return ProposalStatus(number, proposal, "closed", no_approvals)
@@ -196,10 +169,12 @@ async def submit_proposal(
     *,
     accepts_risks: bool = False,
     new_task: NewTask | None = None,
+    draft_index: int | None = None,
 ) -> ProposalStatus:
     """Propose `changes` for `round_count` periods, by default those of DEFAULT_LIFETIME_SECONDS.
 
-    A retry returns this member's open proposal with the same changes. The aggregators first get the
+    `draft_index` is the record count of the earliest head on which `changes` depend. A retry returns this
+    member's open proposal with the same changes, unless that is outdated. The aggregators first get the
     model of `new_task`, so that the last approval needs nothing from this member.
     """
     ledger, name = session.ledger.for_task(DEFAULT_TASK), session.home.name
@@ -210,7 +185,11 @@ async def submit_proposal(
             DEFAULT_LIFETIME_SECONDS / min(head.config.rounds.deadline_seconds, PERIOD_TIMEOUT_MS / 1000)
         )
         round_count = min(round_count, MAX_PROPOSAL_ROUNDS)
-    draft = formats.Proposal(name, secrets.token_bytes(32), head.state.period + round_count, reason, ())
+    draft_index = head.state.record_count if draft_index is None else draft_index
+    nonce = draft_index.to_bytes(formats.DRAFT_INDEX_BYTES) + secrets.token_bytes(
+        32 - formats.DRAFT_INDEX_BYTES
+    )
+    draft = formats.Proposal(name, nonce, head.state.period + round_count, reason, ())
     draft = _set_changes(draft, add_threshold_changes(head.config, changes))
     result = apply_changes(head.config, head.round_config, draft.changes)
     confirmed = (await fetch_auditor_access(ledger, head)).confirmed
@@ -224,7 +203,7 @@ async def submit_proposal(
     for entry in get_open_proposals(head.state):
         if entry.approvers[0] == name:
             status = await _get_status(ledger, head, entry.ledger_index)
-            if status.proposal.changes == proposal.changes:
+            if status.proposal.changes == proposal.changes and status.conflict is None:
                 return status
     key = load_admin_key(session.home, head.config)
     if new_task:

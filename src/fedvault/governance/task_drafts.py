@@ -11,6 +11,7 @@ from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import compute_default_min_updates
 from fedvault.ledger.config_rules import check_name
+from fedvault.ledger.task_changes import map_default_weights
 from fedvault.shards.fingerprints import compute_fingerprint
 
 
@@ -36,10 +37,9 @@ def depends_on_selected_task(change: formats.Change) -> bool:
 def list_participants(
     config: Config, names: Sequence[str], weights: Mapping[str, int]
 ) -> tuple[TaskParticipant, ...]:
-    """A member that `weights` lacks gets its weight in the consortium."""
-    return tuple(
-        TaskParticipant(name, weights.get(name, config.get_active_member(name).weight)) for name in names
-    )
+    """A member that `weights` lacks gets its weight in `default`."""
+    weights = map_default_weights(config) | dict(weights)
+    return tuple(TaskParticipant(name, weights[config.get_active_member(name).name]) for name in names)
 
 
 def draft_task(

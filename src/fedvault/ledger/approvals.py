@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
-from fedvault.formats.governance import ApproveAuditors, Change, Exposure
+from fedvault.formats.governance import ApproveAuditors, Change, CreateTask, Exposure
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.ledger.readers import list_proposer_keys, list_readers
@@ -51,20 +52,34 @@ def _has_new_reader(config: Config, result: Config) -> bool:
     return bool(has_new_participant or _list_update_credentials(result) - _list_update_credentials(config))
 
 
-def _list_widened_tasks(config: Config, changes: Sequence[Change]) -> list[Config]:
-    """Return the tasks whose readers `changes` widen, and whose participants are not exactly the voters."""
+def _map_widened_tasks(config: Config, changes: Sequence[Change]) -> dict[str, Collection[str]]:
+    """Return the participants of each task whose readers `changes` widen, unless they are the voters.
+
+    A new task is compared with `default`. A participant that the proposal admits cannot approve it.
+    """
+    new_names = [
+        change.config.task.name for change in changes if isinstance(change, CreateTask) and config.version > 2
+    ]
     tasks = [item for item in config.list_tasks() if item.trainers.keys() != config.voters.keys()]
     try:
-        result = apply_changes(config, config, changes) if tasks else config
+        result = apply_changes(config, config, changes) if tasks or new_names else config
     except FedvaultError:
         # The execution of these changes fails too, whoever approves them.
-        return []
+        return {}
     exposed_tasks = {change.task for change in changes if isinstance(change, Exposure)}
-    return [
-        item
+    widened: dict[str, Collection[str]] = {
+        item.task.name: item.trainers
         for item in tasks
         if item.task.name in exposed_tasks or _has_new_reader(item, result.for_task(item.task.name))
-    ]
+    }
+    for item in map(result.for_task, new_names):
+        participants = item.trainers.keys() & config.active_members
+        has_new_reader = _list_update_credentials(item) - _list_update_credentials(
+            config.for_task(DEFAULT_TASK)
+        )
+        if participants != config.voters.keys() and (item.task.name in exposed_tasks or has_new_reader):
+            widened[item.task.name] = participants
+    return widened
 
 
 def _create_tally(approvers: Iterable[str], eligible: Collection[str], threshold: int) -> Tally:
@@ -78,7 +93,7 @@ def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequen
         if isinstance(change, ApproveAuditors)
         and (remaining := config.all_trainers.keys() & change.participants) != config.voters.keys()
     }
-    trainers |= {item.task.name: item.trainers for item in _list_widened_tasks(config, changes)}
+    trainers |= _map_widened_tasks(config, changes)
     participants = {
         task: _create_tally(approvers, names, -(-2 * len(names) // 3)) for task, names in trainers.items()
     }

@@ -99,6 +99,15 @@ def count_missing_slots(config: Config, storage: StorageParameters, code: Code |
     return max((code or storage.code).shard_count - slot_count, 0)
 
 
+def count_surviving_slots(config: Config, storage: StorageParameters) -> int:
+    """Return how many shards of one blob the active nodes can hold while any one member is down."""
+    owners = [member for member in config.members if member.storage_nodes]
+    return min(
+        count_slots((item for item in owners if item is not absent), storage.member_cap, storage.region_cap)
+        for absent in owners
+    )
+
+
 def _list_signing_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:
     yield f"admin_key of {owner.name}", owner.admin_key
     yield f"client_key of {owner.name}", owner.client_key

@@ -1,4 +1,4 @@
-"""The rule that keeps a model and its remaining inputs from determining an erased one.
+"""The rules that keep a copy, or a model and its remaining inputs, from determining an erased update.
 
 A reader that subtracts the remaining inputs from the model gets the weighted sum of the erased ones. That
 sum must hide each of its terms, as a model must. These rules need history.
@@ -6,10 +6,10 @@ sum must hide each of its terms, as a model must. These rules need history.
 
 from collections.abc import Collection, Iterable, Mapping
 
-from fedvault.errors import InvalidInputError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.governance import Change, EraseUpdate
-from fedvault.formats.round_ids import RoundId
+from fedvault.formats.round_ids import RoundId, build_round_id
 from fedvault.formats.state import FingerprintEntry, UpdateEntry
 from fedvault.ledger.revocations import find_blob
 from fedvault.ledger.risks import compute_max_hidden_weight, map_input_weights
@@ -76,3 +76,24 @@ def check_erased_inputs_hidden(transition: Transition, changes: Iterable[Change]
                 f"model {round_id} and its remaining inputs would determine an erased one; "
                 f"also erase the updates of {', '.join(further)}"
             )
+
+
+def check_copies_erased(transition: Transition, changes: Iterable[Change]) -> None:
+    """Raise RefusedError if an update that `changes` have erased is still stored for another round."""
+    headers = {
+        (item.blob.header.member, item.fingerprint): item.blob.header
+        for item in changes
+        if isinstance(item, EraseUpdate)
+    }
+    for (member, fingerprint), header in headers.items():
+        latest = transition.tables.get(build_key(Table.FINGERPRINT, fingerprint, member), FingerprintEntry)
+        erased_round = transition.find_round(header.round_id)
+        assert latest and erased_round and erased_round.parent
+        for number in range(erased_round.parent.round_number + 1, latest.round_number + 1):
+            entry = find_blob(transition, round_id := build_round_id(header.task, number), member)
+            if entry and entry.fingerprint == fingerprint and not entry.is_erased:
+                raise RefusedError(
+                    f"round {round_id} has also certified update {fingerprint.hex()} of {member!r}; revoke "
+                    "it, which prevents further copies, and propose the erasure again",
+                    "conflict",
+                )

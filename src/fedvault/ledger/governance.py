@@ -17,6 +17,7 @@ from fedvault.ledger import auditor_access, audits, budgets, erasures, governanc
 from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.config_rules import check_config, count_missing_slots, has_committee
+from fedvault.ledger.executions import record_execution
 from fedvault.ledger.former_readers import (
     list_reading_members,
     record_former_readers,
@@ -28,8 +29,15 @@ from fedvault.ledger.governance_changes import (
     get_organization,
     get_public_keys,
 )
+from fedvault.ledger.proposal_conflicts import check_no_conflict
 from fedvault.ledger.readers import list_left_groups, request_due_rotations
-from fedvault.ledger.risks import check_risks_accepted, list_added_risks, list_restorations
+from fedvault.ledger.risks import (
+    check_risks_accepted,
+    list_added_risks,
+    list_restorations,
+    list_stated_code_risks,
+)
+from fedvault.ledger.round_storage import is_storage_outdated
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.ledger.tags import tag_model
 from fedvault.ledger.tasks import start_task
@@ -122,8 +130,9 @@ def _roll_back(transition: Transition, change: formats.RollBack) -> None:
 def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
     """End the round without a model if its task is finished, or its parameters cannot be met any more."""
     round_state, config, round_config = transition.state.round, transition.config, transition.round_config
-    if config.task.state == "finished" and not transition.state.decision:
-        # A decided model counts as disclosed, so its round is the last to end with one.
+    # A decided model counts as disclosed, so its round is the last to end with one. Model 0 has no input.
+    is_disclosed = transition.state.decision and (round_state.parent or config.version < 3)
+    if config.task.state == "finished" and not is_disclosed:
         transition.end_round(round_state.parent)
         return
     had_committee = round_state.parent is None or has_committee(previous.for_task(round_state.task))
@@ -157,6 +166,12 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
                 f"retry once it is certified, or add a rollback to model {round_state.parent.round_number}"
             )
         transition.end_round(round_state.parent)
+    elif config.version > 2 and not transition.state.decision:
+        # Of the servers, only the replaced aggregators have the key of the round's updates.
+        replaced = previous.for_task(round_state.task).active_aggregators
+        is_unreadable = round_state.updates and replaced.keys().isdisjoint(config.active_aggregators)
+        if is_unreadable or is_storage_outdated(config, round_config):
+            transition.end_round(round_state.parent)
 
 
 def _check_last_round(state: State, change: formats.SetPlan) -> None:
@@ -169,8 +184,6 @@ def _check_last_round(state: State, change: formats.SetPlan) -> None:
 
 
 def _update_auditor_access(transition: Transition, previous: Config, proposal: formats.Proposal) -> None:
-    if not transition.has_history:
-        return
     auditor_access.record_admissions(transition, previous)
     confirmed = auditor_access.list_auditor_access(transition, DEFAULT_TASK).confirmed
     check_risks_accepted(
@@ -183,6 +196,7 @@ def _update_auditor_access(transition: Transition, previous: Config, proposal: f
 
 def _execute_proposal(transition: Transition, proposal: formats.Proposal, proposal_index: int) -> None:
     """A rollback comes last, so that the round it opens has the proposal's other changes."""
+    check_no_conflict(transition, proposal, proposal_index)
     previous, rollbacks = transition.config, dict[str, formats.RollBack]()
     for change in proposal.changes:
         if isinstance(change, formats.RollBack):
@@ -208,7 +222,10 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal, propos
         check_risks_accepted(list_added_risks(previous, transition.round_config, config), proposal.changes)
     if config.version > 2:
         check_risks_accepted(list_restorations(transition.state, proposal.changes), proposal.changes)
+        check_risks_accepted(list_stated_code_risks(previous, config, proposal.changes), proposal.changes)
+    if config.version > 2 and transition.has_history:
         _update_auditor_access(transition, previous, proposal)
+        record_execution(transition.tables, transition.ledger_index, previous, config)
     for name in sorted(set(config.task_names).difference(previous.task_names)):
         start_task(transition, name)
     for name in sorted({*config.task_names, *rollbacks}):
@@ -228,6 +245,7 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal, propos
         if isinstance(change, formats.TagModel):
             tag_model(transition, change)
     if config.version > 2 and transition.has_history:
+        erasures.check_copies_erased(transition, proposal.changes)
         erasures.check_erased_inputs_hidden(transition, proposal.changes)
 
 
@@ -286,7 +304,8 @@ def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> No
     approved = replace(entry, approvers=(*entry.approvers, member.name))
     proposals = get_open_proposals(transition.state)
     _put_proposals(transition, (approved if item is entry else item for item in proposals))
-    _execute_if_approved(transition, approved, proposal)
+    if not _execute_if_approved(transition, approved, proposal):
+        check_no_conflict(transition, proposal, entry.ledger_index)
 
 
 def apply_withdrawal(transition: Transition, record: formats.WithdrawalRecord) -> None:
@@ -294,6 +313,8 @@ def apply_withdrawal(transition: Transition, record: formats.WithdrawalRecord) -
     transition.check_unique(0, f"withdrawn/{digest.hex()}")
     if _get_open_proposal(transition, digest).approvers[0] != record.member:
         raise RefusedError(f"{record.member!r} did not make proposal {digest.hex()}")
+    if transition.config.version > 2:
+        transition.config.get_active_member(record.member)
     admin_key = transition.config.members_by_name[record.member].admin_key
     transition.check_signature([admin_key], Tag.WITHDRAWAL, digest, record.signature)
     _close_proposal(transition, digest, "withdrawn")

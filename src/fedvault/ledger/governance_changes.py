@@ -295,7 +295,7 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
             return task_changes.set_plan(config, change)
         case formats.SetParticipants():
             return task_changes.set_participants(config, change)
-        case formats.SetWeight() if config.for_task(change.task).task.participants is not None:
+        case formats.SetWeight() if task_changes.is_participant_weight(config, change):
             return task_changes.set_participant_weight(config.for_task(change.task), change)
         case formats.SetWeight():
             if change.member not in config.members_by_name:
@@ -311,6 +311,16 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
             return _edit_organization(config, change, node_ids)
         case formats.RotateGroupKey():
             return config.for_task(change.task).request_rotation(change.group)
+
+
+def record_stored_code(config: Config, round_config: Config) -> Config:
+    """Keep the code in force among `earlier_codes`, for a finished task that may have blobs of it.
+
+    `apply_changes` records a replaced code only for `round_config`, that of `default`, and unfinished tasks.
+    """
+    if config.storage.code in (round_config.storage.code, *config.earlier_codes):
+        return config
+    return replace(config, earlier_codes=(*config.earlier_codes, config.storage.code))
 
 
 def apply_changes(config: Config, round_config: Config, changes: Sequence[formats.Change]) -> Config:

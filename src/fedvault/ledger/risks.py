@@ -119,6 +119,29 @@ def _undo_early_drains(previous: Config, config: Config) -> Config:
     return replace(previous, members=tuple(members))
 
 
+def _count_node_losses(risk: Redundancy) -> int:
+    return max(risk.code.parity_shards - risk.missing_shards, 0)
+
+
+def _survives_fewer_losses(risk: Redundancy, bound: Redundancy) -> bool:
+    return (
+        risk.member_losses < bound.member_losses
+        or risk.region_losses < bound.region_losses
+        or _count_node_losses(risk) < _count_node_losses(bound)
+    )
+
+
+def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequence[Risk]) -> list[Redundancy]:
+    """Return the redundancy of new blobs if it is lower than under `previous`.
+
+    It is omitted if `stored_risks` have it, or state as large a decrease for the previous code.
+    """
+    old, new = (compute_redundancy(item, item.storage.code) for item in (previous, config))
+    bounds = (old, *(risk for risk in stored_risks if isinstance(risk, Redundancy) and risk.code == old.code))
+    is_lower = all(_survives_fewer_losses(new, bound) for bound in bounds)
+    return [new] if is_lower and new not in stored_risks else []
+
+
 def list_added_risks(previous: Config, round_config: Config, config: Config) -> list[Risk]:
     """Return the risks that are larger in `config` than in `previous`, which it replaces in mid-round."""
     stored_codes = dict.fromkeys((*config.earlier_codes, round_config.storage.code))
@@ -131,8 +154,17 @@ def list_added_risks(previous: Config, round_config: Config, config: Config) -> 
             *(exposure for exposure in exposures if exposure.members),
         ]
 
-    bounds = list_risks(_undo_early_drains(previous, config))
-    return [risk for risk in list_risks(config) if not any(is_risk_within(risk, bound) for bound in bounds)]
+    previous = _undo_early_drains(previous, config)
+    bounds = list_risks(previous)
+    risks = [risk for risk in list_risks(config) if not any(is_risk_within(risk, bound) for bound in bounds)]
+    return [*_list_new_code_risks(previous, config, risks), *risks] if config.version > 2 else risks
+
+
+def list_stated_code_risks(previous: Config, config: Config, changes: Iterable[Change]) -> list[Redundancy]:
+    """Return the redundancy of a new code if `changes` state one, which must then be true."""
+    code = config.storage.code
+    is_stated = any(isinstance(change, Redundancy) and change.code == code for change in changes)
+    return [compute_redundancy(config, code)] if is_stated and code != previous.storage.code else []
 
 
 def list_restorations(state: State, changes: Iterable[Change]) -> list[Restoration]:
@@ -172,7 +204,10 @@ def describe_risk(risk: Risk) -> str:
     )
     if risk.missing_shards > code.parity_shards:
         return f"{text}, and are unreadable once the other nodes stop"
-    return f"{text}, and survive the loss of {risk.member_losses} member(s) or {risk.region_losses} region(s)"
+    return (
+        f"{text}, and survive the loss of {risk.member_losses} member(s) or {risk.region_losses} region(s) "
+        f"or {_count_node_losses(risk)} node(s)"
+    )
 
 
 def suggest_private_settings(config: Config) -> str:

@@ -33,6 +33,7 @@ from fedvault.ledger import (
     tasks,
 )
 from fedvault.ledger.authorization import check_unfinished
+from fedvault.ledger.round_storage import end_outdated_rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
 from fedvault.ledger.v2.rules import VERSION_2_RULES
@@ -97,6 +98,9 @@ def apply_record(transition: Transition, record: Record) -> None:
         attempt.select_task(get_record_round(record)[0] or DEFAULT_TASK)
         check_unfinished(attempt.state.round)
     rule(attempt, record)
+    if version > 2 and isinstance(record, NodeStateRecord | OwnNodeStateRecord | TimedNodeLossRecord):
+        node_id = (record.claim if isinstance(record, TimedNodeLossRecord) else record.change).node_id
+        end_outdated_rounds(attempt, transition.config, node_id)
     attempt.select_task(DEFAULT_TASK)
     tasks.remove_finished_tasks(attempt)
     transition.state = replace(attempt.state, record_count=attempt.state.record_count + 1)

@@ -19,6 +19,7 @@ class Table(Enum):
     EVALUATION = b"E"  # round, member: EvaluationEntry
     NODE_STATES = b"N"  # config digest: (digest of its CONFIG row, the nodes' states that this row lacks)
     ROUND_KEYS = b"S"  # round, key name and member: the keys that the member has held during the round
+    EXECUTION = b"X"  # ledger index: ExecutionEntry; no key part: the latest such index
     AUDIT = b"a"  # round, ledger index: AuditEntry
     ERASURE = b"d"  # round, member: Blob
     BLOB = b"b"  # round, member: BlobEntry

@@ -38,10 +38,26 @@ def _check_spec(spec: AdapterSpec) -> None:
         )
 
 
+def map_default_weights(config: Config) -> dict[str, int]:
+    """Return each member's weight in `default`, or for one that does not take part its `Member.weight`."""
+    return {member.name: member.weight for member in config.members} | config.for_task(DEFAULT_TASK).weights
+
+
+def list_trainer_weights(config: Config) -> set[int]:
+    """Return the distinct weights of the active participants of `default`. A single one is a newcomer's."""
+    config = config.for_task(DEFAULT_TASK)
+    return {config.weights[name] for name in config.trainers or config.weights}
+
+
 def _put_weights(config: Config, weights: Mapping[str, int]) -> Config:
     if config.version > 2 and config.task.name != DEFAULT_TASK:
         members = {*config.tasks.past_participants, *config.weights, *weights}
         config = config.replace_tasks(past_participants=tuple(sorted(members)))
+    elif config.version > 2:
+        # A member keeps its last weight in `default`, with which it starts in other tasks.
+        latest = map_default_weights(config) | dict(weights)
+        updated = (replace(member, weight=latest[member.name]) for member in config.members)
+        config = replace(config, members=tuple(updated))
     participants = tuple(TaskParticipant(*item) for item in sorted(weights.items()))
     return config.replace_task(participants=participants)
 
@@ -104,6 +120,13 @@ def set_participants(config: Config, change: formats.SetParticipants) -> Config:
         if weights.pop(name, None) is None:
             raise InvalidInputError(f"{name!r} is not a participant of {change.task!r}")
     return _add_participants(config, weights, change.added)
+
+
+def is_participant_weight(config: Config, change: formats.SetWeight) -> bool:
+    """Return whether `change` is for a task's list of participants, and not for `Member.weight`."""
+    config = config.for_task(change.task)
+    is_unlisted = config.version > 2 and change.task == DEFAULT_TASK and change.member not in config.weights
+    return config.task.participants is not None and not is_unlisted
 
 
 def set_participant_weight(config: Config, change: formats.SetWeight) -> Config:

@@ -11,6 +11,7 @@ from fedvault.formats.state import (
     RoundState,
     TaskState,
 )
+from fedvault.ledger.governance_changes import record_stored_code
 from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.tables import Table, build_key
@@ -46,6 +47,8 @@ def remove_finished_tasks(transition: Transition) -> None:
         transition.round_configs = {
             key: item for key, item in transition.round_configs.items() if key != name
         }
+        if config.version > 2:
+            config = record_stored_code(config, transition.round_config)
         others = tuple(item for item in config.tasks.others if item.task.name != name)
         transition.put_config(config.replace_tasks(others=others))
 

@@ -135,9 +135,16 @@ class KeySharer:
                     raise
 
     async def share_restored_key(self, head: Head) -> None:
-        """Share the generations in use if a rollback chose the parent, which may predate every aggregator."""
+        """Share the generations in use if the parent may predate every aggregator.
+
+        That follows a rollback, or a replacement of aggregators, which leaves former readers and a rotation.
+        """
         parent, rollbacks = head.state.round.parent, head.state.rollbacks
-        if parent and rollbacks and rollbacks[-1].restored_round == parent.round_number:
+        is_restored = parent and rollbacks and rollbacks[-1].restored_round == parent.round_number
+        if is_restored or (
+            head.config.tasks.former_readers
+            and await self._find_parent_key_id(head) != head.round_config.get_group_key("models").key_id
+        ):
             await self.share_current_keys()
 
     async def share_current_keys(self) -> None:

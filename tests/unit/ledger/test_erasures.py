@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import InvalidInputError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.governance import EraseUpdate, RollBack
 from fedvault.ledger.erasures import select_further_inputs
 from tests.support.consortium import create_digest
@@ -27,13 +27,44 @@ def test_erased_inputs_are_at_least_three_and_none_dominates_their_sum(weights, 
     assert select_further_inputs(dict(zip("abcdef", weights, strict=False)), erased) == list(expected)
 
 
-@pytest.mark.parametrize("last_step", ["close", "decision", "model"])
-def test_ledger_refuses_an_erasure_that_a_decided_model_would_undo(last_step):
+@pytest.fixture
+def scenario():
     scenario = Scenario()
     consortium = scenario.consortium
     consortium.genesis = replace(consortium.genesis, allows_erasure=True)
     consortium.consortium_id = consortium.genesis.consortium_id
-    scenario.ledger = ledger = consortium.create_ledger()
+    scenario.ledger = consortium.create_ledger()
+    return scenario
+
+
+def test_erasure_fails_if_the_update_is_certified_again_before_the_last_approval(scenario):
+    consortium, ledger = scenario.consortium, scenario.ledger
+
+    def certify_update(fingerprint=None):
+        scenario.commit(update := consortium.create_update(ledger.head, "member-06", fingerprint=fingerprint))
+        return EraseUpdate(update.signed.statement.blob, update.signed.statement.fingerprint)
+
+    def end_round():
+        scenario.commit(consortium.create_close(ledger.head))
+        scenario.commit(*consortium.create_ending_records(ledger.head))
+
+    erasure = certify_update()
+    end_round()
+    *records, last_approval = scenario.create_approved_proposal(erasure)
+    scenario.commit(*records)
+    copy_erasure = certify_update(erasure.fingerprint)
+    scenario.assert_refused(last_approval, RefusedError, "round 2 has also certified")
+    end_round()
+    scenario.assert_refused(last_approval, RefusedError, "round 2 has also certified")
+    scenario.assert_refused(
+        scenario.create_proposal(copy_erasure), RefusedError, "round 1 has also certified"
+    )
+    scenario.commit_changes(erasure, copy_erasure)
+
+
+@pytest.mark.parametrize("last_step", ["close", "decision", "model"])
+def test_ledger_refuses_an_erasure_that_a_decided_model_would_undo(scenario, last_step):
+    consortium, ledger = scenario.consortium, scenario.ledger
     updates = [consortium.create_update(ledger.head, name) for name in scenario.config.trainers]
     scenario.commit(*updates, consortium.create_revocation(ledger.head, updates[0]))
     scenario.commit(consortium.create_close(ledger.head))

@@ -98,7 +98,7 @@ def test_removal_must_accept_the_exact_redundancy_of_stored_blobs(scenario, para
 
 def test_code_of_earlier_rounds_still_constrains_a_removal(scenario):
     scenario.commit_changes(formats.SetParameters(code=Code(3, 3)))
-    scenario.commit_changes(formats.SetParameters(code=NARROW_CODE))
+    scenario.commit_changes(formats.SetParameters(code=NARROW_CODE), formats.Redundancy(NARROW_CODE, 0, 1, 1))
     scenario.run_round()
     scenario.assert_refused(scenario.create_proposal(*REMOVALS), InvalidInputError, "4 of their 6 shards")
     assert scenario.config.earlier_codes == (NARROW_CODE, WIDE_CODE)

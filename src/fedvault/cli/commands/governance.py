@@ -74,7 +74,10 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
                 f"It widens access to updates{describe_task(task)}. Approved by {len(trainers.approvers)} "
                 f"of {trainers.threshold} trainers: {', '.join(trainers.approvers)}"
             )
-        yield f"Until period {proposal.expiry_round} begins: fedvault governance approve {status.number}"
+        if status.conflict:
+            yield f"It cannot be executed: {status.conflict}."
+        else:
+            yield f"Until period {proposal.expiry_round} begins: fedvault governance approve {status.number}"
     elif status.state == "executed":
         yield f"Executed at ledger index {status.executed_index}."
     else:
@@ -211,12 +214,19 @@ def propose(
     new_task = None if create_task is None else NewTask(create_task, *load_pinned_model(*sources))
 
     async def submit(session: "Session") -> "ProposalStatus":
+        draft_index = (await session.ledger.read_barrier()).state.record_count
         options["revoked"] = await add_upgraded_copies(session, options["revoked"])
         changes = await resolve_changes(session.ledger, Draft(new_task=new_task, **options))
         if any(map(depends_on_selected_task, changes)):
             await check_task_named(session)
         return await submit_proposal(
-            session, changes, reason, expire_after, accepts_risks=accept_risks, new_task=new_task
+            session,
+            changes,
+            reason,
+            expire_after,
+            accepts_risks=accept_risks,
+            new_task=new_task,
+            draft_index=draft_index,
         )
 
     print_status(run_operation(home, timeout, submit, task="default" if new_task else None))

@@ -7,12 +7,12 @@ from pathlib import Path
 from msgspec import Raw
 from msgspec.structs import replace
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.audits import AuditsQuery
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
-from fedvault.formats.governance import ErasureQuery
+from fedvault.formats.governance import ConflictQuery, ErasureQuery, ProposalRecord
 from fedvault.formats.key_records import AuditorAccessQuery
 from fedvault.formats.state import (
     BlobEntry,
@@ -29,6 +29,7 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.erasures import list_further_erasures
 from fedvault.ledger.group_keys import build_group_key_row
+from fedvault.ledger.proposal_conflicts import check_no_conflict
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.ledger.transition import set_final_model
@@ -126,6 +127,19 @@ class LedgerQueries:
         proof = prover.create_record_proof(ledger, ledger_index, request.epoch)
         return requests.LocatedRecord(proof, entry.holders if entry else ())
 
+    def _find_conflict(self, ledger_index: int) -> str | None:
+        ledger = self.ledger
+        if all(item.ledger_index != ledger_index for item in ledger.head.state.proposals):
+            return None
+        block = prover.read_record_block(ledger, ledger_index)
+        record = block.records[ledger_index - block.header.first_index]
+        assert isinstance(record, ProposalRecord)
+        try:
+            check_no_conflict(ledger.begin_transition(ledger.head), record.proposal, ledger_index)
+        except FedvaultError as error:
+            return str(error)
+        return None
+
     def _read_group_keys(self, query: requests.GroupKeyQuery) -> list[Raw]:
         rows, byte_count = [], 0
         for generation in range(query.first.generation, query.last_generation + 1):
@@ -162,6 +176,8 @@ class LedgerQueries:
             case requests.ProposalQuery(digest):
                 index = tables.get(build_key(Table.UNIQUE, 0, f"executed/{digest.hex()}"), int)
                 return index if index is not None and index < record_count else None
+            case ConflictQuery(ledger_index):
+                return self._find_conflict(ledger_index)
             case requests.FinishedTasksQuery(first_name, limit):
                 start, end = build_key(Table.TASK, first_name.lower()), build_end_key(Table.TASK)
                 tasks = (

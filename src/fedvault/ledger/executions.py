@@ -1,0 +1,132 @@
+"""The history of what each executed proposal changed in the config. Each value has a readable name."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import pairwise
+
+from msgspec.structs import asdict
+
+from fedvault.formats.config import MEMBER_ROLES, Config, Member
+from fedvault.formats.encoding import Digest, Struct
+from fedvault.formats.round_ids import describe_task
+from fedvault.formats.state import RoundState
+from fedvault.ledger.config_rows import find_config
+from fedvault.ledger.fitted_thresholds import map_thresholds
+from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
+from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.task_changes import map_default_weights
+from fedvault.ledger.transition import Transition
+
+_LAST_INDEX_KEY = build_key(Table.EXECUTION)
+
+
+class ExecutionEntry(Struct, frozen=True):
+    """The record at `ledger_index` changed the values `names` of the config with `config_digest`."""
+
+    ledger_index: int
+    previous_index: int | None
+    config_digest: Digest
+    names: tuple[str, ...]
+
+
+def map_task_settings(config: Config) -> dict[str, object]:
+    """Return the settings of the selected task with which a new one starts."""
+    settings = {"rule": config.rule, "update_readers": config.update_readers} | asdict(config.rounds)
+    del settings["min_updates"]
+    return settings
+
+
+def format_threshold_name(field: str, config: Config) -> str:
+    task = describe_task(config.task.name) if field == "min_updates" else ""
+    return f"{field}{task}, or the count that it must fit"
+
+
+def _iterate_task_values(config: Config) -> Iterator[tuple[str, object]]:
+    task = describe_task(config.task.name)
+    yield f"the state of the task {config.task.name!r}", config.task.state
+    yield from ((f"{name}{task}", value) for name, value in map_task_settings(config).items())
+    yield from ((f"plan.{name}{task}", value) for name, value in config.task.plan)
+    yield from ((f"the participation of {name}{task}", True) for name in config.weights)
+    weights = config.weights if task else map_default_weights(config)
+    yield from ((f"the weight of {name}{task}", weight) for name, weight in weights.items())
+    yield from (
+        (format_threshold_name(field, config), item) for field, item in map_thresholds(config).items()
+    )
+
+
+def _iterate_organization_values(organization: Organization) -> Iterator[tuple[str, object]]:
+    yield "state", organization.state
+    yield from ((f"{name} key", key) for name, key in get_public_keys(organization).items())
+    yield from ((f"{name} address", item.address) for name, item in get_endpoints(organization).items())
+    if isinstance(organization, Member):
+        yield from ((f"{role} role", role in organization.roles) for role in MEMBER_ROLES)
+        yield "link_mbit", organization.link_mbit
+        yield "aggregator machines", organization.aggregator and organization.aggregator.other_addresses
+
+
+def _map_values(config: Config) -> dict[str, object]:
+    storage = asdict(config.storage)
+    values = asdict(storage.pop("code")) | storage | {"the setting aggregators": config.members_aggregate}
+    values |= {f"the aggregator role of {name}": True for name in config.aggregators}
+    for item in config.organizations:
+        values |= {f"the {name} of {item.name}": value for name, value in _iterate_organization_values(item)}
+    for task in config.list_tasks():
+        values.update(_iterate_task_values(task))
+    return values
+
+
+def list_changed_values(previous: Config, config: Config) -> list[str]:
+    """Return the sorted names of the values that a proposal can set, and in which the configs differ."""
+    if config is previous:
+        return []
+    before, after = _map_values(previous), _map_values(config)
+    return sorted(name for name in before.keys() | after.keys() if before.get(name) != after.get(name))
+
+
+def record_execution(tables: Tables, ledger_index: int, previous: Config, config: Config) -> None:
+    if names := tuple(list_changed_values(previous, config)):
+        entry = ExecutionEntry(ledger_index, tables.get(_LAST_INDEX_KEY, int), previous.digest, names)
+        tables.put(build_key(Table.EXECUTION, ledger_index), entry)
+        tables.put(_LAST_INDEX_KEY, ledger_index)
+
+
+def iterate_executions(tables: Tables, first_index: int) -> Iterator[ExecutionEntry]:
+    """Yield the entries from the latest back to the ledger index `first_index`."""
+    ledger_index = tables.get(_LAST_INDEX_KEY, int)
+    while ledger_index is not None and ledger_index >= first_index:
+        entry = tables.get(build_key(Table.EXECUTION, ledger_index), ExecutionEntry)
+        assert entry
+        yield entry
+        ledger_index = entry.previous_index
+
+
+def record_earlier_executions(transition: Transition) -> None:
+    """At the upgrade to version 3, add the entries that the open proposals need.
+
+    Earlier versions kept only the config with which each round opened. So a change in a round of `default`
+    counts as executed at that round's end, which may outdate a proposal that in fact followed it.
+    """
+    state, tables = transition.state, transition.tables
+    if not (state.proposals and transition.has_history):
+        return
+
+    def get_round(number: int) -> RoundState:
+        round_state = transition.find_round(number)
+        assert round_state
+        return round_state
+
+    def get_end_index(number: int) -> int:
+        return get_round(number).end_index or transition.ledger_index
+
+    def get_config(digest: bytes) -> Config:
+        config = find_config(tables, digest)
+        assert config
+        return config
+
+    first_index = min(item.ledger_index for item in state.proposals)
+    first_round = bisect_left(range(state.round.number), first_index, key=get_end_index)
+    numbers = range(first_round, state.round.number + 1)
+    digests = [*(get_round(number).config_digest for number in numbers), state.config_digest]
+    for number, (before, after) in zip(numbers, pairwise(digests), strict=True):
+        if before != after:
+            record_execution(tables, get_end_index(number), get_config(before), get_config(after))

@@ -1,0 +1,120 @@
+"""The rule that keeps a proposal from undoing or ignoring what other proposals decided after its draft.
+
+An organization's own edits outdate no proposal, or they would be a veto. The rule needs history.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from fedvault.errors import RefusedError
+from fedvault.formats import governance as formats
+from fedvault.formats.config import Config
+from fedvault.formats.round_ids import describe_task
+from fedvault.ledger.config_rows import find_config
+from fedvault.ledger.executions import (
+    format_threshold_name,
+    iterate_executions,
+    list_changed_values,
+    map_task_settings,
+)
+from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
+from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.retractions import iterate_revocations
+from fedvault.ledger.task_changes import list_trainer_weights, map_default_weights
+from fedvault.ledger.transition import Transition
+
+# This bounds the history that a proposer can make the validators read.
+MAX_DRAFT_AGE_RECORDS = 2**14
+
+
+class Conflict(NamedTuple):
+    """The value `name` has changed after a proposal's draft, no later than at `ledger_index`."""
+
+    name: str
+    ledger_index: int
+
+
+def _iterate_copied_values(drafted: Config, config: Config, result: Config) -> Iterator[str]:
+    """Yield the values that `result` has as `propose` copies them from `drafted`, but not from `config`."""
+    old_weights, weights = map_default_weights(drafted), map_default_weights(config)
+    old_settings, settings = map_task_settings(drafted), map_task_settings(config)
+    old_common, common = list_trainer_weights(drafted), list_trainer_weights(config)
+    for name, weight in map_default_weights(result).items():
+        is_new = name not in config.members_by_name or "trainer" not in config.members_by_name[name].roles
+        if is_new and name in result.all_trainers and old_common == {weight} != common:
+            yield f"the common weight, which {name} would get"
+    for task in result.list_tasks():
+        is_new = task.task.name not in config.task_names
+        participants = {} if is_new else config.for_task(task.task.name).weights
+        for name, weight in task.weights.items():
+            if name not in participants and old_weights.get(name) == weight != weights[name]:
+                yield f"the weight of {name}, which it would get{describe_task(task.task.name)}"
+        if not is_new:
+            continue
+        for name, value in map_task_settings(task).items():
+            if old_settings[name] == value != settings[name]:
+                yield f"{name}, with which the task {task.task.name!r} would start"
+        if task.weights.keys() >= drafted.all_trainers.keys() and (
+            config.all_trainers.keys() - task.weights.keys()
+        ):
+            yield f"the list of trainers, with which the task {task.task.name!r} would start"
+
+
+def _iterate_fitting_thresholds(config: Config, result: Config) -> Iterator[str]:
+    for task in config.list_tasks():
+        changed = result.for_task(task.task.name)
+        for field, value in fit_thresholds(task, changed).items():
+            if map_thresholds(changed)[field].value == value:
+                yield format_threshold_name(field, task)
+
+
+def _iterate_config_conflicts(
+    transition: Transition, changes: Sequence[formats.Change], draft_index: int
+) -> Iterator[Conflict]:
+    if not (executions := list(iterate_executions(transition.tables, draft_index))):
+        return
+    config, drafted = transition.config, find_config(transition.tables, executions[-1].config_digest)
+    assert drafted
+    result = apply_changes(config, transition.round_config, changes)
+    names = set(list_changed_values(config, result)).difference(_iterate_fitting_thresholds(config, result))
+    for entry in executions:
+        yield from (Conflict(name, entry.ledger_index) for name in entry.names if name in names)
+    for name in _iterate_copied_values(drafted, config, result):
+        yield Conflict(name, executions[0].ledger_index)
+
+
+def _iterate_retraction_conflicts(
+    transition: Transition, changes: Sequence[formats.Change], draft_index: int
+) -> Iterator[Conflict]:
+    """A revocation may repeat another, but not undo an annulment that it did not know."""
+    rollback_tasks = {change.task for change in changes if isinstance(change, formats.RollBack)}
+    for rollback in transition.state.all_rollbacks:
+        if rollback.task in rollback_tasks and rollback.ledger_index >= draft_index:
+            name = (
+                f"the lineage{describe_task(rollback.task)}, by a rollback to model {rollback.restored_round}"
+            )
+            yield Conflict(name, rollback.ledger_index)
+    revoked, annulled = (
+        {(change.member, change.fingerprint) for change in changes if isinstance(change, kind)}
+        for kind in (formats.RevokeUpdate, formats.AnnulRevocation)
+    )
+    link = transition.state.last_revocation if revoked or annulled else None
+    for entry in iterate_revocations(transition.tables, link, draft_index):
+        update = entry.member, entry.fingerprint
+        if update in annulled or (update in revoked and entry.kind == "annulment"):
+            name = f"the revocation of the update of {entry.member} in round {entry.round_id}"
+            yield Conflict(name, entry.ledger_index)
+
+
+def check_no_conflict(transition: Transition, proposal: formats.Proposal, proposal_index: int) -> None:
+    """Raise RefusedError if the proposal at `proposal_index` is outdated, or as `apply_changes` does."""
+    if transition.config.version < 3 or not transition.has_history:
+        return
+    draft_index = max(min(proposal.draft_index, proposal_index), proposal_index - MAX_DRAFT_AGE_RECORDS)
+    for iterate_conflicts in (_iterate_retraction_conflicts, _iterate_config_conflicts):
+        if conflict := next(iterate_conflicts(transition, proposal.changes, draft_index), None):
+            raise RefusedError(
+                f"the proposal is outdated, because the records up to ledger index {conflict.ledger_index} "
+                f"have changed {conflict.name}; if its changes are still needed, propose them again",
+                "conflict",
+            )

@@ -1,0 +1,78 @@
+"""A change of a node ends the rounds that it would halt, if a proposal has replaced their code."""
+
+import pytest
+
+from fedvault.errors import RefusedError
+from fedvault.formats import governance as formats
+from fedvault.formats.blobs import Code
+from fedvault.formats.round_ids import DEFAULT_TASK
+from tests.support.governance import build_task_creation
+from tests.support.ledger_scenario import Scenario
+from tests.support.repair import create_loss_record, create_own_state_record, create_state_record
+
+# The nodes of member-04 and member-05, which are alone in their regions.
+NODE_IDS = (8, 9, 10, 11)
+CHANGES = {
+    "validators": create_loss_record,
+    "node": lambda *arguments: create_own_state_record(*arguments, "lost"),
+    "owner": lambda *arguments: create_state_record(*arguments, "lost"),
+    "drain": lambda *arguments: create_state_record(*arguments, "draining"),
+}
+
+
+def create_scenario(code):
+    """Return a ledger with 6 slots, in which the current rounds of two tasks have `code`."""
+    scenario = Scenario()
+    scenario.commit_changes(formats.SetParameters(code=code))
+    scenario.run_round()
+    scenario.commit_changes(build_task_creation(scenario.ledger.head, "second"))
+    scenario.consortium.run_round(scenario.ledger, "second")
+    return scenario
+
+
+def change_node(scenario, kind, node_id):
+    scenario.commit(CHANGES[kind](scenario.consortium, scenario.ledger.head, node_id))
+
+
+def map_round_codes(scenario):
+    return {task: config.storage.code for task, config in scenario.ledger.head.round_configs.items()}
+
+
+@pytest.mark.parametrize("kind", CHANGES)
+def test_rounds_end_once_their_replaced_code_does_not_fit(kind):
+    scenario = create_scenario(Code(4, 2))
+    scenario.commit_changes(formats.SetParameters(code=Code(3, 2)))
+    assert set(map_round_codes(scenario).values()) == {Code(4, 2)}
+    for node_id in NODE_IDS[:2]:
+        change_node(scenario, kind, node_id)
+    assert map_round_codes(scenario) == {DEFAULT_TASK: Code(3, 2), "second": Code(3, 2)}
+    scenario.run_round()
+    assert scenario.state.round.parent.round_number == 3
+
+
+@pytest.mark.parametrize("is_proposal_first", [False, True])
+def test_round_ends_if_one_more_dead_member_would_halt_it(is_proposal_first):
+    """The validators may be unable to declare that member's nodes lost."""
+    scenario = create_scenario(Code(3, 2))
+    for is_proposal in (is_proposal_first, not is_proposal_first):
+        assert scenario.state.round.number == 2
+        if is_proposal:
+            scenario.commit_changes(formats.SetParameters(code=Code(2, 2)))
+        else:
+            for node_id in NODE_IDS[:2]:
+                change_node(scenario, "validators", node_id)
+    assert set(map_round_codes(scenario).values()) == {Code(2, 2)}
+
+
+def test_drain_that_would_halt_a_decided_round_is_refused():
+    scenario = create_scenario(Code(4, 2))
+    consortium, ledger = scenario.consortium, scenario.ledger
+    scenario.commit_changes(formats.SetParameters(code=Code(3, 2)))
+    scenario.commit(*(consortium.create_update(ledger.head, member) for member in scenario.config.trainers))
+    scenario.commit(consortium.create_close(ledger.head))
+    scenario.commit(consortium.create_decision(ledger.head))
+    change_node(scenario, "drain", NODE_IDS[0])
+    drain = CHANGES["drain"](consortium, ledger.head, NODE_IDS[1])
+    scenario.assert_refused(drain, RefusedError, "model of round 2")
+    scenario.commit(consortium.create_model(ledger.head))
+    scenario.commit(drain)
