@@ -20,7 +20,7 @@ from fedvault.formats.repair import (
 )
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger.budgets import CONFIG_CHANGES, NODE_CHANGES
-from fedvault.ledger.config_rules import check_config, count_missing_slots, count_slots
+from fedvault.ledger.config_rules import check_config, count_missing_slots, count_surviving_slots
 from fedvault.ledger.proofs import verify_votes
 from fedvault.ledger.transition import Transition
 
@@ -75,6 +75,8 @@ def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
     transition.check_signature([owner.admin_key], Tag.NODE_STATE, change, record.signature)
     transition.claim_unique(0, f"node_state/{change.node_id}/{change.sequence}/{change.state}")
     check_sequence(change, owner.sequence)
+    if config.version > 2 and owner.state == "suspended":
+        raise RefusedError(f"{owner.name!r} is suspended, so its admin key cannot change {node.name}")
     CONFIG_CHANGES.charge(transition, owner.name)
     changed = _replace_node_state(config, change.node_id, change.state)
     _check_state_change(config, changed, change.node_id)
@@ -82,15 +84,6 @@ def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
     if config.version > 1 and (node.state, change.state) == ("lost", "draining"):
         raise RefusedError(f"{node.name} is lost, so its shards are already being rebuilt elsewhere")
     transition.put_config(_replace_member(changed, owner, sequence=owner.sequence + 1))
-
-
-def _count_surviving_slots(config: Config) -> int:
-    """Return how many shards of one blob the active nodes can hold while any one member is down."""
-    owners, storage = [member for member in config.members if member.storage_nodes], config.storage
-    return min(
-        count_slots((item for item in owners if item is not absent), storage.member_cap, storage.region_cap)
-        for absent in owners
-    )
 
 
 def check_declaration(config: Config, node_id: int) -> None:
@@ -114,7 +107,9 @@ def check_declaration(config: Config, node_id: int) -> None:
         item.is_temporarily_lost and config.node_owners[item.node_id] is not owner
         for item in config.nodes.values()
     )
-    if has_other_loss and _count_surviving_slots(changed) < min(shard_count, _count_surviving_slots(config)):
+    if has_other_loss and count_surviving_slots(changed, config.storage) < min(
+        shard_count, count_surviving_slots(config, config.storage)
+    ):
         raise RefusedError(f"{message} while one further member is down")
 
 

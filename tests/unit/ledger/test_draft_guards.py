@@ -12,6 +12,7 @@ from fedvault.ledger.task_changes import list_trainer_weights
 from tests.support import governance as builders
 from tests.support.consortium import create_member
 from tests.support.ledger_scenario import Scenario
+from tests.support.repair import create_state_record
 
 
 def add_risks(scenario, *changes):
@@ -119,12 +120,16 @@ def test_weights_of_default_reach_new_tasks_and_newcomers_once_it_lists_its_part
     assert [item.weight for item in participants] == [8, 7, 3]
 
 
-def test_suspension_stops_the_admin_key_from_withdrawing():
+def test_suspension_stops_the_admin_key_from_withdrawing_and_changing_nodes():
     scenario = Scenario()
     proposal = scenario.create_proposal(formats.AddMember(create_member(7)), proposer="member-06")
     scenario.commit(proposal)
     scenario.commit_changes(formats.SetState("member-06", "suspended"))
     scenario.assert_refused(scenario.create_withdrawal(proposal), RefusedError, "not an active member")
+    node_id = scenario.config.members_by_name["member-06"].storage_nodes[0].node_id
+    for state in ("lost", "draining"):
+        record = create_state_record(scenario.consortium, scenario.ledger.head, node_id, state)
+        scenario.assert_refused(record, RefusedError, "suspended")
 
 
 def test_task_finishes_in_round_0_although_that_is_decided():
