@@ -11,6 +11,6 @@ slots of its own code.
 by an automatic declaration, the comparison assumes one more member down, because the validators may be unable to declare its nodes. A drain that would halt
 round 0 or a decided round is refused. If nodes fail under a decided round, it still needs a rollback, since its model counts as disclosed.
 
-**Test.** `tests/unit/ledger/test_round_storage.py`.
+**Test.** `tests/unit/ledger/test_round_storage.py` and `tests/cluster/test_replaced_code.py`.
 
 **Cost.** After a change of the code, one round may end without a model although it could have finished.

@@ -51,7 +51,7 @@ def _format_round(report: RoundReport) -> Iterator[str]:
         "model": f"the {report.rule} of {len(report.inputs)} inputs reproduces the certified model",
         "no_model": f"no model, as {len(report.inputs)} usable inputs are too few",
         "erased_input": "the model cannot be recomputed, as an input is erased",
-        "cancelled": "no model, as a proposal or the upgrade ended the round",
+        "cancelled": "no model, as a proposal, a node's change or the upgrade ended the round",
     }
     yield f"Round {report.round}: {summary[report.outcome]}"
     if report.closed_at is not None:
