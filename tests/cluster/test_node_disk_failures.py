@@ -48,6 +48,13 @@ def test_nodes_that_cannot_write_start_follow_the_ledger_and_serve_every_blob(st
     store.run_round()
 
 
+def test_node_that_cannot_write_serves_with_its_new_key(create_cluster):
+    cluster, name = create_cluster(), "member-00-storage-0"
+    start_faulty(cluster, set_file_size_limit, [name], 0, 0)
+    cluster.run_cli("keys", "rotate", "storage-0", home=get_owner(name))
+    wait_until(lambda: all(node.is_reachable for node in get_storage_status(cluster).nodes), interval=0.5)
+
+
 def report_full_disk_while_trash_has_files(data_directory):
     """Also fail every write meanwhile."""
     set_file_size_limit(0, 0)

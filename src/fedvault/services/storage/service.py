@@ -3,8 +3,7 @@
 import asyncio
 import logging
 import sqlite3
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -132,28 +131,18 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
     raise _NodeStoppedError
 
 
-@asynccontextmanager
-async def _verify_after_failure(database: AssignmentDatabase) -> AsyncIterator[None]:
-    """A damaged row that still decodes can cause any exception, which is then replaced by the corruption."""
-    try:
-        yield
-    except ExceptionGroup as group:
-        if group.split(_NodeStoppedError)[1]:
-            await database.verify_contents()
-        raise
-
-
-async def _run_once(options: ServiceOptions, database_path: Path | str) -> None:
+async def _run_once(options: ServiceOptions, database: AssignmentDatabase) -> None:
+    """Return when the node's identity is outdated."""
     home, genesis, files = options.home, options.home.genesis, _open_files(options)
-    with closing(AssignmentDatabase(database_path)) as database:
-        try:
-            replica = LedgerReplica(genesis, f"{home.name}-{options.key_name}", database, files.get_size)
-        except ForeignDatabaseError as error:
-            raise ForeignDirectoryError(
-                options.data_directory, f"{error}, according to {DATABASE_FILE_NAME}"
-            ) from None
-        identity = ServerIdentity(options, partial(_get_endpoint, replica))
-        async with _verify_after_failure(database), open_task_group() as group:
+    try:
+        replica = LedgerReplica(genesis, f"{home.name}-{options.key_name}", database, files.get_size)
+    except ForeignDatabaseError as error:
+        raise ForeignDirectoryError(
+            options.data_directory, f"{error}, according to {DATABASE_FILE_NAME}"
+        ) from None
+    identity = ServerIdentity(options, partial(_get_endpoint, replica))
+    try:
+        async with open_task_group() as group:
             node = NodeContext(
                 home.name,
                 identity.key,
@@ -166,19 +155,21 @@ async def _run_once(options: ServiceOptions, database_path: Path | str) -> None:
             node.cache.max_bytes = compute_cache_bytes(options.process_count)
             apply_trusted_epoch(home, node.ledger.verifier)
             await _serve(options, identity, node)
+    except BaseExceptionGroup as errors:
+        if not isinstance(errors.exceptions[0], _NodeStoppedError):
+            # A damaged row that still decodes can cause any exception.
+            await database.verify_contents()
+            raise errors.exceptions[0] from None
 
 
 async def _run_with_recovery(options: ServiceOptions) -> None:
-    """Return when the node's identity is outdated. A corrupt database is derived from the ledger again."""
+    """A corrupt database is derived from the ledger again."""
     path, is_file_usable = options.data_directory / DATABASE_FILE_NAME, True
     while True:
         try:
-            try:
-                await _run_once(options, path if is_file_usable else MEMORY_PATH)
-            except BaseExceptionGroup as group:
-                raise group.exceptions[0] from None
-        except _NodeStoppedError:
-            return
+            # On an unwritable disk, only the open database has the block with the new key or address.
+            with closing(AssignmentDatabase(path if is_file_usable else MEMORY_PATH)) as database:
+                await run_with_restarts(partial(_run_once, options, database))
         except sqlite3.OperationalError as error:
             raise InvalidInputError(f"cannot use {path}: {error}") from error
         except sqlite3.DatabaseError as error:
@@ -201,4 +192,4 @@ async def run_storage_node(options: ServiceOptions) -> None:
 
     # The marker is written after the catch-up, because only the ledger identifies the owner of the files.
     with claim_directory(options, adopt=prepare_adoption):
-        await run_with_restarts(partial(_run_with_recovery, options))
+        await _run_with_recovery(options)
