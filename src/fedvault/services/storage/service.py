@@ -5,7 +5,6 @@ import logging
 import sqlite3
 from contextlib import closing, suppress
 from functools import partial
-from pathlib import Path
 
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Endpoint
