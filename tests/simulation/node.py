@@ -36,6 +36,7 @@ class Node:
         self.keys = {key.public_key: key}
         self.store, self.log, self.backups = MemoryStore(), (), []
         self.replica = self.behavior = self.disk_fault = self.pending_crash = self.offline_members = None
+        self.conflict_reason = None
         self.is_correct, self.keeps_backups = True, False
         self.start_count, self.nonce, self.paused_until_ms = 0, b"", 0
         self.clock_rate = simulation.scenario.clock_rates.get(index, 100)
@@ -148,6 +149,8 @@ class Node:
             cut_index = self._select_crash_point(batch) if self.pending_crash else None
             for effect in batch[:cut_index]:
                 self._execute_effect(effect)
+            if self.conflict_reason:
+                return self.stop_process()
             if cut_index is not None:
                 return self.crash()
             if len(self.keys) > 1 and self._select_key(self.replica.ledger) is not self.key:
@@ -183,6 +186,9 @@ class Node:
             case effects.DiscardLog():
                 assert self.disk_fault or not self.is_correct, f"{self} discarded an intact vote log"
                 self.log = None
+            case effects.ChainConflict(reason):
+                assert simulation.has_lost_blocks, f"fork: {self} stops, because {reason}"
+                self.conflict_reason = reason
             case effects.RecordCommitted() | effects.RecordRefused():
                 simulation.workload.receive_result(self, effect)
             case effects.BarrierReached(barrier_id):

@@ -76,6 +76,8 @@ class Simulation:
     def __init__(self, scenario, seed, trace=None, encodes_messages=False):
         self.scenario, self.generator, self.trace = scenario, random.Random(seed), trace
         self.now_ms = self.step_count = self.recovery_time_ms = 0
+        # A test sets this once it has exceeded the tolerances, so that two chains may exist.
+        self.has_lost_blocks = False
         self._queue, self._sequence = [], count()
         self.consortium = _get_consortium(scenario.validator_count, scenario.deadline_ms, scenario.version)
         self.has_validator_changes = scenario.version < 3 or any(

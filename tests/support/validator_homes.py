@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from fedvault.formats.genesis import GenesisFile
 from fedvault.home.directory import GENESIS_FILE_NAME, IDENTITY_FILE_NAME, Home, HomeIdentity, write_json_file
+from fedvault.home.unused_validator_key import mark_validator_key_unused
 from fedvault.services.lifecycle import ServiceOptions
-from fedvault.services.validator.service import initialize_validator
+from fedvault.services.validator.first_log import initialize_validator
 from tests.support.consortium import Consortium, get_key
 
 
@@ -28,7 +29,9 @@ def create_validator_home(directory, genesis, name):
     home = Home(home_directory)
     home.save_secrets("validator", [get_key(name, "validator").seed])
     options = ServiceOptions(home, "validator", home_directory / "data")
-    initialize_validator(home, options.data_directory)
+    mark_validator_key_unused(home, get_key(name, "validator").public_key)
+    if name in genesis.config.validator_endpoints:
+        initialize_validator(home, options.data_directory, genesis.consortium_id)
     return options
 
 

@@ -22,6 +22,7 @@ class BlockNode:
     digest: bytes
     record_digests: list[bytes]
     snapshot: Snapshot | None = None
+    is_logged: bool = False
 
 
 class BlockTree:
@@ -129,6 +130,19 @@ class BlockTree:
                 raise AssertionError(f"notarized block {node.digest.hex()} is invalid: {error}") from error
         return snapshot
 
+    def find_notarized_chain(self) -> list[BlockNode] | None:
+        """Return the highest notarized block and its uncommitted ancestors; None if one is missing."""
+        chain: list[BlockNode] = []
+        if self.notarized_view > self.committed_view:
+            digest = self.notarizations[self.notarized_view].quorum.digest
+            while digest != self._ledger.head.digest:
+                if (node := self.nodes.get(digest)) is None:
+                    self.missing_digests[digest] = None
+                    return None
+                chain.append(node)
+                digest = node.block.header.parent
+        return chain
+
     def collect_record_digests(self, tip_digest: bytes) -> set[bytes]:
         """Return the digests of the records in the block `tip_digest` and its uncommitted ancestors."""
         digests: set[bytes] = set()
@@ -139,7 +153,11 @@ class BlockTree:
 
     def commit_finalized(self) -> list[Snapshot]:
         """Rules 5 and 8: commit the highest finalized block, or the block that ends the epoch below it."""
-        if self.finalized_view <= self.committed_view or self.epoch < self._ledger.trusted_epoch:
+        if commit := self._ledger.ending_commit:
+            # Former validators may have finalized other blocks since.
+            snapshot = self.execute_chain(commit.header.compute_digest())
+            return self._ledger.commit(snapshot, commit) if snapshot else []
+        if self.finalized_view <= self.committed_view:
             return []
         finalization = self.notarizations[self.finalized_view].quorum
         snapshot = self.execute_chain(finalization.digest)

@@ -89,6 +89,13 @@ class BarrierReached:
 
 
 @dataclass(frozen=True, slots=True)
+class ChainConflict:
+    """The effect that stops the validator: the consortium has committed other blocks than it has."""
+
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
 class SetTimer:
     """The effect that sets the replica's timer.
 
@@ -107,5 +114,6 @@ Effect: TypeAlias = (
     | RecordCommitted
     | RecordRefused
     | BarrierReached
+    | ChainConflict
     | SetTimer
 )

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from fedvault.consensus.messages import Message
-from fedvault.formats.blocks import BlockBatch
+from fedvault.formats.blocks import BlockBatch, EpochProof
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import RoundId
 
@@ -54,6 +54,19 @@ class BatchFetched:
     batch: BlockBatch
 
 
+@dataclass(frozen=True, slots=True)
+class EpochsOffered:
+    """Unverified epoch proofs from any sender."""
+
+    proofs: tuple[EpochProof, ...]
+
+
 Event: TypeAlias = (
-    MessageReceived | PeerDisconnected | RecordSubmitted | RoundReserved | BarrierRequested | BatchFetched
+    MessageReceived
+    | PeerDisconnected
+    | RecordSubmitted
+    | RoundReserved
+    | BarrierRequested
+    | BatchFetched
+    | EpochsOffered
 )

@@ -61,7 +61,8 @@ class BlockProposal(Struct, frozen=True, tag=3):
 class Heartbeat(Struct, frozen=True, tag=4):
     """A validator's periodic report of its progress.
 
-    `height` is committed; `notarized_view` is the highest view with a notarization or finalization.
+    `height` and `head_digest` are those of the committed head. `notarized_view` is the highest view with a
+    notarization or finalization.
     """
 
     epoch: Unsigned
@@ -70,6 +71,7 @@ class Heartbeat(Struct, frozen=True, tag=4):
     finalized_view: Unsigned
     height: Unsigned
     is_voting: bool
+    head_digest: Digest | None = None
 
 
 class SyncRequest(Struct, frozen=True, tag=5):
@@ -115,7 +117,10 @@ class RestartProbe(Struct, frozen=True, tag=9):
 
 
 class RestartReply(Struct, frozen=True, tag=10):
-    """The sender's highest certificates in `epoch`, and the latest vote that it has from the recipient."""
+    """The sender's highest certificates, and the latest vote that it has from the recipient.
+
+    `epoch` is the latest that the sender knows of, even if it has yet to fetch the blocks before it.
+    """
 
     nonce: Digest
     epoch: Unsigned

@@ -7,11 +7,13 @@ from contextlib import suppress
 from fedvault.consensus.block_tree import BlockTree
 from fedvault.consensus.bursts import LEADER_MARGIN, TIMER_MARGIN, BurstCollector
 from fedvault.consensus.closing import TaskClosers
+from fedvault.consensus.conflicts import ConflictDetector
 from fedvault.consensus.context import ReplicaContext, ValidatorSet
 from fedvault.consensus.effects import BarrierReached, BlocksCommitted, Effect
 from fedvault.consensus.events import (
     BarrierRequested,
     BatchFetched,
+    EpochsOffered,
     Event,
     MessageReceived,
     PeerDisconnected,
@@ -43,12 +45,12 @@ from fedvault.consensus.sync import Synchronizer, create_sync_response, is_ahead
 from fedvault.consensus.ticks import TickVoter
 from fedvault.consensus.voter import Voter
 from fedvault.errors import IntegrityError
-from fedvault.formats.blocks import MAX_BLOCK_BYTES, BlockBatch
+from fedvault.formats.blocks import MAX_BLOCK_BYTES, BlockBatch, EpochProof
 from fedvault.formats.config import Member
 from fedvault.formats.encoding import encode
 from fedvault.formats.records import Record
 from fedvault.formats.signatures import SigningKey
-from fedvault.ledger.chain import Ledger
+from fedvault.ledger.chain import ConflictingChainError, Ledger
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.upgrades import find_next_upgrade
@@ -82,7 +84,7 @@ class Replica:
         self._bursts = BurstCollector(context, self._pool)
         self._forwarder = RecordForwarder(context, self._pool)
         self._closer, self._ticks = TaskClosers(context, self._pool), TickVoter(context, self._pool)
-        self._synchronizer = Synchronizer(context)
+        self._synchronizer, self._conflicts = Synchronizer(context), ConflictDetector(context)
         self._restart = RestartProtocol(context, self._voter, self._pool, nonce, offline_members)
         self._last_votes: dict[bytes, Vote] = {}
         self._next_epoch_messages: dict[bytes, deque[Message]] = {}
@@ -157,6 +159,15 @@ class Replica:
             if not self.is_ready or self._context.is_down(key)
         ]
 
+    def may_admit_key(self, key: bytes) -> bool:
+        """Return whether a block that is committed elsewhere may have given `key` an identity."""
+        tree = self.block_tree
+        return (
+            not self.is_ready
+            or bool(tree.missing_digests)
+            or any(key in node.snapshot.config.identities for node in tree.nodes.values() if node.snapshot)
+        )
+
     def get_gauges(self) -> dict[str, float]:
         return {
             "epoch": self.validators.epoch,
@@ -201,12 +212,31 @@ class Replica:
                 case BatchFetched(batch):
                     with suppress(IntegrityError):
                         self._apply_batch(batch)
-        self._apply_rules()
+                case EpochsOffered(proofs):
+                    self._adopt_epochs(proofs)
+        if conflict := self._conflicts.find_conflict():
+            context.effects = [conflict]
+            context.set_timer(now_ms + context.detector.heartbeat_interval_ms)
+        else:
+            self._apply_rules()
         return context.take_effects(self._voter.take_log_effects())
+
+    def _adopt_epochs(self, proofs: Sequence[EpochProof]) -> None:
+        ledger, epoch = self.ledger, self.ledger.verifier.epoch
+        with suppress(IntegrityError):
+            ledger.verifier.advance_epochs(proofs)
+        if ledger.verifier.epoch > epoch:
+            ledger.trusted_epoch = ledger.verifier.epoch
 
     def _apply_rules(self) -> None:
         context, voter = self._context, self._voter
         while True:
+            if (commit := self.ledger.ending_commit) and commit.finalization:
+                # This replica votes no more in the epoch, so peers that lack its end fetch the certificate.
+                with suppress(IntegrityError):
+                    self._simplex.receive_certificates(
+                        [VoteCertificate(VoteKind.FINALIZE, commit.finalization)]
+                    )
             tree = self.block_tree
             tree.missing_digests, tree.missing_view = {}, 0
             if not (snapshots := tree.commit_finalized()):
@@ -275,10 +305,9 @@ class Replica:
                 self._receive_message(sender, message)
 
     def _create_heartbeat(self) -> Heartbeat:
-        tree, height = self.block_tree, self.ledger.head.header.height
-        return Heartbeat(
-            tree.epoch, tree.view, tree.notarized_view, tree.finalized_view, height, self.is_voting
-        )
+        tree, head = self.block_tree, self.ledger.head
+        views = tree.view, tree.notarized_view, tree.finalized_view
+        return Heartbeat(tree.epoch, *views, head.header.height, self.is_voting, head.digest)
 
     def _send_heartbeat(self, heartbeat: Heartbeat) -> None:
         context = self._context
@@ -305,8 +334,13 @@ class Replica:
 
     def _receive_message(self, sender: bytes, message: Message) -> None:
         context = self._context
-        context.detector.record_message(sender, context.now_ms)
         signer = context.validators.indexes.get(sender)
+        if signer is not None and isinstance(message, Heartbeat):
+            self._conflicts.receive_heartbeat(sender, message)
+        if sender not in self._conflicts.peers:
+            context.detector.record_message(sender, context.now_ms)
+        elif not isinstance(message, SyncRequest):
+            return
         # A failed check of a peer's certificate, block or batch has changed nothing that it had not proven.
         with suppress(IntegrityError):
             if isinstance(message, SyncRequest):
@@ -347,11 +381,12 @@ class Replica:
                 context.detector.record_voting(sender, message.is_voting)
                 self._synchronizer.receive_heartbeat(sender, message, self._create_heartbeat())
             case SyncResponse() if self._synchronizer.accept_response(sender):
-                self._receive_sync_response(message)
+                self._receive_sync_response(sender, message)
             case RestartProbe(nonce):
                 certificates = tuple(simplex.tree.get_highest_certificates())
                 last_vote = self._last_votes.get(sender)
-                reply = RestartReply(nonce, simplex.tree.epoch, self._voter.has_log, certificates, last_vote)
+                epoch = max(simplex.tree.epoch, self.ledger.trusted_epoch, self._voter.floor[0])
+                reply = RestartReply(nonce, epoch, self._voter.has_log, certificates, last_vote)
                 context.send_after_log((sender,), self._create_heartbeat())
                 context.send_after_log((sender,), reply)
             case RestartReply():
@@ -364,10 +399,13 @@ class Replica:
             self._next_epoch_messages.setdefault(sender, buffer).append(message)
         return epoch == self.validators.epoch
 
-    def _apply_batch(self, batch: BlockBatch) -> None:
+    def _apply_batch(self, batch: BlockBatch, sender: bytes | None = None) -> None:
         epoch = self.ledger.verifier.epoch
         try:
             snapshots = self.ledger.apply_batch(batch)
+        except ConflictingChainError:
+            self._conflicts.record_conflicting_batch(sender)
+            raise
         except IntegrityError:
             if self.ledger.verifier.epoch > epoch:
                 # The batch had one page of the missing epoch proofs.
@@ -377,9 +415,9 @@ class Replica:
             self._apply_commit(snapshots)
             self._synchronizer.record_progress()
 
-    def _receive_sync_response(self, response: SyncResponse) -> None:
+    def _receive_sync_response(self, sender: bytes, response: SyncResponse) -> None:
         if response.batch:
-            self._apply_batch(response.batch)
+            self._apply_batch(response.batch, sender)
         self._simplex.receive_certificates(response.certificates)
         tree = self.block_tree
         for block in response.blocks:

@@ -10,6 +10,7 @@
   It cannot have voted above u, so it creates a log that permits votes only there.
 - With a missing, old or corrupt ledger database, it fetches and verifies the chain, at least up to the last
   commit that its log records.
+- With the proof that the epoch of its head has ended, it does not vote in that epoch, whoever replies.
 
 Restart records have the budget RESTARTS. The nonce ends with a sequence number, so that the uncommitted
 records of earlier starts together take at most one. With none left, a validator without a log waits for the
@@ -17,9 +18,9 @@ next period, or for a rotation of its key.
 
 After the loss of more than f logs, the remaining validators are no quorum. In the operators' recovery, each
 validator without a log waits for a reply from every validator that is not absent, adopts the highest
-certificate and creates a log. A finalized block survives if one of its q finalizers kept its log and is
-present and honest, or if a present and honest validator has committed it. With q or more logs lost, a
-surviving log may also name a notarized block that nobody has any more.
+certificate and creates a log. An empty disk names the validators of the genesis, whatever has happened since,
+so at height 0 it also waits for a reply from a validator with a log. A finalized block survives if one of its
+q finalizers kept its log and is present and honest, or if a present and honest validator has committed it.
 """
 
 from collections.abc import Iterator
@@ -61,6 +62,7 @@ class RestartProtocol:
     def begin_epoch(self) -> None:
         """Replies count only within one validator set."""
         self._repliers: set[bytes] = set()
+        self._has_reply_with_log = False
         self._target_view: int | None = None
         self._next_probe_ms = self._context.now_ms
 
@@ -83,6 +85,7 @@ class RestartProtocol:
         if reply.epoch <= self._context.validators.epoch and (reply.has_log or self._is_forced):
             simplex.receive_certificates(reply.certificates)
             self._repliers.add(sender)
+            self._has_reply_with_log |= reply.has_log
 
     def _extract_own_votes(self, reply: RestartReply) -> Iterator[Vote]:
         if reply.last_vote:
@@ -102,6 +105,10 @@ class RestartProtocol:
             or name in (self._offline_members or ())
             for name, endpoint in context.ledger.head.config.validator_endpoints.items()
         ):
+            return False
+        if self._is_forced and context.ledger.head.header.height == 0 and not self._has_reply_with_log:
+            # The replies are requested again, because a peer may since have recovered its log.
+            self._repliers.clear()
             return False
         return len(self._repliers) + (validators.own_index is not None) >= validators.quorum
 

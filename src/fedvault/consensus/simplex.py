@@ -9,9 +9,10 @@ A vote signs (epoch, view, header digest). q equal votes form a notarization, nu
 4. It votes `nullify` on timeout, on f + 1 `nullify` votes, for an invalid proposal or for a leader that is
    down, unless it has voted `finalize` in v. On a nullification it enters v + 1.
 5. A finalization commits the block and its ancestors.
-6. A vote, with the block and certificates that justify it, is durable before it is sent or counted. With each
-   heartbeat a validator repeats its open votes and reports its epoch, view and height. It fetches what it
-   lacks.
+6. A vote, with the block and certificates that justify it, is durable before it is sent or counted. So is
+   the chain of the highest notarized block, without which a validator does not vote: any one log then
+   suffices to resume. With each heartbeat a validator repeats its open votes and reports its epoch, view and
+   height. It fetches what it lacks.
 7. The view timer runs only while a record is pending, a proposal is open or a notarized block is not
    finalized, so an idle ledger makes no blocks. A leader proposes an empty block only if its parent's
    finalization is late.
@@ -81,7 +82,7 @@ class Simplex:
                 case VoteEntry(vote):
                     self._uncounted_votes.append(vote)
                 case BlockEntry(block) if block.header.view > self.tree.committed_view:
-                    self.tree.add_block(block)
+                    self.tree.add_block(block).is_logged = True
                 case CertificateEntry(item) if self.tree.is_needed(item.kind, item.quorum.view):
                     self.tree.add_certificate(item)
 
@@ -151,6 +152,15 @@ class Simplex:
         self.tree.add_certificate(certificate)
         self._voter.add_entry(CertificateEntry(certificate))
 
+    def _can_vote(self, view: int, kind: VoteKind) -> bool:
+        return self._voter.can_vote(view, kind) and self.tree.find_notarized_chain() is not None
+
+    def _log_blocks(self, nodes: Iterable[BlockNode]) -> None:
+        for node in nodes:
+            if not node.is_logged:
+                node.is_logged = True
+                self._voter.add_entry(BlockEntry(node.block))
+
     def apply_voting_rules(self, find_submitter: SubmitterSource) -> None:
         """Rules 2 and 3."""
         tree = self.tree
@@ -161,7 +171,7 @@ class Simplex:
         if (
             view > tree.finalized_view
             and view not in tree.nullifications
-            and self._voter.can_vote(view, VoteKind.FINALIZE)
+            and self._can_vote(view, VoteKind.FINALIZE)
         ):
             digest = tree.notarizations[view].quorum.digest
             submitters = map(
@@ -169,7 +179,7 @@ class Simplex:
             )
             self._cast_vote(view, VoteKind.FINALIZE, digest, submitters)
         node = self.proposals.get(tree.view)
-        if node and self._rejected_view != tree.view and self._voter.can_vote(tree.view, VoteKind.NOTARIZE):
+        if node and self._rejected_view != tree.view and self._can_vote(tree.view, VoteKind.NOTARIZE):
             self._vote_on_proposal(node)
 
     def _vote_on_proposal(self, node: BlockNode) -> None:
@@ -184,7 +194,7 @@ class Simplex:
         self._cast_notarize_vote(node)
 
     def _cast_notarize_vote(self, node: BlockNode) -> None:
-        self._voter.add_entry(BlockEntry(node.block))
+        self._log_blocks([node])
         self._cast_vote(self.tree.view, VoteKind.NOTARIZE, node.digest)
         self._timer_start_ms = self._context.now_ms
 
@@ -218,7 +228,7 @@ class Simplex:
         context, tree, view = self._context, self.tree, self.tree.view
         self._broadcast_overdue_votes()
         context.detector.suspect_missing_voters(context.now_ms)
-        if not self._voter.can_vote(view, VoteKind.NULLIFY):
+        if not self._can_vote(view, VoteKind.NULLIFY):
             return False
         leader, has_proposal = self._validators.get_leader(view), view in self.proposals
         if (
@@ -257,6 +267,7 @@ class Simplex:
         self, view: int, kind: VoteKind, digest: bytes, submitters: Iterable[bytes | None] = ()
     ) -> None:
         context, leader, recipients = self._context, self._validators.get_leader(view), self._validators.peers
+        self._log_blocks(self.tree.find_notarized_chain() or ())
         vote = self._voter.sign_vote(view, kind, digest)
         self._uncounted_votes.append(vote)
         context.set_timer(context.now_ms)

@@ -49,7 +49,10 @@ class Voter:
 
     @property
     def is_voting(self) -> bool:
-        return self.is_enabled and self._context.validators.own_index is not None
+        context = self._context
+        return (
+            self.is_enabled and context.validators.own_index is not None and not context.ledger.ending_commit
+        )
 
     def get_loaded_entries(self, epoch: int) -> list[LogEntry]:
         return [entry for entry in self._loaded_entries if get_entry_position(entry)[0] == epoch]

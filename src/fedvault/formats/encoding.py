@@ -96,6 +96,8 @@ class Tag(Enum):
     EVALUATION_WITHDRAWAL = b"fedvault/3/evaluation-withdrawal\0"
     MEASUREMENTS = b"fedvault/3/measurements\0"
     OVERDUE = b"fedvault/3/overdue\0"
+    EPOCH_OFFER_KEY = b"fedvault/3/epoch-offer-key\0"
+    VALIDATOR_ADDRESS = b"fedvault/3/validator-address\0"
     MODEL_PLACEMENT = b"fedvault/3/model-placement\0"
     SUBSTITUTE_HOLDERS = b"fedvault/3/substitute-holders\0"
     KEY_CONFIRMATION = b"fedvault/3/key-confirmation\0"

@@ -46,8 +46,7 @@ from fedvault.ledger.risks import (
     describe_risk,
     suggest_private_settings,
 )
-from fedvault.runtime.files import create_directory, write_file
-from fedvault.services.owner_marker import DirectoryOwner, check_marker
+from fedvault.runtime.files import write_file
 from fedvault.shards import keys
 from fedvault.shards.fingerprints import compute_fingerprint
 
@@ -257,20 +256,33 @@ def approve_genesis(genesis: Genesis, home: Home) -> Approval:
     return sign_genesis(genesis, home)
 
 
+def _is_approved(genesis_file: GenesisFile, organization: Member | Auditor) -> bool:
+    signature = genesis_file.approvals.get(organization.name, b"")
+    consortium_id = genesis_file.genesis.consortium_id
+    return is_signature_valid(organization.admin_key, Tag.GENESIS_APPROVAL, consortium_id, None, signature)
+
+
+def create_proposal(draft: Genesis, home: Home) -> GenesisFile:
+    """Return `draft` with group keys, and with the signature of the auditor that has generated them."""
+    genesis = add_group_keys(draft, home)
+    proposal = GenesisFile(genesis, {home.name: sign_genesis(genesis, home).signature})
+    check_group_key_author(proposal)
+    return proposal
+
+
+def check_group_key_author(proposal: GenesisFile) -> None:
+    """Raise IntegrityError unless an auditor has signed. Whoever generated the group keys knows them."""
+    if not any(_is_approved(proposal, auditor) for auditor in proposal.genesis.config.auditors):
+        raise IntegrityError(
+            "the admin key of no auditor has signed these group keys, so another party may know them; "
+            "expected the output of `fedvault found keys` in an auditor's home"
+        )
+
+
 def check_approvals(genesis_file: GenesisFile) -> None:
     """Raise IntegrityError unless every member has signed the genesis."""
-    genesis = genesis_file.genesis
-    missing = [
-        member.name
-        for member in genesis.config.members
-        if not is_signature_valid(
-            member.admin_key,
-            Tag.GENESIS_APPROVAL,
-            genesis.consortium_id,
-            None,
-            genesis_file.approvals.get(member.name, b""),
-        )
-    ]
+    members = genesis_file.genesis.config.members
+    missing = [member.name for member in members if not _is_approved(genesis_file, member)]
     if missing:
         raise IntegrityError(f"the genesis lacks a valid approval from {', '.join(missing)}")
 
@@ -291,12 +303,12 @@ def merge_approvals(genesis: Genesis, approvals: Sequence[Approval]) -> GenesisF
 
 def install_genesis(
     genesis_file: GenesisFile, home: Home, model: Buffer | None, validator_directory: Path | None
-) -> None:
+) -> bool:
     """Complete a founder's home: its genesis, an aggregator's model 0 and the validator's first vote log.
 
-    This works once per home. A copy of the home can repeat it; consensus/restart.py then discards that log.
+    The genesis comes last, so a failed call can be repeated. Return whether `validator_directory` has a log.
     """
-    from fedvault.services.validator.service import initialize_validator
+    from fedvault.services.validator.first_log import initialize_validator
 
     genesis, path = genesis_file.genesis, home.directory / GENESIS_FILE_NAME
     if path.exists():
@@ -312,9 +324,8 @@ def install_genesis(
         if model is None:
             raise InvalidInputError(f"{home.name} runs an aggregator, so it needs model 0: pass --model")
         write_file(home.directory / INITIAL_MODEL_FILE_NAME, model)
-    if validator_directory:
-        create_directory(validator_directory)
-        check_marker(validator_directory, DirectoryOwner(genesis.consortium_id.hex(), home.name, "validator"))
+    has_log = validator_directory is not None and initialize_validator(
+        home, validator_directory, genesis.consortium_id
+    )
     write_json_file(path, genesis_file)
-    if validator_directory:
-        initialize_validator(home, validator_directory)
+    return has_log

@@ -21,6 +21,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.home.addresses import check_server_address
 from fedvault.home.directory import Home, derive_public_key
 from fedvault.home.key_files import find_passphrase
+from fedvault.home.unused_validator_key import mark_validator_key_unused
 from fedvault.ledger.config_rules import check_name
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import (
@@ -227,6 +228,7 @@ async def register_validator(session: Session, address: str) -> int:
         raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered a validator")
     public_key, proof = create_key(session.home, "validator")
     edit = formats.RegisterValidator(Endpoint(address, public_key), proof)
+    mark_validator_key_unused(session.home, public_key)
     ledger_index = await submit_edits(session, entry, [edit])
     _promote_key(session.home, "validator", public_key)
     return ledger_index

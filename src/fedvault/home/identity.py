@@ -29,6 +29,7 @@ from fedvault.home.directory import (
     read_json_file,
     write_json_file,
 )
+from fedvault.home.unused_validator_key import mark_validator_key_unused
 from fedvault.ledger.config_rules import check_name
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.runtime.files import populate_directory
@@ -140,6 +141,8 @@ def create_member_home(
             else None,
             roles=roles,
         )
+        if member.validator:
+            mark_validator_key_unused(home, member.validator.public_key)
         write_public_file(home, member)
     return member
 

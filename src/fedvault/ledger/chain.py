@@ -29,6 +29,10 @@ from fedvault.ledger.transition import Transition
 from fedvault.ledger.upgrades import check_upgraded
 
 
+class ConflictingChainError(IntegrityError):
+    """The error for a valid proof of a committed block that is not on the reader's own chain."""
+
+
 class Checkpoint(Struct, frozen=True):
     """The stored head of the committed chain, with its proof.
 
@@ -75,7 +79,7 @@ class Ledger:
         self.verifier = proofs.Verifier(genesis)
         self.verifier.advance_epochs(store.read_epoch_proofs(0))
         self._stored_epoch_count = self.verifier.epoch
-        # The operator knows that every earlier epoch has ended, so no quorum of one proves a block.
+        # Every earlier epoch is known to have ended, so only its epoch proof commits a block of it.
         self.trusted_epoch = 0
 
     def _store_genesis(self) -> bytes:
@@ -90,7 +94,19 @@ class Ledger:
     @property
     def is_catching_up(self) -> bool:
         is_proven = self.head_commit.header.height == self.head.header.height
-        return not is_proven or self.head.state.epoch < self.trusted_epoch
+        return not is_proven or self.ending_commit is not None
+
+    @property
+    def ending_commit(self) -> CommitProof | None:
+        """The proof of the last block of the head's epoch, if that epoch is below `trusted_epoch`."""
+        epoch = self.head.state.epoch
+        return self.verifier.epoch_proofs[epoch].commit if epoch < self.trusted_epoch else None
+
+    def contradicts_block(self, height: int, digest: bytes) -> bool:
+        """Return whether the committed chain has a block at `height` with another digest than `digest`."""
+        if height >= self.head.header.height:
+            return height == self.head.header.height and digest != self.head.digest
+        return digest != self.read_history_node(0, height)
 
     def read_block(self, height: int) -> Block:
         data = next(self.store.read_blocks(height), None)
@@ -172,7 +188,8 @@ class Ledger:
     def apply_batch(self, batch: BlockBatch) -> list[Snapshot]:
         """Verify `batch`, requested with `verifier.epoch`, and commit its blocks above the head.
 
-        Return their snapshots; raise IntegrityError if the batch is not proven.
+        Return their snapshots; raise IntegrityError if the batch is not proven, and ConflictingChainError if
+        it is proven but on another chain.
         """
         first_height, head_height = batch.blocks[0].header.height, self.head.header.height
         verifier, anchor = self.verifier, batch.anchor.commit.header
@@ -183,6 +200,13 @@ class Ledger:
                 raise IntegrityError(f"height {anchor.height} is past the end of epoch {anchor.epoch}")
             verifier = verifier.copy_at_epoch(anchor.epoch)
         verified = verifier.verify_batch(batch, min(first_height, head_height + 1))
+        last_header = verified.blocks[-1].header
+        if last_header.height > head_height:
+            height, digest = head_height, verified.blocks[head_height + 1 - first_height].header.parent
+        else:
+            height, digest = last_header.height, last_header.compute_digest()
+        if self.contradicts_block(height, digest):
+            raise ConflictingChainError(f"the batch has another committed block at height {height}")
         snapshots = [self.head]
         for block in verified.blocks[head_height + 1 - first_height :]:
             snapshot = snapshots[-1]

@@ -1,12 +1,12 @@
 """Proofs of committed facts, anchored at a ledger's head. `epoch` is the reader's epoch."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import Any
 
 from fedvault.errors import UnavailableError
 from fedvault.formats import merkle
-from fedvault.formats.blocks import Anchor, Block, BlockBatch, RecordProof
+from fedvault.formats.blocks import Anchor, Block, BlockBatch, EpochProof, RecordProof
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.records import compute_record_digest
 from fedvault.formats.requests import MAX_BATCH_BYTES, AncestorProof, HeadProof
@@ -15,17 +15,23 @@ from fedvault.ledger.chain import Ledger
 MAX_EPOCH_PAGE_BYTES = 2**18
 
 
-def create_anchor(ledger: Ledger, epoch: int) -> Anchor:
-    """Return an anchor with one page of epoch proofs. A reader that needs more adopts them and asks again."""
-    if ledger.is_catching_up:
-        raise UnavailableError("the validator is catching up")
+def select_epoch_page(proofs: Sequence[EpochProof]) -> tuple[EpochProof, ...]:
+    """Return the first of `proofs`, up to the one that reaches MAX_EPOCH_PAGE_BYTES."""
     page, byte_count = [], 0
-    for proof in ledger.verifier.epoch_proofs[epoch : ledger.head.state.epoch]:
+    for proof in proofs:
         if byte_count >= MAX_EPOCH_PAGE_BYTES:
             break
         page.append(proof)
         byte_count += len(encode(proof))
-    return Anchor(tuple(page), ledger.head_commit)
+    return tuple(page)
+
+
+def create_anchor(ledger: Ledger, epoch: int) -> Anchor:
+    """Return an anchor with one page of epoch proofs. A reader that needs more adopts them and asks again."""
+    if ledger.is_catching_up:
+        raise UnavailableError("the validator is catching up")
+    page = select_epoch_page(ledger.verifier.epoch_proofs[epoch : ledger.head.state.epoch])
+    return Anchor(page, ledger.head_commit)
 
 
 def create_head_proof(ledger: Ledger, epoch: int) -> HeadProof:

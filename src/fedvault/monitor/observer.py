@@ -15,7 +15,7 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
 from fedvault.formats.requests import MAX_WAIT_MS, ProbeOwnServers
 from fedvault.formats.thresholds import compute_fault_limit
-from fedvault.ledger.refusals import RefusalCause
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
 from fedvault.monitor.acknowledgement import read_acknowledgement
 from fedvault.monitor.blob_counter import BlobCounter
 from fedvault.monitor.history import History, fetch_optional
@@ -49,9 +49,10 @@ CONFIRMATION_FILE_NAME = "cache/confirmed"
 
 
 def _find_refusal(config: Config, probes: Sequence[Probe]) -> RefusalCause | None:
-    """Return None unless f + 1 validators refuse the home's keys. Only as many can establish a cause."""
+    """Return None unless a quorum of current validators refuses the home's keys. A cause needs f + 1."""
     errors = [probe.error for probe in probes if probe.server.role == "validator" and probe.is_refused]
-    if len(errors) <= (fault_limit := compute_fault_limit(len(config.validators))):
+    errors = [error for error in errors if UNCONFIRMED_REFUSAL not in str(error)]
+    if len(errors) < len(config.validators) - (fault_limit := compute_fault_limit(len(config.validators))):
         return None
     causes = (cause for cause in RefusalCause if sum(cause in str(error) for error in errors) > fault_limit)
     return next(causes, RefusalCause.UNKNOWN_KEY)

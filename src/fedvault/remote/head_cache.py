@@ -29,6 +29,11 @@ class CachedHead(Struct, frozen=True):
     mac: bytes = b""
 
 
+def read_cached_head(path: Path) -> CachedHead:
+    """Raise OSError or FedvaultError if the file is missing or malformed. The result is not verified."""
+    return decode(path.read_bytes(), CachedHead)
+
+
 def list_bootstrap_addresses(path: Path | None) -> list[str]:
     """Return the validator addresses in BOOTSTRAP_VARIABLE and in the cache file `path`.
 
@@ -38,7 +43,7 @@ def list_bootstrap_addresses(path: Path | None) -> list[str]:
     for address in addresses:
         check_address(address, BOOTSTRAP_VARIABLE)
     with suppress(OSError, FedvaultError):
-        for config in decode(path.read_bytes(), CachedHead).configs if path else ():
+        for config in read_cached_head(path).configs if path else ():
             addresses += (endpoint.address for endpoint in config.validator_endpoints.values())
     return list(dict.fromkeys(addresses))
 
@@ -56,8 +61,7 @@ class HeadCache:
         return blake3(encode(proof.anchor.epochs), key=self._mac_key).digest()
 
     def read_head(self) -> CachedHead:
-        """Raise OSError or FedvaultError if the file is missing or malformed. The result is not verified."""
-        return decode(self._path.read_bytes(), CachedHead)
+        return read_cached_head(self._path)
 
     def is_authentic(self, cached: CachedHead) -> bool:
         return hmac.compare_digest(cached.mac, self._compute_mac(cached.proof))

@@ -27,7 +27,7 @@ from fedvault.ledger import proofs
 from fedvault.ledger.heads import Head as Head
 from fedvault.ledger.heads import create_head
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.head_cache import HeadCache, list_bootstrap_addresses
+from fedvault.remote.head_cache import HeadCache, list_bootstrap_addresses, read_cached_head
 from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorPool
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, set_stage
 
@@ -97,7 +97,8 @@ class LedgerClient:
 
     `head` is the newest head seen so far. It may be stale: only `read_barrier` proves that it is not.
     `cache_path` keeps the latest config between runs, because the addresses in the genesis become outdated.
-    The addresses in another cache file, `bootstrap_path`, are tried if those of `head` are unreachable.
+    Another cache file, `bootstrap_path`, gives the first head if it proves a later epoch. Its addresses are
+    also tried if those of `head` are unreachable.
     Heads select `task`, and round numbers are those of `task`.
     """
 
@@ -128,6 +129,11 @@ class LedgerClient:
         if self._cache:
             with suppress(OSError, FedvaultError):
                 self._load_head(self._cache)
+        with suppress(OSError, FedvaultError):
+            cached = read_cached_head(bootstrap_path) if bootstrap_path else None
+            if cached and cached.proof.state.epoch > self.shared.head.state.epoch:
+                self._verify_head(cached.proof)
+                self._set_head(cached.proof, cached.configs)
 
     def for_task(self, task: str) -> Self:
         """Return a client of `task` with the same connections. Call `open_task` before any other method."""

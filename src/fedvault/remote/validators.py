@@ -10,7 +10,8 @@ from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint
-from fedvault.formats.thresholds import compute_fault_limit
+from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, is_key_refusal
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import cancel_tasks, start_background_task
@@ -39,19 +40,23 @@ def _read_loop_time() -> float:
 class _Refusals:
     """The validators' refusals of one request. `get_members` returns the members that now have a validator.
 
-    Raises a refusal once more than f validators of the first or of the current set have sent its code.
+    Raises a refusal once more than f validators of the first or of the current set have sent its code. The
+    refusal of a key names no height, so it needs a quorum of validators that are up to date, like a barrier.
     """
 
     def __init__(self, owners: Mapping[Endpoint, str], get_members: Callable[[], Collection[str]]) -> None:
         self._owners, self._get_members, self._first_members = owners, get_members, get_members()
-        self._codes: dict[str, str] = {}
+        self._codes: dict[str, tuple[str, bool]] = {}
 
     def add(self, endpoint: Endpoint, error: FedvaultError) -> None:
-        if isinstance(error, REFUSAL_TYPES):
-            self._codes[self._owners[endpoint]] = error.code
+        if isinstance(error, REFUSAL_TYPES) and UNCONFIRMED_REFUSAL not in str(error):
+            refuses_key = is_key_refusal(error)
+            code = self._codes[self._owners[endpoint]] = error.code, refuses_key
             for members in (self._first_members, self._get_members()):
-                codes = list(map(self._codes.get, members))
-                if codes.count(error.code) > compute_fault_limit(len(members)):
+                required_count = (
+                    compute_quorum(len(members)) if refuses_key else compute_fault_limit(len(members)) + 1
+                )
+                if list(map(self._codes.get, members)).count(code) >= required_count:
                     raise error
 
 

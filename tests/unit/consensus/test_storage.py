@@ -13,7 +13,7 @@ from fedvault.consensus.messages import Vote, VoteKind
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
 from fedvault.services.validator.data_directory import load_vote_log
 from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
-from fedvault.services.validator.vote_log import MIN_FILE_SIZE, SECTOR_SIZE, VoteLog
+from fedvault.services.validator.vote_log import LAST_VOTE_NAME, MIN_FILE_SIZE, SECTOR_SIZE, VoteLog
 from tests.support.consortium import Consortium
 
 
@@ -49,6 +49,8 @@ def test_power_loss_drops_only_the_last_batch_whichever_sectors_were_written(log
     first_batch, last_batch = [create_vote_entry(1)], [block_entry, create_vote_entry(2)]
     log.append(first_batch)
     first_sector = count_used_sectors(log.path.read_bytes())
+    # The power fails before the fdatasync returns, and so before the second file is written.
+    last_vote = log.path.with_name(LAST_VOTE_NAME).read_bytes()
     log.append(last_batch)
     data = log.path.read_bytes()
     sectors = range(first_sector, count_used_sectors(data))
@@ -58,10 +60,24 @@ def test_power_loss_drops_only_the_last_batch_whichever_sectors_were_written(log
         for index in itertools.compress(sectors, (not value for value in is_written)):
             torn[index * SECTOR_SIZE : (index + 1) * SECTOR_SIZE] = bytes(SECTOR_SIZE)
         log.path.write_bytes(torn)
+        log.path.with_name(LAST_VOTE_NAME).write_bytes(last_vote)
         expected = first_batch + last_batch if all(is_written) else first_batch
         assert log.load() == expected
         log.append([create_vote_entry(3)])
         assert log.load() == [*expected, create_vote_entry(3)]
+
+
+def test_durable_last_batch_that_has_become_zero_is_refused(log, block_entry):
+    log.append([create_vote_entry(1)])
+    earlier = log.path.read_bytes()
+    log.append([block_entry, create_vote_entry(2)])
+    data, end = log.path.read_bytes(), count_used_sectors(log.path.read_bytes()) * SECTOR_SIZE
+    for damaged in (earlier, data[: end - SECTOR_SIZE].ljust(len(data), b"\0")):
+        log.path.write_bytes(damaged)
+        with pytest.raises(IntegrityError, match="lacks the vote"):
+            log.load()
+    log.replace([FloorEntry(0, 1)])
+    assert log.load() == [FloorEntry(0, 1)]
 
 
 def test_corruption_of_any_sector_is_refused_and_never_truncated(log, block_entry):

@@ -1,4 +1,6 @@
+import errno
 import json
+import shutil
 import stat
 from types import SimpleNamespace
 
@@ -6,15 +8,18 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.adapters.reader import create_spec
-from fedvault.errors import IntegrityError, InvalidInputError
+from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
+from fedvault.formats.genesis import GenesisFile
 from fedvault.founding import ceremony
 from fedvault.founding.settings import convert_settings
-from fedvault.home.directory import Home
+from fedvault.home.directory import Home, write_json_file
 from fedvault.home.identity import create_auditor_home, create_member_home, read_public_file
 from fedvault.ledger.config_rules import check_config
 from fedvault.remote.keyring import Keyring
+from fedvault.services.validator import vote_log
+from fedvault.services.validator.first_log import initialize_newcomer
 from fedvault.shards.keys import wrap_group_secret
-from tests.cluster.harness import ADAPTERS, SMALL_MODEL
+from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
 
 NAMES = ["north", "east", "south", "west"]
 
@@ -174,6 +179,69 @@ def test_installation_never_creates_a_second_vote_log(founding, tmp_path):
     with pytest.raises(InvalidInputError, match="once"):
         ceremony.install_genesis(genesis_file, home, None, tmp_path / "second")
     assert not (tmp_path / "second").exists()
+
+
+def test_installation_in_a_home_that_has_lost_its_genesis_creates_no_vote_log(founding, tmp_path):
+    genesis_file, home = (
+        ceremony.merge_approvals(founding.genesis, founding.approvals),
+        founding.homes["west"],
+    )
+    ceremony.install_genesis(genesis_file, home, None, tmp_path / "first")
+    (home.directory / "genesis.json").unlink()
+    ceremony.install_genesis(genesis_file, home, None, tmp_path / "second")
+    assert not (tmp_path / "second" / "votes.log").exists()
+
+
+def test_installation_can_be_repeated_after_a_full_disk(founding, tmp_path, monkeypatch):
+    def fail_write(path, data):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    genesis_file, home = (
+        ceremony.merge_approvals(founding.genesis, founding.approvals),
+        founding.homes["west"],
+    )
+    with monkeypatch.context() as patch, pytest.raises(DurabilityError, match="No space"):
+        patch.setattr(vote_log, "write_file", fail_write)
+        ceremony.install_genesis(genesis_file, home, None, tmp_path / "data")
+    ceremony.install_genesis(genesis_file, home, None, tmp_path / "data")
+    assert vote_log.VoteLog(tmp_path / "data").read_entries() == []
+
+
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_newcomer_gets_one_first_vote_log(founding, tmp_path, uses_command):
+    create_home(tmp_path / "newcomer", "newcomer")
+    write_json_file(tmp_path / "newcomer" / "genesis.json", GenesisFile(founding.genesis, {}))
+    for name, expected_status, expected_entries in (("first", 0, []), ("second", 2, None)):
+        (directory := tmp_path / name).mkdir()
+        if uses_command:
+            options = "--home", tmp_path / "newcomer", "--data-directory", directory
+            run_cli("validator", "init", *options, expected_status=expected_status)
+        else:
+            initialize_newcomer(Home(tmp_path / "newcomer"), directory)
+        assert vote_log.VoteLog(directory).read_entries() == expected_entries
+
+
+def test_founder_gets_no_vote_log_from_a_start(founding, tmp_path):
+    home = founding.homes["west"]
+    write_json_file(home.directory / "genesis.json", GenesisFile(founding.genesis, {}))
+    (tmp_path / "data").mkdir()
+    initialize_newcomer(home, tmp_path / "data")
+    assert not any((tmp_path / "data").iterdir())
+
+
+def test_members_approve_only_group_keys_that_an_auditor_has_signed(founding, tmp_path):
+    shutil.copytree(tmp_path / "audit", tmp_path / "impostor")
+    Home(tmp_path / "impostor").create_secret("admin")
+    with pytest.raises(IntegrityError, match="no auditor"):
+        ceremony.create_proposal(founding.draft, Home(tmp_path / "impostor"))
+    signed, path = ceremony.create_proposal(founding.draft, founding.homes["audit"]), tmp_path / "proposal"
+    options = "--home", tmp_path / "west", "--model", SMALL_MODEL, "--output", tmp_path / "approval"
+    for proposal in (GenesisFile(founding.genesis, {}), replace(signed, genesis=founding.genesis)):
+        write_json_file(path, proposal)
+        assert "no auditor" in run_cli("found", "approve", path, *options, expected_status=1).stderr
+        assert not (tmp_path / "approval").exists()
+    write_json_file(path, signed)
+    run_cli("found", "approve", path, *options)
 
 
 def test_installation_can_be_repeated_after_it_refuses_another_validators_directory(founding, tmp_path):

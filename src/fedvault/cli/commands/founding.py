@@ -208,12 +208,11 @@ def create_draft(
 @_output_option
 @offline_options
 def create_group_keys(draft: Path, home: Path, output: Path) -> None:
-    """One auditor: add the group keys to the draft."""
-    from fedvault.formats.genesis import GenesisFile
-    from fedvault.founding.ceremony import add_group_keys
+    """One auditor: add the group keys to the draft, and sign it."""
+    from fedvault.founding.ceremony import create_proposal
     from fedvault.home.directory import Home, read_genesis
 
-    _write_genesis(output, GenesisFile(add_group_keys(read_genesis(draft), Home(home)), {}))
+    _write_genesis(output, create_proposal(read_genesis(draft), Home(home)))
 
 
 @found.command("show", epilog=format_examples("found show proposal.json"))
@@ -247,16 +246,20 @@ def approve_proposal(
 ) -> None:
     """Each member: check the proposal and sign it.
 
-    The checks cover the member's own keys and addresses, its wrapped group secrets, and model 0. Read the
-    printed parameters before you send the approval to the others.
+    The checks cover the member's own keys and addresses, the group keys and their auditor's signature, and
+    model 0. Read the printed parameters before you send the approval to the others.
     """
     from fedvault.cli.summary import summarize_genesis
-    from fedvault.founding.ceremony import approve_genesis, check_model
-    from fedvault.home.directory import Home, read_genesis, write_json_file
+    from fedvault.formats.genesis import GenesisFile
+    from fedvault.founding.ceremony import approve_genesis, check_group_key_author, check_model
+    from fedvault.home.directory import Home, read_json_file, write_json_file
 
-    genesis = read_genesis(proposal)
+    genesis_file = read_json_file(proposal, GenesisFile)
+    genesis = genesis_file.genesis
     check_model(genesis, *load_pinned_model(model, layout, base_model))
-    write_json_file(output, approve_genesis(genesis, Home(home)))
+    approval = approve_genesis(genesis, Home(home))
+    check_group_key_author(genesis_file)
+    write_json_file(output, approval)
     result, lines = summarize_genesis(genesis)
     print_result(result, [*lines, "", f"If you agree to the above, send {output} to the others."])
 
@@ -303,6 +306,11 @@ def install_genesis(
     if model or layout:
         spec, payload = load_initial_model(model, layout)
         ceremony.check_model(genesis_file.genesis, spec, payload)
-    ceremony.install_genesis(genesis_file, Home(home), payload, data_directory)
+    has_log = ceremony.install_genesis(genesis_file, Home(home), payload, data_directory)
     consortium_id = genesis_file.genesis.consortium_id.hex()
-    print_result({"consortium_id": consortium_id}, f"{home} now belongs to the consortium {consortium_id}")
+    lines = [f"{home} now belongs to the consortium {consortium_id}"]
+    if data_directory and not has_log:
+        lines.append(
+            "Its validator key may have voted, so it gets no empty vote log, and recovers from the others"
+        )
+    print_result({"consortium_id": consortium_id}, lines)

@@ -4,13 +4,38 @@ from pathlib import Path
 
 import click
 
-from fedvault.cli.options import format_examples, offline_options
+from fedvault.cli.options import DIRECTORY, format_examples, home_option, offline_options
 from fedvault.cli.output import print_result
+from fedvault.errors import InvalidInputError
 
 
 @click.group()
 def validator() -> None:
     """Maintain a stopped validator."""
+
+
+@validator.command(
+    "init",
+    epilog=format_examples("validator init --home ~/north --data-directory /var/lib/fedvault/validator"),
+)
+@home_option
+@click.option("--data-directory", type=DIRECTORY, required=True, help="That of the new validator.")
+@offline_options
+def create_first_log(home: Path, data_directory: Path) -> None:
+    """Create the first vote log of a validator that joins.
+
+    This works once for each key. `serve validator` does it too, if it can write the home.
+    """
+    from fedvault.home.directory import Home
+    from fedvault.services.validator.first_log import initialize_validator
+
+    own_home = Home(home)
+    if not initialize_validator(own_home, data_directory, own_home.genesis.consortium_id):
+        raise InvalidInputError(
+            f"the validator key in {home} may have voted, so it gets no empty vote log: start the validator, "
+            "which recovers from the others"
+        )
+    print_result({"data_directory": str(data_directory)}, f"{data_directory} has the validator's vote log")
 
 
 @validator.command(

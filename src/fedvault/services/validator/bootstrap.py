@@ -47,7 +47,7 @@ async def fetch_blocks_when_stalled(
     replica: Replica,
     load_keys: Callable[[], Sequence[SigningKey]],
     add_event: Callable[[Event], None],
-    bootstrap_addresses: Sequence[str] = (),
+    list_addresses: Callable[[], Sequence[str]] = tuple,
 ) -> None:
     """Run forever. Act only while the head of `replica` does not advance."""
     ledger, loop = replica.ledger, asyncio.get_running_loop()
@@ -61,7 +61,7 @@ async def fetch_blocks_when_stalled(
             continue
         if (failure_count := failure_count + 1) == WARNING_ATTEMPT_COUNT and not replica.is_ready:
             logger.warning("still recovering at height %d; %s", head.header.height, BOOTSTRAP_ADVICE)
-        address = _select_address(head.config, members, bootstrap_addresses, attempt)
+        address = _select_address(head.config, members, list_addresses(), attempt)
         endpoint, deadline = Endpoint(address, ANY_SERVER_KEY), loop.time() + MAX_SOURCE_SECONDS
         for key in reversed(load_keys()):
             request = GetBlocks(head.header.height + 1, ledger.verifier.epoch, max_bytes=MAX_SYNC_BATCH_BYTES)

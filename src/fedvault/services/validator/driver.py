@@ -9,10 +9,11 @@ from typing import Generic, TypeVar
 from fedvault.consensus import effects
 from fedvault.consensus.events import BarrierRequested, Event, PeerDisconnected, RecordSubmitted
 from fedvault.consensus.replica import Replica
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, IntegrityError
 from fedvault.formats.records import Record, compute_record_digest
 from fedvault.ledger.executor import Snapshot
 from fedvault.services.validator.data_directory import remove_recovery_request
+from fedvault.services.validator.known_epochs import KnownEpochs
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.vote_log import VoteLog
 
@@ -54,8 +55,14 @@ class ReplicaDriver:
     """
 
     def __init__(
-        self, replica: Replica, log: VoteLog, peers: Peers, on_commit: Callable[[Sequence[Snapshot]], None]
+        self,
+        replica: Replica,
+        log: VoteLog,
+        epochs: KnownEpochs,
+        peers: Peers,
+        on_commit: Callable[[Sequence[Snapshot]], None],
     ) -> None:
+        self._epochs = epochs
         self._replica, self._log, self._peers, self._on_commit = replica, log, peers, on_commit
         self._events: list[Event] = []
         self._wakeup = asyncio.Event()
@@ -93,7 +100,9 @@ class ReplicaDriver:
                 self._events = []
                 now_ms = get_time_ms()
                 self._replica.set_unix_offset(time.time_ns() // 1_000_000 - now_ms)
-                await self._execute_effects(self._replica.handle_events(events, now_ms))
+                batch = self._replica.handle_events(events, now_ms)
+                self._epochs.store_new_epochs()
+                await self._execute_effects(batch)
                 if was_ready != self._replica.is_ready:
                     was_ready, height = self._replica.is_ready, self._replica.ledger.head.header.height
                     logger.info("%s at height %d", "ready" if was_ready else "recovering", height)
@@ -131,6 +140,11 @@ class ReplicaDriver:
                     for barrier_id in self._barriers.futures:
                         if barrier_id <= last_id:
                             self._barriers.set_value(barrier_id, None)
+                case effects.ChainConflict(reason):
+                    raise IntegrityError(
+                        f"the chain in {self._log.path.parent} is not the consortium's: {reason}; "
+                        'see "A validator has another chain" in docs/operations.md'
+                    )
                 case effects.SetTimer(time_ms):
                     self._set_timer(time_ms)
         self._peers.send_messages(sends)

@@ -3,6 +3,7 @@
 import sqlite3
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -16,8 +17,15 @@ from fedvault.runtime.files import create_empty_file
 FORMAT_VERSION = 1
 BLOCK_PAGE_SIZE = 64
 CHECKSUM_SIZE = 4
+READ_SIZE = 2**20
 
 _ACCESS_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
+_MALFORMED_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+# The sum of the checksums in `history`, and the checksum of the checkpoint that it belongs to. Releases up to
+# 0.2 neither create nor update this table.
+_SUM_SCHEMA = (
+    "CREATE TABLE IF NOT EXISTS history_sum (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL)"
+)
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE blocks (height INTEGER PRIMARY KEY, first_index INTEGER NOT NULL, data BLOB NOT NULL);
@@ -46,6 +54,43 @@ def _add_checksum(key: bytes | int, value: bytes) -> bytes:
     return zlib.crc32(value, zlib.crc32(encode(key))).to_bytes(CHECKSUM_SIZE) + value
 
 
+def _get_checksum(data: bytes) -> int:
+    return int.from_bytes(data[:CHECKSUM_SIZE])
+
+
+def _run_integrity_check(path: Path) -> list[Any]:
+    try:
+        with closing(sqlite3.connect(path)) as connection:
+            connection.text_factory = bytes
+            return connection.execute("PRAGMA integrity_check").fetchall()
+    except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        if isinstance(error, sqlite3.DatabaseError) and _get_error_code(error) not in (
+            *_MALFORMED_CODES,
+            sqlite3.SQLITE_ERROR,
+        ):
+            raise InvalidInputError(f"cannot read {path}: {error}") from error
+        return [repr(error)]
+
+
+def is_damage_confirmed(path: Path, error: CorruptDatabaseError) -> bool:
+    """Return False if `error` came from a failed read of the closed database, which SQLite calls malformed.
+
+    Raise InvalidInputError if the file is still unreadable.
+    """
+    if _get_error_code(error.__cause__) not in _MALFORMED_CODES:
+        return True
+    if (report := _run_integrity_check(path)) == [(b"ok",)]:
+        return False
+    for file_path in filter(Path.exists, (path, Path(f"{path}-wal"))):
+        try:
+            with file_path.open("rb") as file:
+                while file.read(READ_SIZE):
+                    pass
+        except OSError as read_error:
+            raise InvalidInputError(f"cannot read {file_path}: {read_error.strerror}") from read_error
+    return _run_integrity_check(path) == report
+
+
 class LedgerDatabase:
     """The database at `path`. Every method raises CorruptDatabaseError if it meets a damaged page or row.
 
@@ -54,6 +99,7 @@ class LedgerDatabase:
 
     def __init__(self, path: Path) -> None:
         self.path = path
+        self._history_sum: int | None = None
         create_empty_file(path)
         try:
             self._connection = sqlite3.connect(path, isolation_level=None)
@@ -86,13 +132,7 @@ class LedgerDatabase:
 
     def _translate_error(self, error: sqlite3.DatabaseError) -> Exception:
         # Our statements are constant, so SQLITE_ERROR ("no such table") also means a damaged file.
-        corruption_codes = (
-            sqlite3.SQLITE_CORRUPT,
-            sqlite3.SQLITE_NOTADB,
-            sqlite3.SQLITE_ERROR,
-            sqlite3.SQLITE_CONSTRAINT,
-        )
-        if _get_error_code(error) in corruption_codes:
+        if _get_error_code(error) in (*_MALFORMED_CODES, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CONSTRAINT):
             return CorruptDatabaseError(f"{self.path}: {error}")
         return DurabilityError(f"cannot access {self.path}: {error}")
 
@@ -122,6 +162,25 @@ class LedgerDatabase:
         """
         self._read_rows("SELECT key, value FROM history WHERE key < ? ORDER BY key DESC LIMIT 1", key)
         self._read_rows("SELECT key, value FROM history WHERE key >= ? ORDER BY key LIMIT 2", key)
+
+    def verify_history(self) -> None:
+        """Compare the table `history` with its stored sum, which every later `append` updates.
+
+        A page whose write the disk has lost has valid checksums in its rows, and only changes their sum.
+        """
+        try:
+            rows = self._connection.execute(
+                f"SELECT substr(CAST(value AS BLOB), 1, {CHECKSUM_SIZE}) FROM history"
+            )
+            history_sum = sum(_get_checksum(checksum or b"") for (checksum,) in rows)
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error
+        self._run_query(_SUM_SCHEMA)
+        for _, data in self._read_rows("SELECT id, data FROM history_sum"):
+            stored_sum, checkpoint_checksum = decode(data, tuple[int, int])
+            if checkpoint_checksum == zlib.crc32(self.read_checkpoint() or b"") and stored_sum != history_sum:
+                raise CorruptDatabaseError(f"{self.path}: rows of the table history are missing or outdated")
+        self._history_sum = history_sum
 
     def read_value(self, key: bytes) -> bytes | None:
         if rows := self._read_rows("SELECT key, value FROM history WHERE key = ?", key):
@@ -175,14 +234,17 @@ class LedgerDatabase:
         checkpoint: bytes,
     ) -> None:
         connection = self._connection
+        sum_change = 0
         for key in writes:
             # A row that a damaged key misplaces would hide that key from `_check_neighbors`.
-            self.read_value(key)
+            if (old_value := self.read_value(key)) is not None:
+                sum_change -= _get_checksum(_add_checksum(key, old_value))
         block_rows = [
             (block.header.height, block.header.first_index, _add_checksum(block.header.height, encode(block)))
             for block in blocks
         ]
         history_rows = [(key, _add_checksum(key, value)) for key, value in writes.items()]
+        sum_change += sum(_get_checksum(data) for _, data in history_rows)
         epoch_rows = [
             (proof.commit.header.epoch, _add_checksum(proof.commit.header.epoch, encode(proof)))
             for proof in epoch_proofs
@@ -195,6 +257,10 @@ class LedgerDatabase:
             connection.execute(
                 "INSERT OR REPLACE INTO checkpoint VALUES (0, ?)", (_add_checksum(0, checkpoint),)
             )
+            if self._history_sum is not None:
+                self._history_sum += sum_change
+                data = _add_checksum(0, encode((self._history_sum, zlib.crc32(checkpoint))))
+                connection.execute("INSERT OR REPLACE INTO history_sum VALUES (0, ?)", (data,))
             connection.execute("COMMIT")
         except sqlite3.DatabaseError as error:
             raise self._translate_error(error) from error

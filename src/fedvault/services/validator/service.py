@@ -8,7 +8,6 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
-from pathlib import Path
 
 from fedvault.consensus.events import MessageReceived
 from fedvault.consensus.messages import Envelope, compute_envelope_capacity
@@ -17,19 +16,17 @@ from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blocks import Header
-from fedvault.formats.config import LEDGER_VERSION
+from fedvault.formats.config import LEDGER_VERSION, Identity
 from fedvault.formats.storage_requests import DateNodeChange, ReportNode, ScanBlobs, StorageLedgerRequest
 from fedvault.home.directory import Home
-from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.executor import Snapshot
-from fedvault.ledger.refusals import explain_refusal
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, explain_refusal
 from fedvault.network.callbacks import run_callback
 from fedvault.network.limits import DECODED_SIZE_FACTOR
 from fedvault.network.server import Call, Server
 from fedvault.remote.head_cache import list_bootstrap_addresses
-from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.loop import stop_process
 from fedvault.services.access_log import AccessLog
 from fedvault.services.lifecycle import (
@@ -44,7 +41,14 @@ from fedvault.services.validator.absences import AbsenceVoter
 from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.change_log import log_commits
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
-from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
+from fedvault.services.validator.epoch_offers import OFFER_IDENTITY, EpochExchange, OfferEpochs
+from fedvault.services.validator.first_log import initialize_newcomer
+from fedvault.services.validator.known_epochs import KnownEpochs
+from fedvault.services.validator.ledger_database import (
+    CorruptDatabaseError,
+    LedgerDatabase,
+    is_damage_confirmed,
+)
 from fedvault.services.validator.peers import Peers
 from fedvault.services.validator.queries import LedgerQueries
 from fedvault.services.validator.reachability import ReachabilityProber
@@ -56,6 +60,7 @@ from fedvault.services.validator.vote_log import VoteLog
 VOTES_THROUGH_LEADER_VARIABLE = "FEDVAULT_VOTES_THROUGH_LEADER"
 # Each corrupt database is kept, so a disk that corrupts every new one would fill up.
 MAX_CORRUPT_DATABASE_COUNT = 3
+READ_RETRY_SECONDS = 1.0
 # The replica checks the messages and records of all senders in one batch, so each sender is charged this
 # upper estimate in advance (journal/143).
 CHECK_SECONDS_PER_BYTE = 1e-6
@@ -74,17 +79,6 @@ ClientRequest = _DeferredRequest | requests.ReadBarrier
 logger = logging.getLogger(__name__)
 
 
-def initialize_validator(home: Home, data_directory: Path) -> None:
-    """Create the first vote log of a validator whose key has never voted. Never use it for a lost log."""
-    with lock_directory(data_directory), closing(VoteLog(data_directory)) as log:
-        if log.path.exists():
-            raise InvalidInputError(f"the validator of {home.name!r} already has the vote log {log.path}")
-        options = ServiceOptions(home, "validator", data_directory)
-        if not options.check_marker():
-            options.write_marker()
-        log.replace([])
-
-
 async def run_validator(options: ServiceOptions, settings: ReplicaSettings | None = None) -> None:
     """Run until cancelled. A new key or address, or a corrupt database, restarts the replica."""
     settings = settings or ReplicaSettings(
@@ -100,8 +94,13 @@ async def run_validator(options: ServiceOptions, settings: ReplicaSettings | Non
                     closing(LedgerDatabase(options.data_directory / files.DATABASE_NAME)) as database,
                     closing(VoteLog(options.data_directory)) as log,
                 ):
+                    database.verify_history()
                     return await Validator(options, settings, _open_ledger(options.home, database), log).run()
             except CorruptDatabaseError as error:
+                if not is_damage_confirmed(options.data_directory / files.DATABASE_NAME, error):
+                    logger.error("a read of the intact ledger database failed; check the disk: %s", error)
+                    await asyncio.sleep(READ_RETRY_SECONDS)
+                    continue
                 if (corrupt_count := corrupt_count + 1) > MAX_CORRUPT_DATABASE_COUNT:
                     stop_process(DurabilityError(f"{corrupt_count} databases were corrupt: {error}"))
                 logger.error("discarding the ledger database and fetching the chain again: %s", error)
@@ -110,6 +109,7 @@ async def run_validator(options: ServiceOptions, settings: ReplicaSettings | Non
                 stop_process(error)
 
     with claim_directory(options, adopt=partial(_adopt_directory, options)):
+        initialize_newcomer(options.home, options.data_directory)
         await run_with_restarts(run_with_recovery)
 
 
@@ -136,7 +136,7 @@ class Validator:
         self, options: ServiceOptions, settings: ReplicaSettings, ledger: Ledger, log: VoteLog
     ) -> None:
         self._options, self._ledger = options, ledger
-        ledger.trusted_epoch = apply_trusted_epoch(options.home, ledger.verifier)
+        epochs = KnownEpochs(options, ledger)
         self.identity = ServerIdentity(options, lambda: options.find_endpoint(ledger.head.config))
         log_entries = files.load_vote_log(log)
         if log_entries is not None:
@@ -157,18 +157,25 @@ class Validator:
         self._queries = LedgerQueries(ledger, options.data_directory)
         self._absences = AbsenceVoter(ledger, self.identity.key)
         self._prober = ReachabilityProber(ledger, self.identity.key)
-        self._driver = ReplicaDriver(self._replica, log, self._peers, self._handle_commit)
+        self._driver = ReplicaDriver(self._replica, log, epochs, self._peers, self._handle_commit)
+        self._exchange = EpochExchange(
+            self._replica,
+            self.identity.key,
+            self._driver.add_event,
+            list_bootstrap_addresses(options.bootstrap_path),
+        )
         self._reservations = Reservations(
             ledger, options.data_directory / files.RESERVATIONS_NAME, self._driver.add_event
         )
         self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
         self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._access = RetiredNodeAccess(ledger)
         self._server = Server(
             self.identity.key,
             self._handle_call,
-            Envelope | requests.GetStatus | ClientRequest,
-            find_identity=RetiredNodeAccess(ledger).find_identity,
-            explain_refusal=lambda key: explain_refusal(ledger.head.config, key),
+            Envelope | OfferEpochs | requests.GetStatus | ClientRequest,
+            find_identity=self._find_identity,
+            explain_refusal=self._explain_refusal,
         )
 
     async def run(self) -> None:
@@ -191,9 +198,20 @@ class Validator:
                     self._replica,
                     self._options.load_keys,
                     self._driver.add_event,
-                    list_bootstrap_addresses(self._options.bootstrap_path),
+                    self._exchange.list_addresses,
                 ),
+                self._exchange.run,
             )
+
+    def _find_identity(self, key: bytes) -> Identity | None:
+        if key == self._exchange.offer_key.public_key:
+            return OFFER_IDENTITY
+        return self._access.find_identity(key)
+
+    def _explain_refusal(self, key: bytes) -> str:
+        if self._replica.may_admit_key(key):
+            return UNCONFIRMED_REFUSAL
+        return explain_refusal(self._ledger.head.config, key)
 
     def _handle_commit(self, snapshots: Sequence[Snapshot]) -> None:
         self._queries.notify_commit()
@@ -207,10 +225,17 @@ class Validator:
             self._peers.set_config(config)
         self.identity.notify_commit()
 
-    def _handle_call(self, call: Call) -> requests.Status | Header | Awaitable[object] | None:
+    def _handle_call(self, call: Call) -> requests.Status | Header | int | Awaitable[object] | None:
         request, sender, turns = call.request, call.peer_key, self._server.turns
-        organization = self._ledger.head.config.all_identities[sender].organization
-        turns.charge_time(organization, CHECK_SECONDS_PER_BYTE * call.request_bytes / DECODED_SIZE_FACTOR)
+        is_offer_key = sender == self._exchange.offer_key.public_key
+        identity = OFFER_IDENTITY if is_offer_key else self._ledger.head.config.all_identities[sender]
+        turns.charge_time(
+            identity.organization, CHECK_SECONDS_PER_BYTE * call.request_bytes / DECODED_SIZE_FACTOR
+        )
+        if isinstance(request, OfferEpochs):
+            return self._exchange.receive_offer(request)
+        if is_offer_key:
+            raise RefusedError("this key may only offer epoch proofs", "unauthorized")
         if isinstance(request, Envelope):
             if sender not in self._replica.validators.indexes:
                 raise RefusedError("only a validator may send consensus messages", "unauthorized")

@@ -6,21 +6,27 @@ has its own checksum. That separates the two ways in which a log can be damaged:
 
 - Power loss leaves some sectors of the last frame zero. Its votes were never sent, so it is dropped.
 - Anything else is corruption. Votes that were sent may be unreadable, so the whole log is refused.
+
+A last frame that was durable and has since become zero looks like the first case. So a second file gets the
+latest vote once that is durable, and a log that lacks this vote is refused too. The file is never synced:
+after power loss it may have an earlier vote or none, which only skips the check.
 """
 
 import os
 import struct
 import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from fedvault.consensus.log_entries import LogEntry, compact_entries
+from fedvault.consensus.log_entries import LogEntry, VoteEntry, compact_entries, get_entry_position, get_floor
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
 from fedvault.formats.encoding import decode_typed, encode
 from fedvault.formats.sizes import divide_rounding_up
-from fedvault.runtime.files import find_unused_path, sync_directory, write_file
+from fedvault.runtime.files import create_empty_file, find_unused_path, sync_directory, write_file
 
 VOTE_LOG_NAME = "votes.log"
+LAST_VOTE_NAME = "last-vote"
 FORMAT_VERSION = 1
 SECTOR_SIZE = 512
 MIN_FILE_SIZE = 2 * 2**20
@@ -100,6 +106,7 @@ class VoteLog:
 
     def __init__(self, data_directory: Path) -> None:
         self.path = data_directory / VOTE_LOG_NAME
+        self._last_vote_path = data_directory / LAST_VOTE_NAME
         self._descriptor: int | None = None
         self._entries: list[LogEntry] = []
         self._file_size = 0
@@ -122,9 +129,24 @@ class VoteLog:
         """Like `read_entries`, and open the log for appending."""
         if (entries := self.read_entries()) is None:
             return None
+        self._check_last_vote(entries)
         # Rewriting erases a torn frame, and makes durable a frame that only reached the page cache.
-        self.replace(entries)
+        self._rewrite_file(entries)
         return list(self._entries)
+
+    def _check_last_vote(self, entries: Sequence[LogEntry]) -> None:
+        try:
+            last_votes = _decode_log(self._last_vote_path.read_bytes())
+        except (OSError, IntegrityError, InvalidInputError):
+            return
+        for entry in last_votes:
+            if (position := get_entry_position(entry)) > get_floor(entries) and entry not in entries:
+                raise IntegrityError(f"it lacks the vote at (epoch, view)={position}, which was durable")
+
+    def _record_last_vote(self, entries: Sequence[LogEntry]) -> None:
+        if votes := [entry for entry in entries if isinstance(entry, VoteEntry)]:
+            with suppress(OSError), self._last_vote_path.open("r+b", buffering=0) as file:
+                file.write(_encode_frame(encode(votes[-1:]), 0, SECTOR_SIZE))
 
     def append(self, entries: Sequence[LogEntry]) -> None:
         """Make `entries` durable with one fdatasync, or compact the log if they do not fit."""
@@ -133,7 +155,8 @@ class VoteLog:
         frame = _encode_frame(encode(entries), self._next_sector, self._file_size)
         offset = self._next_sector * SECTOR_SIZE
         if offset + len(frame) > self._file_size:
-            self.replace([*self._entries, *entries])
+            self._rewrite_file([*self._entries, *entries])
+            self._record_last_vote(entries)
             return
         try:
             if os.pwrite(self._descriptor, frame, offset) != len(frame):
@@ -142,12 +165,22 @@ class VoteLog:
         except OSError as error:
             self.close()
             raise DurabilityError(f"cannot append to {self.path}: {error}") from error
+        self._record_last_vote(entries)
         self._entries += entries
         self._next_sector += len(frame) // SECTOR_SIZE
 
     def replace(self, entries: Sequence[LogEntry]) -> None:
+        """Start a new log with `entries`. The last vote of an earlier log does not apply to it."""
+        try:
+            self._last_vote_path.unlink(missing_ok=True)
+        except OSError as error:
+            raise DurabilityError(f"cannot remove {self._last_vote_path}: {error}") from error
+        self._rewrite_file(entries)
+
+    def _rewrite_file(self, entries: Sequence[LogEntry]) -> None:
         """Atomically create or replace the log with the `entries` that their floor has not made obsolete."""
         self.close()
+        create_empty_file(self._last_vote_path)
         self._entries = compact_entries(entries)
         payload = encode(self._entries)
         self._next_sector = _count_sectors(len(payload))

@@ -1,0 +1,44 @@
+"""A recovery without the only validator that has the latest blocks."""
+
+from tests.cluster.harness import run_cli, wait_until
+from tests.cluster.runbooks import open_runbook
+
+WIPED, LAGGING, ABSENT = (
+    ("member-00-validator", "member-01-validator"),
+    "member-02-validator",
+    "member-03-validator",
+)
+
+
+def wait_for_round(cluster, name, round_number):
+    wait_until(lambda: (status := cluster.get_status(name)) and status.round_number == round_number)
+
+
+def recover_without_round_2(cluster):
+    cluster.run_round()
+    wait_for_round(cluster, LAGGING, 2)
+    cluster.kill(LAGGING)
+    cluster.run_round()
+    for name in (ABSENT, *cluster.list_names("storage")):
+        wait_for_round(cluster, name, 3)
+    cluster.kill()
+    cluster.wipe(*WIPED)
+    for name in WIPED:
+        directory = cluster.get_data_directory(name)
+        run_cli("validator", "recover", "--data-directory", directory, "--absent", "member-03")
+    cluster.start(*WIPED, LAGGING)
+
+
+def test_absent_validator_exits_and_rejoins_with_an_empty_directory(cluster):
+    recover_without_round_2(cluster)
+    height = wait_until(lambda: cluster.get_status(LAGGING)).height
+    cluster.restart(LAGGING)
+    wait_until(lambda: (status := cluster.get_status(LAGGING)) and status.height > height)
+    with open_runbook(cluster, "A validator has another chain") as runbook:
+        cluster.start(ABSENT, wait=False)
+        wait_until(lambda: "is not the consortium's" in cluster.read_log(ABSENT))
+        cluster.wipe(ABSENT)
+        cluster.start(ABSENT)
+        assert runbook.run("round show")["round"] == 2
+    for name in cluster.list_names("validator"):
+        wait_for_round(cluster, name, 2)

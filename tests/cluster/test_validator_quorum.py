@@ -1,0 +1,21 @@
+"""No change of the validators leaves the ledger without a quorum."""
+
+import shutil
+
+from fedvault.home.identity import read_public_file
+from fedvault.local_cluster.creation import list_processes
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import run_cli
+
+
+def test_newcomer_completes_the_quorum_while_a_founder_is_down(create_cluster):
+    cluster = create_cluster(4, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
+    cluster.kill("member-03-validator")
+    home = cluster.get_member_home("east")
+    options = "--name", "east", "--region", "east", "--host", "127.0.0.1", "--role", "validator"
+    run_cli("found", "member", "--home", home, *options, "--base-port", cluster.spare_ports[0])
+    shutil.copy(cluster.genesis_path, home)
+    cluster.add_processes(*list_processes(read_public_file(home / "public.json"), is_aggregator=False))
+    cluster.start("east-validator", wait=False)
+    execute_proposal(cluster, "--add", home / "public.json")
+    cluster.run_round()

@@ -1,0 +1,98 @@
+"""The operators' recovery after lost blocks, and validators that learn of a later epoch."""
+
+import pytest
+
+from fedvault.consensus.events import EpochsOffered
+from tests.simulation.scenario import Crash, DropMessages, Partition, Scenario, ValidatorChange
+from tests.simulation.simulation import Simulation, use_hash_signatures
+
+HOUR_MS = 3_600_000
+
+
+@pytest.fixture(autouse=True)
+def hash_signatures():
+    with use_hash_signatures():
+        yield
+
+
+def stop_nodes(nodes):
+    for node in nodes:
+        node.pending_crash = Crash(0, (), HOUR_MS)
+        node.crash()
+
+
+def lose_blocks(simulation, wiped_nodes, offline_members=()):
+    """Stop every validator, and order the recovery of `wiped_nodes`. The checker cannot follow two chains."""
+    stop_nodes(simulation.nodes)
+    simulation.advance_time(simulation.now_ms + 1000)
+    simulation.has_lost_blocks = simulation.workload.is_stopped = True
+    simulation.checker.check_step = simulation.checker.check_send = lambda node, value: None
+    simulation.workload.receive_result = simulation.workload.receive_barrier_reply = lambda node, value: None
+    simulation.network.heal()
+    for node in wiped_nodes:
+        node.damage_disk("wipe")
+        node.offline_members = frozenset(offline_members)
+
+
+def wait_for_commit(simulation, nodes):
+    """Start `nodes`, whose restart records then commit."""
+    height = max(node.height for node in nodes)
+    for node in nodes:
+        node.start()
+    simulation.wait_until(lambda: all(node.is_ready and node.height > height for node in nodes), "no commit")
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_new_chain_longer", [False, True])
+def test_absent_validator_with_lost_blocks_stops_and_the_others_continue(seed, is_new_chain_longer):
+    simulation = Simulation(Scenario(4, 20_000, (Partition(1000, (2,)),)), seed)
+    *present, absent = simulation.nodes
+    simulation.advance_time(1000)
+    simulation.wait_until(lambda: absent.height > present[2].height + 8, "the partition loses no block")
+    lose_blocks(simulation, present[:2], [absent.member])
+    wait_for_commit(simulation, present)
+    while is_new_chain_longer and present[0].height <= absent.height:
+        stop_nodes(present[:1])
+        wait_for_commit(simulation, present)
+    assert (present[0].height > absent.height) == is_new_chain_longer
+    absent.start()
+    simulation.wait_until(lambda: absent.conflict_reason, "the absent validator keeps its chain")
+    simulation.advance_time(simulation.now_ms + 1000)
+    stop_nodes(present[:1])
+    wait_for_commit(simulation, present)
+    assert [node.conflict_reason for node in present] == [None] * 3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_recovery_resumes_if_the_only_remaining_log_has_seen_votes_without_their_blocks(seed):
+    faults = (DropMessages(1000, ("BlockProposal", "SyncResponse"), (3,)),)
+    simulation = Simulation(Scenario(4, 20_000, faults), seed)
+    *wiped, survivor = simulation.nodes
+    simulation.advance_time(1000)
+    simulation.wait_until(lambda: wiped[0].height > survivor.height + 8, "the survivor misses no block")
+    lose_blocks(simulation, wiped)
+    wait_for_commit(simulation, simulation.nodes)
+
+
+def test_recovery_without_any_block_or_log_starts_no_chain():
+    simulation = Simulation(Scenario(4, 20_000), 0)
+    simulation.advance_time(1000)
+    lose_blocks(simulation, simulation.nodes)
+    for node in simulation.nodes:
+        node.start()
+    simulation.advance_time(20_000)
+    assert [(node.height, node.log) for node in simulation.nodes] == [(0, None)] * 4
+
+
+def test_offered_proof_of_a_hoarded_epoch_end_reaches_the_other_validators():
+    """The recipient votes no more in the epoch, and the others are no quorum without it."""
+    faults = (Partition(0, (1,)), ValidatorChange(1500, "add"))
+    simulation = Simulation(Scenario(4, 20_000, faults, {0: "hoarding"}), 0)
+    simulation.advance_time(20_000)
+    faulty, lagging, correct = simulation.nodes[:3]
+    assert (faulty.replica.validators.epoch, correct.replica.validators.epoch) == (1, 0)
+    lagging.handle_events([EpochsOffered(tuple(faulty.replica.ledger.verifier.epoch_proofs))])
+    assert (lagging.height, lagging.replica.ledger.trusted_epoch) == (0, 1)
+    stop_nodes([faulty])
+    simulation.network.heal()
+    simulation.check_progress()

@@ -1,0 +1,37 @@
+"""The refusal of a client's key is final only if a quorum of validators that are up to date gives it."""
+
+import pytest
+
+from fedvault.errors import RefusedError
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.validators import ValidatorPool
+from tests.support.consortium import create_genesis, get_key
+from tests.support.virtual_time import run_in_virtual_time
+
+
+def ask_validators(causes):
+    """The validators refuse the key in order, with `causes`. The next one answers."""
+
+    async def ask():
+        pool = ConnectionPool(get_key("auditor-0", "client"))
+        validators = ValidatorPool(pool, "member-00", create_genesis(4).config, None)
+
+        async def attempt(endpoint, wait_ms):
+            if (index := validators.endpoints.index(endpoint)) < len(causes):
+                raise RefusedError(f"the key is not authorized: {causes[index]}")
+            return "answer"
+
+        return await validators.ask_any(attempt, 1.0)
+
+    return run_in_virtual_time(ask())[0]
+
+
+@pytest.mark.parametrize("causes", [[RefusalCause.UNKNOWN_KEY] * 2, [UNCONFIRMED_REFUSAL] * 3])
+def test_lagging_lying_or_former_validators_do_not_lock_out_a_new_key(causes):
+    assert ask_validators(causes) == "answer"
+
+
+def test_quorum_refuses_a_key():
+    with pytest.raises(RefusedError, match="its owner is removed"):
+        ask_validators([RefusalCause.REMOVED] * 3)
