@@ -23,6 +23,9 @@ The first 8 bytes of the nonce are the record count at the draft, so an executio
 The upgrade derives the rows for open proposals from the configs with which the rounds of `default` opened. It cannot see a change that was made and
 reversed within one such round, and it counts a change as later than a proposal of the same round.
 
+At first, an admission also outdated a new task of every trainer. Two seeds of the simulator then never got their second task. The list undoes nothing, and
+the newcomer can be added, so that rule was dropped.
+
 A single rollback still abandons the models that are certified while it is open. That is its purpose after a poisoned update, and a later one restores them.
 
 **Test.** `tests/unit/ledger/test_proposal_conflicts.py`, and `tests/cluster/test_outdated_proposals.py` for the commands.

@@ -54,10 +54,6 @@ def _iterate_copied_values(drafted: Config, config: Config, result: Config) -> I
         for name, value in map_task_settings(task).items():
             if old_settings[name] == value != settings[name]:
                 yield f"{name}, with which the task {task.task.name!r} would start"
-        if task.weights.keys() >= drafted.all_trainers.keys() and (
-            config.all_trainers.keys() - task.weights.keys()
-        ):
-            yield f"the list of trainers, with which the task {task.task.name!r} would start"
 
 
 def _iterate_fitting_thresholds(config: Config, result: Config) -> Iterator[str]:

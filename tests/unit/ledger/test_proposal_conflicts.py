@@ -132,13 +132,22 @@ def test_copied_field_of_the_code_does_not_undo_a_newer_value(scenario):
         ([formats.SetParameters(rule="mean")], "rule"),
         ([formats.SetParameters(deadline_seconds=5.0)], "deadline_seconds"),
         ([formats.SetWeight("member-00", 2)], "weight of member-00"),
-        ([formats.AddMember(create_member(7))], "list of trainers"),
     ],
 )
 def test_new_task_does_not_start_with_replaced_values(scenario, changes, name):
     last_approval = open_proposal(scenario, build_task_creation(scenario.ledger.head, "second"))
     execute_proposal(scenario, *changes)
     assert_outdated(scenario, last_approval, name)
+
+
+def test_new_task_starts_without_a_trainer_that_has_joined_since(scenario):
+    last_approval = open_proposal(scenario, build_task_creation(scenario.ledger.head, "second"))
+    execute_proposal(scenario, formats.AddMember(create_member(7)))
+    scenario.commit(last_approval)
+    scenario.approve(last_approval, 5)
+    assert scenario.config.all_trainers.keys() - scenario.config.for_task("second").trainers.keys() == {
+        "member-07"
+    }
 
 
 def test_newcomer_gets_no_replaced_common_weight_but_keeps_a_chosen_one(scenario):
